@@ -1,0 +1,1 @@
+"""Program-level least attained service for fleets of serving engines."""

@@ -1,0 +1,1 @@
+"""Workloads, load generators, the simulator, reports and the history checker."""

@@ -1,0 +1,1 @@
+"""The `plas` command."""

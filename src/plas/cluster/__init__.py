@@ -1,0 +1,1 @@
+"""Configuration, routing, leases and process supervision."""

@@ -1,0 +1,55 @@
+"""The configuration file that every node of a fleet shares."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+from plas.protocol.settings import Limits, PolicySettings, PositiveFloat, PositiveInt, Settings
+
+
+class ConfigError(Exception):
+    """A setting or an argument is invalid. The command prints the message and exits."""
+
+
+class TlsSettings(Settings, frozen=True):
+    certificate_file: str
+    key_file: str
+    ca_file: str
+
+
+class AuthSettings(Settings, frozen=True):
+    api_keys: dict[str, str] = {}
+    """Maps each API key to its tenant. Authentication is off if this is empty."""
+    operator_keys: list[str] = []
+
+
+class CellSettings(Settings, frozen=True):
+    store: str
+    """`sqlite://HOST:PORT` for a `plas store` process, or a PostgreSQL URL."""
+    schedulers: Annotated[list[str], msgspec.Meta(min_length=1)]
+    """`HOST:PORT` of some schedulers. They announce the others."""
+    gateways: list[str] = []
+    """Base URLs, by which the SDK reaches the cell directly."""
+
+
+class ClusterConfig(Settings, frozen=True):
+    cells: Annotated[list[CellSettings], msgspec.Meta(min_length=1)]
+    shard_count: PositiveInt = 1
+    """Per cell."""
+    secret: str = ""
+    """Authenticates nodes to each other."""
+    time_scale: PositiveFloat = 1.0
+    retention_s: PositiveFloat | None = None
+    """Wall seconds for which a finished or idle program is kept. Unlimited if unset."""
+    policy: PolicySettings = PolicySettings()
+    limits: Limits = Limits()
+    auth: AuthSettings = AuthSettings()
+    tls: TlsSettings | None = None
+
+
+def load_config(path: Path) -> ClusterConfig:
+    try:
+        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=ClusterConfig)
+    except (OSError, UnicodeError, msgspec.DecodeError) as error:
+        raise ConfigError(f"cannot load configuration file {path}: {error}") from error

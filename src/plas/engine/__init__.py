@@ -1,0 +1,1 @@
+"""Engines and the hosts that run them."""

@@ -1,0 +1,1 @@
+"""HTTP APIs in front of the schedulers."""

@@ -1,0 +1,9 @@
+"""The base class of wire messages."""
+
+import msgspec
+
+PROTOCOL_VERSION = 1
+
+
+class Message(msgspec.Struct, array_like=True, gc=False, tag=True):
+    """Encoded as a msgpack array, so a new field goes last and has a default."""

@@ -1,0 +1,263 @@
+"""Messages between gateways and schedulers.
+
+Every request is idempotent. A gateway resends its unanswered requests whenever the owner of their
+shard changes or its connection to the owner is replaced. Every reply except `TextDelta` and
+`ShardStats` leaves the scheduler after a fenced commit that follows the request.
+"""
+
+from enum import IntEnum
+from typing import Literal
+
+import msgspec
+
+from plas.protocol.base import Message
+from plas.protocol.engines import EngineSpec, EngineStatus, Sampling
+
+CallStatus = Literal["waiting", "running", "completed", "cancelled", "failed"]
+ErrorCode = Literal[
+    "not_owner",  # The scheduler does not own the shard. The gateway resends to the next owner.
+    "base_unknown",  # `Submit.base_key` matches no call. The gateway resends the whole prompt.
+    "program_not_found",
+    "call_not_found",
+    "program_deleted",
+    "program_finished",
+    "program_rejected",
+    "call_id_reused",
+    "unknown_dependency",
+    "context_limit_exceeded",
+    "too_many_pending_calls",
+]
+
+
+class Wait(IntEnum):
+    """Which replies a request for a call gets. Timeouts belong to the gateway."""
+
+    NONE = 0  # One `CallState`, final or not.
+    FINAL = 1  # One final `CallState`.
+    STREAM = 2  # A `CallState`; unless it is final, `TextDelta`s from offset 0, then a final one.
+
+
+class Request(Message):
+    request_id: int
+    """Unique on its connection."""
+    shard: int
+    tenant: str
+    program_id: str
+
+
+class Submit(Request):
+    """Admit a call, or join the admitted call that has the same `call_id`."""
+
+    call_id: str
+    body_hash: int
+    """Unsigned 64-bit hash of everything that defines the call."""
+    segments: bytes
+    """The messages that are new in this call."""
+    content: bytes
+    """The text of those messages: a zstd frame of a JSON array in chat completions format.
+
+    Tool definitions are a leading message `{"role": "tools", "content": [...]}`.
+    """
+    sampling: Sampling
+    wait: Wait = Wait.NONE
+    parent: str | None = None
+    """The prompt starts with this call's prompt and output."""
+    depends_on: tuple[str, ...] = ()
+    prompt_key: int = 0
+    """Unsigned 64-bit key of this call's whole prompt, by which a later call can extend it."""
+    base_key: int = 0
+    """If not 0, the prompt starts with the prompt, without the output, that has this key."""
+    is_retry: bool = False
+    """If `call_id` is unknown, join a call with the same `body_hash` before admitting a new one."""
+
+
+class GetCall(Request):
+    call_id: str
+    wait: Wait = Wait.NONE
+
+
+class CancelCall(Request):
+    """The reply is not final while the call has unfinished dependencies, whose results precede it."""
+
+    call_id: str
+
+
+class GetResults(Request):
+    after_sequence: int
+    limit: int
+    wait: bool = False
+    """Hold the reply until there is a result, or the program has finished without one."""
+
+
+class GetProgram(Request):
+    pass
+
+
+class FinishProgram(Request):
+    """Refuse new calls. Admitted calls still run. The reply is a `ProgramState`."""
+
+
+class DeleteProgram(Request):
+    """The reply is a `ProgramState`; for a program that is already deleted, an `Error`."""
+
+
+class Unsubscribe(Request):
+    """Drop the waiting request `request_id`. The call continues. There is no reply."""
+
+
+class GetPrompt(Request):
+    """Sent by the adapter of a real engine, which needs the text of a dispatched call."""
+
+    call_id: str
+
+
+class GetStats(Message):
+    """Ask for a `ShardStats`."""
+
+    request_id: int
+    shard: int
+    include_engines: bool = False
+
+
+class Timing(msgspec.Struct, array_like=True, gc=False):
+    """Where a call spent its time, in model seconds (wall seconds times the time scale)."""
+
+    admitted_s: float = 0.0
+    """Since the admission of the program."""
+    dependency_wait_s: float = 0.0
+    shard_queue_s: float = 0.0
+    engine_s: float = 0.0
+    """From arrival at an engine to the last token, as the engine measured it."""
+    engine_queue_s: float = 0.0
+    """The part of `engine_s` in which the call was waiting or preempted."""
+    max_wait_s: float = 0.0
+    """The longest time for which the call was runnable without a new output token."""
+    was_promoted: bool = False
+    engine: str = ""
+
+
+class Call(msgspec.Struct, array_like=True, gc=False):
+    """A call as clients see it. The store keeps final calls in this form."""
+
+    call_id: str
+    status: CallStatus
+    sequence: int
+    """0 until the call is final."""
+    prompt_tokens: int
+    cached_tokens: int
+    output_tokens: int
+    prefill_tokens: int
+    """Prefill work of all attempts, recomputes included."""
+    attempt_count: int
+    timing: Timing
+    text: str = ""
+    tool_calls: bytes = b""
+    """A JSON array in chat completions format, or empty."""
+    finish_reason: str | None = None
+    error: str | None = None
+
+
+class Reply(Message):
+    request_id: int
+
+
+class CallState(Reply):
+    call: Call
+
+
+class TextDelta(Reply):
+    """A preview of the output. After a failover it can repeat or contradict earlier previews."""
+
+    offset: int
+    """Index of the first character of `text` in the output."""
+    text: str
+
+
+class Results(Reply):
+    calls: list[Call]
+
+
+class ProgramState(Reply):
+    status: Literal["active", "finished", "deleted"]
+    call_count: int
+    prefill_tokens: int
+    decode_tokens: int
+    service_us: int
+    """Settled service plus the grants of open attempts."""
+    open_calls: list[Call]
+
+
+class PromptPart(msgspec.Struct, array_like=True, gc=False):
+    content: bytes
+    """`Submit.content` of one call."""
+    output: Call | None
+    """The call whose output follows `content` in the prompt, if any."""
+
+
+class Prompt(Reply):
+    parts: list[PromptPart]
+
+
+class Error(Reply):
+    code: ErrorCode
+    message: str
+    retry_after_s: float = 0.0
+    """In model seconds."""
+
+
+class EngineStats(msgspec.Struct, array_like=True, gc=False):
+    spec: EngineSpec
+    status: EngineStatus | None
+    attempt_count: int
+
+
+class ShardStats(Reply):
+    shard: int
+    epoch: int
+    owner: str
+    engine_count: int
+    live_program_count: int
+    waiting_call_count: int
+    running_call_count: int
+    waiter_count: int
+    worst_case_bound_s: float
+    counters: dict[str, int]
+    """Totals since this owner acquired the shard. The keys are the fields of `Counters`."""
+    slowdowns: list[tuple[int, float]]
+    """Call count and estimated slowdown of the programs that ended last."""
+    recent_programs: list[tuple[str, str, int, int]]
+    """Tenant, program ID, call count and service in microseconds of recently active programs."""
+    engines: list[EngineStats]
+
+
+class Counters(msgspec.Struct, gc=False):
+    programs_admitted: int = 0
+    programs_rejected: int = 0
+    calls_admitted: int = 0
+    calls_completed: int = 0
+    calls_cancelled: int = 0
+    calls_failed: int = 0
+    calls_promoted: int = 0
+    attempts_started: int = 0
+    attempts_adopted: int = 0
+    attempts_lost: int = 0
+    prompt_tokens: int = 0
+    cached_tokens: int = 0
+    prefill_tokens: int = 0
+    decode_tokens: int = 0
+    service_us: int = 0
+    commits: int = 0
+
+
+ProgramRequest = (
+    Submit
+    | GetCall
+    | CancelCall
+    | GetResults
+    | GetProgram
+    | FinishProgram
+    | DeleteProgram
+    | Unsubscribe
+    | GetPrompt
+)
+AnyReply = CallState | TextDelta | Results | ProgramState | Prompt | Error | ShardStats

@@ -1,0 +1,212 @@
+"""Messages between a shard's owner and an engine host.
+
+The owner attaches a host's engines under a generation, which rises with every attachment and
+takeover. Within a generation both directions carry numbered frames: a repeated frame is dropped,
+and a missing one ends the generation. Each generation starts with a `Snapshot`.
+
+`engine` is an engine's index on its host. Durations are in model seconds.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from plas.protocol.base import Message
+
+
+class Sampling(msgspec.Struct, array_like=True, gc=False):
+    """How the output is generated. Only `max_tokens` may influence scheduling."""
+
+    max_tokens: int
+    simulated_output_tokens: int | None = None
+    ignore_eos: bool = False
+    options: bytes = b""
+    """A JSON object of further chat completions parameters, or empty."""
+
+
+class EngineSpec(msgspec.Struct, array_like=True, gc=False):
+    engine: int
+    name: str
+    """Unique in the fleet."""
+    cache_tokens: int
+    speed: float = 1.0
+    """Step time is the cost model's divided by this. Service does not depend on it."""
+
+
+class Command(Message):
+    engine: int
+
+
+class Dispatch(Command):
+    attempt_id: int
+    """Unique in the shard, across epochs."""
+    tenant: str
+    program_id: str
+    call_id: str
+    attempt: int
+    """Counts the call's attempts from 1."""
+    prompt: bytes
+    prompt_tokens: int
+    sampling: Sampling
+    attained_service_us: int
+    """The priority key: reported work of the program, without this attempt."""
+    ceiling_us: int
+    """The engine does no work for this attempt beyond this much service."""
+    waited_s: float
+    """How long the call has been runnable without progress."""
+    is_streaming: bool = False
+    resumed_text: str = ""
+    """Output of lost attempts, which this attempt prefills and continues."""
+    resumed_tokens: int = 0
+    hints: tuple[float, ...] = ()
+    """Passed from the placement policy to the engine's policy."""
+
+
+class Grant(Command):
+    attempt_id: int
+    ceiling_us: int
+
+
+class SetService(Command):
+    """Replace `Dispatch.attained_service_us` after a sibling call has reported work."""
+
+    attempt_id: int
+    attained_service_us: int
+
+
+class Stream(Command):
+    """Report this attempt's output as it is generated."""
+
+    attempt_id: int
+
+
+class Abort(Command):
+    """Stop the attempt and report `Finished`."""
+
+    attempt_id: int
+
+
+class Acknowledge(Command):
+    """The attempt's `Finished` is committed, so the host can forget it."""
+
+    attempt_id: int
+
+
+class ReleaseContext(Command):
+    """The program no longer needs its cached contexts on this engine."""
+
+    tenant: str
+    program_id: str
+
+
+class Report(Message):
+    engine: int
+
+
+class Work(Report):
+    """Running totals of one attempt."""
+
+    attempt_id: int
+    service_us: int
+    prefill_tokens: int
+    decode_tokens: int
+    """Output tokens of this attempt, without `Dispatch.resumed_tokens`."""
+
+
+class Progress(Work):
+    text_offset: int
+    """Index of the first character of `text` in the whole output, resumed text included."""
+    text: str
+    needs_grant: bool = False
+    """Ask for a ceiling of `service_us + grant_us + prefill_us`."""
+    prefill_us: int = 0
+    """Work that must be granted at once, such as an uncached prefill."""
+
+
+class Finished(Work):
+    outcome: Literal["completed", "aborted", "failed", "lost"]
+    """`lost` charges the ceiling and retries the call. `failed` is final."""
+    text: str
+    """The whole output, resumed text included."""
+    output_segment: bytes
+    """The output as the next prompt holds it."""
+    finish_reason: str
+    """`stop`, `length` or `tool_calls`; for the outcomes `failed` and `lost`, the cause."""
+    cached_tokens: int
+    engine_s: float
+    queue_s: float
+    max_wait_s: float
+    """Includes `Dispatch.waited_s` in the wait for the first token."""
+    was_promoted: bool = False
+    tool_calls: bytes = b""
+    prompt_tokens: int | None = None
+    """A real server's own count."""
+
+
+class EngineStatus(Report):
+    """An engine's load, for placement and dashboards. The shard passes it to its policy unread."""
+
+    used_cache_tokens: int
+    running_count: int
+    waiting_count: int
+
+
+class EngineJoined(Message):
+    spec: EngineSpec
+
+
+class EngineDraining(Report):
+    """Dispatch no more calls to this engine. The owner answers with `Drained` once it is idle."""
+
+
+class Drained(Command):
+    """The engine has no open attempt and has left the shard."""
+
+
+class EngineFailed(Report):
+    """The engine has left the shard, and its open attempts are lost."""
+
+
+class Snapshot(Message):
+    specs: list[EngineSpec]
+    draining: list[int]
+    attempts: list[Progress | Finished]
+    """Every attempt that the host has received and the owner has not acknowledged."""
+
+
+EngineCommand = Dispatch | Grant | SetService | Stream | Abort | ReleaseContext
+EngineReport = Progress | Finished | EngineStatus
+HostCommand = EngineCommand | Acknowledge | Drained
+HostReport = EngineReport | EngineJoined | EngineDraining | EngineFailed | Snapshot
+
+
+class Hello(Message):
+    """Ask the shard's owner for a generation above `generation`."""
+
+    shard: int
+    host: str
+    incarnation: int
+    """Random per start of the host process."""
+    generation: int
+
+
+class CommandFrame(Message):
+    """Frame 0 of a generation attaches the host. An empty frame is a heartbeat."""
+
+    shard: int
+    incarnation: int
+    generation: int
+    number: int
+    echoed_sent_at: float | None
+    """`sent_at` of the last frame that the owner received. The host's lease counts from it."""
+    commands: list[HostCommand]
+
+
+class ReportFrame(Message):
+    shard: int
+    host: str
+    generation: int
+    number: int
+    sent_at: float
+    """On the host's own clock."""
+    reports: list[HostReport]

@@ -1,0 +1,16 @@
+"""Maps a program to its cell and shard. Stored data and SDKs depend on this mapping."""
+
+from xxhash import xxh3_64_intdigest
+
+
+def build_program_key(tenant: str, program_id: str) -> str:
+    """Join the two IDs. Neither can contain a control character, so the key is unambiguous."""
+    return f"{tenant}\x1f{program_id}"
+
+
+def locate_program(
+    tenant: str, program_id: str, cell_count: int, shard_count: int
+) -> tuple[int, int]:
+    """Return the index of the program's cell, and of its shard in that cell."""
+    key_hash = xxh3_64_intdigest(build_program_key(tenant, program_id).encode())
+    return (key_hash >> 32) % cell_count, (key_hash & 0xFFFFFFFF) % shard_count

@@ -1,0 +1,195 @@
+"""Authenticated connections that carry batches of messages.
+
+A frame is a 4-byte length and a msgpack array. Each side first sends a nonce and its fleet's
+layout, then an HMAC of both nonces under the cluster secret.
+"""
+
+import asyncio
+import hmac
+import logging
+import os
+import ssl
+from collections.abc import Callable
+from typing import Any, cast
+
+import msgspec
+
+MAX_FRAME_BYTES = 1 << 30
+MAX_HANDSHAKE_BYTES = 1024
+HANDSHAKE_TIMEOUT_S = 3.0
+NONCE_BYTES = 16
+
+logger = logging.getLogger(__name__)
+_encoder = msgspec.msgpack.Encoder()
+
+
+class HandshakeError(Exception):
+    """The peer has another secret, protocol version or layout."""
+
+
+class Credentials(msgspec.Struct, frozen=True):
+    secret: str
+    layout: str
+    """Both sides must state the same text."""
+    server_tls: ssl.SSLContext | None = None
+    client_tls: ssl.SSLContext | None = None
+
+
+class Connection(asyncio.Protocol):
+    """Messages that are sent in one iteration of the event loop share a frame."""
+
+    def __init__(
+        self,
+        credentials: Credentials,
+        decoder: msgspec.msgpack.Decoder[Any],
+        is_server: bool,
+        on_messages: Callable[["Connection", list[Any]], None],
+        on_close: Callable[["Connection"], None],
+        on_open: Callable[["Connection"], None],
+    ) -> None:
+        self._credentials = credentials
+        self._decoder = decoder
+        self._is_server = is_server
+        self._on_messages = on_messages
+        self._on_close = on_close
+        self._on_open = on_open
+        self._loop = asyncio.get_running_loop()
+        self._nonce = os.urandom(NONCE_BYTES)
+        self._peer_nonce: bytes | None = None
+        self._buffer = bytearray()
+        self._outbox: list[Any] = []
+        self.is_open = False
+        self.handshake_error: HandshakeError | None = None
+        self.handshake_ended = asyncio.Event()
+        self.silent_ticks = 0
+        """Reset whenever bytes arrive. The connection's owner raises it to detect a dead peer."""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.close)
+        self._write_frame(self._nonce + self._credentials.layout.encode())
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._handshake_timer.cancel()
+        self.handshake_ended.set()
+        if self.is_open:
+            self.is_open = False
+            self._on_close(self)
+
+    def data_received(self, data: bytes) -> None:
+        self.silent_ticks = 0
+        buffer = self._buffer
+        buffer += data
+        while len(buffer) >= 4 and not self._transport.is_closing():
+            end = 4 + int.from_bytes(buffer[:4])
+            if end > (MAX_FRAME_BYTES if self.is_open else MAX_HANDSHAKE_BYTES):
+                self._fail_handshake(f"peer sent a frame of {end} bytes, which is over the limit")
+            elif len(buffer) < end:
+                return
+            else:
+                frame = buffer[4:end]
+                del buffer[:end]
+                if self.is_open:
+                    self._on_messages(self, self._decoder.decode(frame))
+                else:
+                    self._continue_handshake(bytes(frame))
+
+    def send(self, message: Any) -> None:
+        """Queue `message`. It is dropped if the connection closes."""
+        if not self._outbox:
+            self._loop.call_soon(self.flush)
+        self._outbox.append(message)
+
+    def send_now(self, messages: list[Any]) -> None:
+        self._outbox += messages
+        self.flush()
+
+    def flush(self) -> None:
+        messages, self._outbox = self._outbox, []
+        if messages and not self._transport.is_closing():
+            self._write_frame(_encoder.encode(messages))
+
+    def close(self) -> None:
+        self._transport.abort()
+
+    def _write_frame(self, payload: bytes) -> None:
+        self._transport.write(len(payload).to_bytes(4) + payload)
+
+    def _sign(self, is_server: bool, nonces: bytes) -> bytes:
+        return hmac.digest(self._credentials.secret.encode(), bytes([is_server]) + nonces, "sha256")
+
+    def _continue_handshake(self, frame: bytes) -> None:
+        if self._peer_nonce is None:
+            self._peer_nonce, layout = frame[:NONCE_BYTES], frame[NONCE_BYTES:]
+            if layout != self._credentials.layout.encode():
+                self._fail_handshake(f"peer has {layout!r}, expected {self._credentials.layout!r}")
+            else:
+                self._write_frame(self._sign(self._is_server, self._peer_nonce + self._nonce))
+        elif hmac.compare_digest(
+            frame, self._sign(not self._is_server, self._nonce + self._peer_nonce)
+        ):
+            self._handshake_timer.cancel()
+            self.is_open = True
+            self.handshake_ended.set()
+            self._on_open(self)
+        else:
+            self._fail_handshake("peer has another cluster secret")
+
+    def _fail_handshake(self, reason: str) -> None:
+        self.handshake_error = HandshakeError(reason)
+        logger.warning("closing connection: %s", reason)
+        self._transport.close()
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or int(port) > 65535:
+        raise ValueError(f"address {address!r} is not HOST:PORT")
+    return host.strip("[]"), int(port)
+
+
+def _ignore(_connection: Connection) -> None:
+    pass
+
+
+async def connect(
+    address: str,
+    credentials: Credentials,
+    message_type: Any,
+    on_messages: Callable[[Connection, list[Any]], None],
+    on_close: Callable[[Connection], None],
+    on_open: Callable[[Connection], None] = _ignore,
+) -> Connection:
+    """Return an authenticated connection. Raises `OSError` or `HandshakeError`."""
+    decoder = msgspec.msgpack.Decoder(list[message_type])
+    async with asyncio.timeout(1.0):
+        _, connection = await asyncio.get_running_loop().create_connection(
+            lambda: Connection(credentials, decoder, False, on_messages, on_close, on_open),
+            *split_address(address),
+            ssl=credentials.client_tls,
+        )
+    try:
+        await connection.handshake_ended.wait()
+    except asyncio.CancelledError:
+        connection.close()
+        raise
+    if not connection.is_open:
+        raise connection.handshake_error or ConnectionError(f"{address} closed the connection")
+    return connection
+
+
+async def serve(
+    address: str,
+    credentials: Credentials,
+    message_type: Any,
+    on_messages: Callable[[Connection, list[Any]], None],
+    on_close: Callable[[Connection], None],
+    on_open: Callable[[Connection], None] = _ignore,
+) -> asyncio.Server:
+    decoder = msgspec.msgpack.Decoder(list[message_type])
+    return await asyncio.get_running_loop().create_server(
+        lambda: Connection(credentials, decoder, True, on_messages, on_close, on_open),
+        *split_address(address),
+        ssl=credentials.server_tls,
+        backlog=1024,
+    )

@@ -1,0 +1,32 @@
+"""Prompts as schedulers and simulated engines see them: a hash and a length per message.
+
+A prompt is the concatenation of its messages' 12-byte segments, so extending a prompt is `+` and
+a prefix test is `bytes.startswith`.
+"""
+
+import struct
+
+from xxhash import xxh3_64_intdigest
+
+BYTES_PER_TOKEN = 4
+SEGMENT_BYTES = 12
+_SEGMENT = struct.Struct("<QI")
+
+
+def pack_segment(content_hash: int, token_count: int) -> bytes:
+    return _SEGMENT.pack(content_hash, token_count)
+
+
+def build_segment(role: str, content: bytes) -> bytes:
+    """Return the segment of one message. A token is four bytes of `content`, rounded up."""
+    content_hash = xxh3_64_intdigest(content, xxh3_64_intdigest(role.encode()))
+    return _SEGMENT.pack(content_hash, -(-len(content) // BYTES_PER_TOKEN))
+
+
+def build_namespace_segment(tenant: str) -> bytes:
+    """Return a zero-token first segment, which keeps `tenant`'s cached prefixes private."""
+    return build_segment(f"namespace:{tenant}", b"")
+
+
+def count_tokens(segments: bytes) -> int:
+    return sum(memoryview(segments).cast("I")[2::3])

@@ -1,0 +1,48 @@
+"""Settings that the scheduler and engine cores share."""
+
+from typing import Annotated
+
+import msgspec
+
+PositiveInt = Annotated[int, msgspec.Meta(gt=0)]
+PositiveFloat = Annotated[float, msgspec.Meta(gt=0)]
+
+
+class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """A table of the configuration file."""
+
+
+class PolicySettings(Settings, frozen=True):
+    """Durations are in model seconds."""
+
+    name: str = "plas"
+    promotion_threshold_s: PositiveFloat = 120.0
+    progress_bound_s: PositiveFloat | None = None
+    grant_us: PositiveInt = 250_000
+    idle_timeout_s: PositiveFloat = 1000.0
+    """A program with no open call for this long leaves scheduler memory."""
+    parameters: dict[str, float | str] = {}
+    """Overrides of the named policy's own parameters."""
+
+    def get_progress_bound_s(self) -> float:
+        return self.progress_bound_s or 2 * self.promotion_threshold_s
+
+
+class Limits(Settings, frozen=True):
+    context_tokens: PositiveInt = 262_144
+    default_max_tokens: PositiveInt = 4096
+    body_bytes: PositiveInt = 8 * 1024 * 1024
+    dependencies_per_call: PositiveInt = 256
+    pending_calls_per_program: PositiveInt = 1024
+    concurrent_calls_per_program: PositiveInt = 64
+    """Further runnable calls of the program wait for one of these to end."""
+    live_programs_per_engine: PositiveInt = 400
+
+
+# Failure detectors, in wall seconds. A host suspends its engines before the owner retries their
+# calls, because each of the host's timeouts is shorter than the owner's.
+HEARTBEAT_INTERVAL_S = 0.25
+HOST_LEASE_S = 3.5
+HOST_TIMEOUT_S = 4.0
+DISCONNECTED_HOST_LEASE_S = 1.0
+DISCONNECTED_HOST_TIMEOUT_S = 1.5

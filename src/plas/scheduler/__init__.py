@@ -1,0 +1,1 @@
+"""The shard state machine and the server that drives it."""

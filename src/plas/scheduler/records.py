@@ -1,0 +1,74 @@
+"""The stored form of a program. The store keeps these as opaque msgpack values.
+
+They are part of the schema version: a new field goes last and has a default.
+"""
+
+import msgspec
+
+from plas.protocol.calls import CallStatus
+from plas.protocol.engines import Sampling
+
+
+class CallRecord(msgspec.Struct, array_like=True, gc=False):
+    """An open call."""
+
+    call_id: str
+    index: int
+    """Counts the program's admitted calls from 1, and keys the stored prompt text."""
+    body_hash: int
+    prompt_key: int
+    parent: str | None
+    includes_parent_output: bool
+    depends_on: tuple[str, ...]
+    segments: bytes
+    sampling: Sampling
+    admitted_at: float
+    cancel_reason: str | None = None
+    """Set if the call is cancelled as soon as its dependencies are final."""
+    attempt_count: int = 0
+    prefill_tokens: int = 0
+    text: str = ""
+    """The checkpoint: all output that the owner has received."""
+    output_tokens: int = 0
+
+
+class AttemptRecord(msgspec.Struct, array_like=True, gc=False):
+    attempt_id: int
+    call_id: str
+    host: str
+    incarnation: int
+    generation: int
+    engine: int
+    ceiling_us: int
+    resumed_tokens: int
+    service_us: int = 0
+    prefill_tokens: int = 0
+    decode_tokens: int = 0
+
+
+class ProgramRecord(msgspec.Struct, array_like=True, gc=False):
+    admitted_at: float
+    call_count: int
+    attained_service_us: int
+    settled_service_us: int
+    prefill_tokens: int
+    decode_tokens: int
+    delay_s: float
+    is_finished: bool
+    calls: list[CallRecord]
+    attempts: list[AttemptRecord]
+
+
+class CallSummary(msgspec.Struct, array_like=True, gc=False):
+    """What later calls need to know of a final call."""
+
+    call_id: str
+    index: int
+    sequence: int
+    status: CallStatus
+    body_hash: int
+    prompt_key: int
+    parent: str | None
+    includes_parent_output: bool
+    segments: bytes
+    output_segment: bytes

@@ -1,0 +1,101 @@
+"""A shard's in-memory state: programs, their open calls and attempts, and engines."""
+
+from typing import Any
+
+import msgspec
+
+from plas.protocol.calls import Wait
+from plas.protocol.engines import EngineSpec, EngineStatus
+from plas.scheduler.records import AttemptRecord, CallRecord
+
+
+class Waiter(msgspec.Struct, gc=False):
+    """The origin of a request."""
+
+    peer: int
+    request_id: int
+    wait: Wait = Wait.NONE
+
+
+class EngineHandle(msgspec.Struct, gc=False, eq=False):
+    """An engine as its shard's owner knows it."""
+
+    spec: EngineSpec
+    host: str
+    attempt_count: int = 0
+    is_draining: bool = False
+    status: EngineStatus | None = None
+    policy_state: Any = None
+
+
+class Program(msgspec.Struct, gc=False, eq=False):
+    key: str
+    tenant: str
+    program_id: str
+    admitted_at: float
+    last_active_at: float
+    call_count: int = 0
+    attained_service_us: int = 0
+    """Reported work of all attempts: the priority key."""
+    settled_service_us: int = 0
+    """Charges of closed attempts."""
+    prefill_tokens: int = 0
+    decode_tokens: int = 0
+    delay_s: float = 0.0
+    """How much longer its final calls took than they would have alone."""
+    is_finished: bool = False
+    is_deleted: bool = False
+    is_live: bool = False
+    """Whether the policy knows it. A program that was loaded only to be read is not live."""
+    open_calls: dict[str, "OpenCall"] = {}
+    attempts: dict[int, "Attempt"] = {}
+    """Open attempts by ID. The attempt of a cancelled call stays open until its engine reports."""
+    history: dict[str, bytes] = {}
+    """The encoded `CallSummary` of each final call, in sequence order."""
+    last_context: tuple[str, bytes] | None = None
+    """Call ID, and prompt with output, of the call that completed last."""
+    scheduled_count: int = 0
+    """Calls that the policy has queued or bound."""
+    deferred_calls: list["OpenCall"] | None = None
+    """Runnable calls beyond the limit on concurrent calls."""
+    undelivered_call_ids: list[str] | None = None
+    """Recent calls that became final while no client waited for them."""
+    result_waiters: list[tuple[Waiter, int, int]] | None = None
+    """Each waiter for results, with its `after_sequence` and `limit`."""
+    policy_state: Any = None
+
+
+class OpenCall(msgspec.Struct, gc=False, eq=False):
+    """An admitted call that is not final."""
+
+    program: Program
+    record: CallRecord
+    prompt: bytes = b""
+    """The whole prompt. It is set, with `prompt_tokens`, when the call becomes runnable."""
+    prompt_tokens: int = 0
+    parent_tokens: int = 0
+    """How many of `prompt_tokens` come from an earlier call of the program."""
+    runnable_at: float = 0.0
+    wait_started_at: float = 0.0
+    """When the call became runnable or was last known to make progress."""
+    queued_at: float | None = None
+    """When the policy received the call, while the call is in the policy's queue."""
+    shard_queue_s: float = 0.0
+    blocker_count: int = 0
+    """Dependencies that are not final."""
+    dependents: list["OpenCall"] | None = None
+    attempt: "Attempt | None" = None
+    waiters: list[Waiter] | None = None
+    is_streaming: bool = False
+    policy_state: Any = None
+
+
+class Attempt(msgspec.Struct, gc=False, eq=False):
+    call: OpenCall | None
+    """None once the call is final and the attempt waits only for settlement."""
+    program: Program
+    record: AttemptRecord
+    engine: EngineHandle | None = None
+    """None after a takeover, until the host's snapshot arrives."""
+    scheduled_call: OpenCall | None = None
+    """The call that the policy counts as bound to `engine`."""
