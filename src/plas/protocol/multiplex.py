@@ -1,0 +1,36 @@
+"""The native HTTP API over one connection, with many requests in flight.
+
+A client sends `GET /v1/multiplex` with `Connection: Upgrade`, `Upgrade: plas-multiplex` and its
+`Authorization` header, and waits for status 101. From then on both sides send frames: a 4-byte
+big-endian length and a msgpack array of `Request`s or of `Response`s. Responses come in any order.
+The gateway answers an empty array with a frame at once, by which the client detects a dead peer.
+"""
+
+import msgspec
+
+MULTIPLEX_PATH = "/v1/multiplex"
+MULTIPLEX_PROTOCOL = "plas-multiplex"
+
+
+class Request(msgspec.Struct, array_like=True, gc=False):
+    request_id: int
+    """Unique on its connection."""
+    method: str
+    target: str
+    """Path and query, percent-encoded as in HTTP."""
+    tenant: str
+    """The value of `X-Tenant-Id`, or empty."""
+    body: bytes
+
+
+class Response(msgspec.Struct, array_like=True, gc=False):
+    request_id: int
+    status: int
+    body: bytes
+    retry_after_ms: int = 0
+    """The value of the `retry-after-ms` header, in wall time."""
+
+
+def encode_frame(messages: list[Request] | list[Response]) -> bytes:
+    payload = msgspec.msgpack.encode(messages)
+    return len(payload).to_bytes(4) + payload
