@@ -1,0 +1,146 @@
+"""The history file: what clients sent and got back, as JSON Lines. It is the input of `plas check`.
+
+Each process writes its own file, and the checker merges any number of them. Times are Unix
+seconds on the writer's clock, so all events of one program must come from one machine.
+"""
+
+from collections.abc import Iterator
+from pathlib import Path
+from types import TracebackType
+from typing import Self
+
+import msgspec
+from xxhash import xxh3_64_hexdigest
+
+from plas.cluster.config import ConfigError
+
+
+class Record(msgspec.Struct, tag=True, omit_defaults=True, gc=False):
+    pass
+
+
+class Bounds(Record):
+    """The cluster's settings, from `GET /v1/cluster`. At least one file must have this record."""
+
+    time_scale: float
+    progress_bound_s: float
+    grant_us: int
+
+
+class Outage(Record):
+    """An injected fault, from its start until the cluster served again."""
+
+    kind: str
+    target: str
+    started_at: float
+    ended_at: float
+    may_lose_attempts: bool = True
+    """False if the fault leaves every engine running and connected, so that no call may rerun."""
+    truncates_ledger: bool = False
+    """True for a power loss or a lost disk of an engine host."""
+
+
+class Event(Record):
+    at: float
+    """For `Submitted`, taken before the request is sent; otherwise after the reply arrives."""
+    tenant: str
+    program_id: str
+
+
+class CallEvent(Event):
+    call_id: str
+
+
+class Submitted(CallEvent):
+    """Written before a call is first sent. Resubmissions need no record."""
+
+    depends_on: tuple[str, ...] = ()
+    """Includes the parent."""
+
+
+class Pending(CallEvent):
+    """A 202 reply: the call is durably admitted and has `output_tokens` so far."""
+
+    output_tokens: int = 0
+
+
+class Result(CallEvent):
+    """A final call: the first reply, or that of a resubmission, a `GET` or a page of results."""
+
+    status: str
+    digest: str
+    """`compute_digest` of the output's content."""
+    output_tokens: int
+    sequence: int = 0
+    """0 if the API does not report it."""
+
+
+class Streamed(CallEvent):
+    """One stream of a call has ended."""
+
+    digest: str
+    """`compute_digest` of the concatenated text of the stream's events."""
+    is_complete: bool
+    """Whether the stream ended with its final event, which acknowledges the text as the result."""
+
+
+class Failure(CallEvent):
+    """A definite error reply, such as 404, 422 or 429. A 503 or a timeout needs no record."""
+
+    http_status: int
+
+
+class Total(Event):
+    """A reply to `GET /v1/programs/{program_id}`. A 404 is recorded with `service_us` 0."""
+
+    sent_at: float
+    service_us: int
+
+
+AnyEvent = Submitted | Pending | Result | Streamed | Failure | Total
+AnyRecord = Bounds | Outage | AnyEvent
+
+
+def compute_digest(text: str) -> str:
+    return xxh3_64_hexdigest(text.encode())
+
+
+class HistoryWriter:
+    """Writes records to `path` through a buffer, replacing an existing file."""
+
+    def __init__(self, path: Path) -> None:
+        try:
+            self._file = path.open("wb", buffering=1 << 18)
+        except OSError as error:
+            raise ConfigError(f"cannot write history file {path}: {error}") from error
+        self._encode = msgspec.json.Encoder().encode
+
+    def write(self, record: AnyRecord) -> None:
+        self._file.write(self._encode(record) + b"\n")
+
+    def close(self) -> None:
+        self._file.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self,
+        error_type: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        self.close()
+
+
+def read_history(path: Path) -> Iterator[AnyRecord]:
+    decode = msgspec.json.Decoder(AnyRecord).decode
+    line_number = 0
+    try:
+        with path.open("rb") as file:
+            for line_number, line in enumerate(file, 1):  # noqa: B007
+                yield decode(line)
+    except OSError as error:
+        raise ConfigError(f"cannot read history file {path}: {error}") from error
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise ConfigError(f"history file {path}, line {line_number}: {error}") from error
