@@ -1,0 +1,7 @@
+"""Entry point of `python -m plas`."""
+
+import sys
+
+from plas.cli.main import main
+
+sys.exit(main())

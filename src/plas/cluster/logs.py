@@ -1,0 +1,34 @@
+"""Structured logs: one JSON object per line on standard error.
+
+Callers log IDs and counts, never prompt or output text. Keys of `extra` become fields.
+"""
+
+import json
+import logging
+from datetime import UTC, datetime
+
+_STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message", "asctime"}
+
+
+class JsonFormatter(logging.Formatter):
+    def format(self, record: logging.LogRecord) -> str:
+        fields = {
+            "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
+            "level": record.levelname.lower(),
+            "logger": record.name,
+            "pid": record.process,
+            "message": record.getMessage(),
+        }
+        fields |= {key: getattr(record, key) for key in vars(record).keys() - _STANDARD_ATTRIBUTES}
+        if record.exc_info:
+            fields["exception"] = self.formatException(record.exc_info)
+        return json.dumps(fields, default=str)
+
+
+def configure_logging(level: str) -> None:
+    """Apply `level` to this package. Libraries log only warnings, since they log each request."""
+    handler = logging.StreamHandler()
+    handler.setFormatter(JsonFormatter())
+    logging.basicConfig(handlers=[handler], level=logging.WARNING)
+    logging.getLogger("plas").setLevel(level.upper())
+    logging.captureWarnings(True)
