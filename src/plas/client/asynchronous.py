@@ -1,0 +1,128 @@
+"""The asyncio client."""
+
+import copy
+import os
+import ssl
+from collections.abc import Sequence
+from typing import Self
+from urllib.parse import quote
+
+import msgspec
+
+from plas.client.connection import parse_endpoint
+from plas.client.errors import ApiError
+from plas.client.models import Call, CallRequest, ClusterInfo, Program, ResultPage
+from plas.client.router import Router
+
+DEFAULT_URL = "http://127.0.0.1:8000"
+POLL_WAIT_S = 30.0
+
+_encode_json = msgspec.json.Encoder().encode
+_decode_call = msgspec.json.Decoder(Call).decode
+_decode_program = msgspec.json.Decoder(Program).decode
+
+
+def _quote_id(identifier: str) -> str:
+    is_plain = identifier.isascii() and identifier.replace("-", "").isalnum()
+    return identifier if is_plain else quote(identifier, safe="")
+
+
+class AsyncClient:
+    """A client of the native API that resubmits until it has a definite answer.
+
+    `urls` are gateways of one fleet, in order of preference. `api_key` defaults to the environment
+    variable `PLAS_API_KEY`. `tenant` applies only while authentication is off. A request raises
+    `UnavailableError` after `retry_timeout_s` without a gateway, or with nothing but status 503.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str] = DEFAULT_URL,
+        *,
+        api_key: str | None = None,
+        tenant: str | None = None,
+        retry_timeout_s: float = 60.0,
+        tls_context: ssl.SSLContext | None = None,
+    ) -> None:
+        endpoints = [parse_endpoint(url) for url in ([urls] if isinstance(urls, str) else urls)]
+        if not endpoints:
+            raise ValueError("urls is empty")
+        api_key = api_key or os.environ.get("PLAS_API_KEY")
+        if api_key and not api_key.isprintable():
+            raise ValueError("api_key contains a control character")
+        self._router = Router(endpoints, api_key, tls_context, retry_timeout_s)
+        self._tenant = tenant or ""
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Close the connections. Admitted calls continue on the cluster."""
+        await self._router.close()
+
+    def with_tenant(self, tenant: str) -> Self:
+        """Return a client for `tenant` that shares this client's connections."""
+        client = copy.copy(self)
+        client._tenant = tenant
+        return client
+
+    async def submit_call(
+        self, program_id: str, call_id: str, request: CallRequest, wait_s: float = 0.0
+    ) -> Call:
+        """Return the call once it is final, or once it is admitted and `wait_s` has passed."""
+        path = f"/calls/{_quote_id(call_id)}?wait_s={wait_s:g}"
+        return _decode_call(await self._request("PUT", program_id, path, _encode_json(request)))
+
+    async def run_call(self, program_id: str, call_id: str, request: CallRequest) -> Call:
+        """Submit a call and return it once it is final."""
+        call = await self.submit_call(program_id, call_id, request, POLL_WAIT_S)
+        return call if call.is_final else await self.wait_for_call(program_id, call_id)
+
+    async def get_call(self, program_id: str, call_id: str, wait_s: float = 0.0) -> Call:
+        path = f"/calls/{_quote_id(call_id)}?wait_s={wait_s:g}"
+        return _decode_call(await self._request("GET", program_id, path))
+
+    async def wait_for_call(self, program_id: str, call_id: str) -> Call:
+        """Return an admitted call once it is final."""
+        while not (call := await self.get_call(program_id, call_id, POLL_WAIT_S)).is_final:
+            pass
+        return call
+
+    async def cancel_call(self, program_id: str, call_id: str) -> Call:
+        """Cancel a call and its dependents. A call that is already final does not change."""
+        path = f"/calls/{_quote_id(call_id)}/cancel"
+        return _decode_call(await self._request("POST", program_id, path))
+
+    async def get_results(self, program_id: str, after: int = 0, wait_s: float = 0.0) -> list[Call]:
+        """Return one page of the final calls whose sequence number exceeds `after`, in order."""
+        body = await self._request("GET", program_id, f"/results?after={after}&wait_s={wait_s:g}")
+        return msgspec.json.decode(body, type=ResultPage).results
+
+    async def get_program(self, program_id: str) -> Program:
+        return _decode_program(await self._request("GET", program_id, ""))
+
+    async def finish_program(self, program_id: str) -> Program:
+        """Refuse further calls and free the program's cache. Its results stay."""
+        return _decode_program(await self._request("POST", program_id, "/finish"))
+
+    async def delete_program(self, program_id: str) -> None:
+        """Cancel unfinished calls and delete the content. Deleting twice is not an error."""
+        try:
+            await self._request("DELETE", program_id, "")
+        except ApiError as error:
+            if error.status != 410:  # A resubmission finds the program deleted.
+                raise
+
+    async def get_cluster(self) -> ClusterInfo:
+        return await self._router.get_cluster()
+
+    async def _request(self, method: str, program_id: str, path: str, body: bytes = b"") -> bytes:
+        router = self._router
+        if not router.cell_channels:
+            await router.discover_cells()
+        target = f"/v1/programs/{_quote_id(program_id)}{path}"
+        channel = router.select_channel(self._tenant, program_id)
+        return await router.request(channel, method, target, self._tenant, body)

@@ -1,0 +1,100 @@
+"""Sends each request to its program's cell, and resubmits it while its outcome is unknown."""
+
+import asyncio
+import random
+import ssl
+import time
+
+import msgspec
+
+from plas.client.channel import Channel
+from plas.client.connection import Endpoint, parse_endpoint
+from plas.client.errors import PlasError, UnavailableError, build_api_error
+from plas.client.models import ClusterInfo
+from plas.protocol.routing import locate_program
+
+MIN_RETRY_DELAY_S = 0.05
+
+
+class Router:
+    """The channels of a client: one to the given gateways, and one to each cell of a fleet."""
+
+    def __init__(
+        self,
+        endpoints: list[Endpoint],
+        api_key: str | None,
+        tls_context: ssl.SSLContext | None,
+        retry_timeout_s: float,
+    ) -> None:
+        self.cell_channels: list[Channel] = []
+        self._endpoints = endpoints
+        self._api_key = api_key
+        self._tls_context = tls_context
+        self._retry_timeout_s = retry_timeout_s
+        self._channels: dict[tuple[Endpoint, ...], Channel] = {}
+        self._discovery: asyncio.Task[None] | None = None
+        self._is_closed = False
+
+    async def close(self) -> None:
+        self._is_closed = True
+        for channel in self._channels.values():
+            await channel.close()
+
+    async def request(
+        self, channel: Channel, method: str, target: str, tenant: str, body: bytes
+    ) -> bytes:
+        """Return the body of a successful response, and resubmit while the outcome is unknown."""
+        deadline = None
+        while not self._is_closed:
+            response = await channel.send(method, target, tenant, body)
+            if response.status < 300:
+                return response.body
+            error = build_api_error(response.status, response.body, response.retry_after_ms / 1000)
+            if response.status != 503:
+                raise error
+            deadline = deadline or time.monotonic() + self._retry_timeout_s
+            if time.monotonic() >= deadline:
+                raise UnavailableError(
+                    f"{method} {target} failed for {self._retry_timeout_s:g} s ({error})"
+                )
+            await asyncio.sleep(max(error.retry_after_s, MIN_RETRY_DELAY_S))
+        raise PlasError("the client is closed")
+
+    async def get_cluster(self) -> ClusterInfo:
+        body = await self.request(self._get_channel(self._endpoints), "GET", "/v1/cluster", "", b"")
+        return msgspec.json.decode(body, type=ClusterInfo)
+
+    async def discover_cells(self) -> None:
+        """Fill `cell_channels`. Concurrent callers share one request."""
+        if self._discovery is None or self._discovery.done():
+            self._discovery = asyncio.create_task(self._load_cells())
+        await asyncio.shield(self._discovery)
+
+    def select_channel(self, tenant: str, program_id: str) -> Channel:
+        cell_count = len(self.cell_channels)
+        if cell_count == 1:
+            return self.cell_channels[0]
+        if self._cluster.auth_enabled or not tenant:
+            tenant = self._cluster.tenant
+        return self.cell_channels[locate_program(tenant, program_id, cell_count, 1)[0]]
+
+    async def _load_cells(self) -> None:
+        self._cluster = await self.get_cluster()
+        if len(self._cluster.cells) <= 1:
+            self.cell_channels = [self._get_channel(self._endpoints)]
+            return
+        requires_tls = self._endpoints[0].uses_tls
+        for cell in self._cluster.cells:
+            endpoints = [parse_endpoint(url) for url in cell.gateways]
+            endpoints = [item for item in endpoints if item.uses_tls or not requires_tls]
+            random.shuffle(endpoints)
+            # Any gateway forwards, so the given ones serve a cell whose own are unreachable.
+            self.cell_channels.append(self._get_channel(endpoints + self._endpoints))
+
+    def _get_channel(self, endpoints: list[Endpoint]) -> Channel:
+        key = tuple(dict.fromkeys(endpoints))
+        if key not in self._channels:
+            self._channels[key] = Channel(
+                list(key), self._api_key, self._tls_context, self._retry_timeout_s
+            )
+        return self._channels[key]
