@@ -35,6 +35,7 @@ class Wait(IntEnum):
     NONE = 0  # One `CallState`, final or not.
     FINAL = 1  # One final `CallState`.
     STREAM = 2  # A `CallState`; unless it is final, `TextDelta`s from offset 0, then a final one.
+    CURRENT_AND_FINAL = 3  # Like STREAM, without the `TextDelta`s.
 
 
 class Request(Message):

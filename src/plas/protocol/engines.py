@@ -22,6 +22,8 @@ class Sampling(msgspec.Struct, array_like=True, gc=False):
     ignore_eos: bool = False
     options: bytes = b""
     """A JSON object of further chat completions parameters, or empty."""
+    simulated_tool_calls: bytes = b""
+    """If not empty, a simulated engine completes the call with these `Finished.tool_calls`."""
 
 
 class EngineSpec(msgspec.Struct, array_like=True, gc=False):

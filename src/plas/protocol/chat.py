@@ -1,0 +1,81 @@
+"""Messages in chat completions format, and their segments.
+
+Gateways and engines share this mapping, so an assistant message that echoes an output has the
+segment under which the engine cached that output.
+"""
+
+from typing import Annotated, Any, Literal
+
+import msgspec
+from xxhash import xxh3_64_digest
+
+from plas.protocol.segments import BYTES_PER_TOKEN, build_segment
+
+TOOLS_ROLE = "tools"
+"""The role of a message whose content is the tool definitions. The last one of a prompt applies."""
+MEDIA_PART_TOKENS = 1024
+"""The assumed cost of an image, audio or file part, which its encoded size does not predict."""
+
+
+class FunctionCall(msgspec.Struct, gc=False):
+    name: str
+    arguments: str = "{}"
+
+
+class ToolCall(msgspec.Struct, gc=False):
+    id: str
+    function: FunctionCall
+    type: Literal["function"] = "function"
+
+
+class ChatMessage(msgspec.Struct, gc=False, omit_defaults=True):
+    role: Annotated[str, msgspec.Meta(min_length=1, max_length=32)]
+    content: str | list[dict[str, Any]] | None = None
+    tool_calls: list[ToolCall] | None = None
+    tool_call_id: str | None = None
+    name: str | None = None
+    reasoning_content: str | None = None
+
+
+_tool_calls_decoder = msgspec.json.Decoder(list[ToolCall])
+_canonical_encoder = msgspec.json.Encoder(order="sorted")
+
+
+def decode_tool_calls(tool_calls: bytes) -> list[ToolCall]:
+    return _tool_calls_decoder.decode(tool_calls) if tool_calls else []
+
+
+def build_message_segment(message: ChatMessage) -> bytes:
+    content = message.content
+    if isinstance(content, str):
+        data = content.encode()
+    elif message.role == TOOLS_ROLE:
+        data = _canonical_encoder.encode(content)
+    else:
+        data = b"".join(map(_encode_part, content or ()))
+    if message.tool_calls:
+        data += b"".join(map(_encode_tool_call, message.tool_calls))
+    return build_segment(message.role, data)
+
+
+def build_output_segment(text: str, tool_calls: bytes = b"") -> bytes:
+    """Return `Finished.output_segment` for the `text` and `tool_calls` of that report."""
+    return build_message_segment(ChatMessage("assistant", text, decode_tool_calls(tool_calls)))
+
+
+def _encode_part(part: dict[str, Any]) -> bytes:
+    text = part.get("text")
+    if isinstance(text, str):
+        return text.encode()
+    digest = xxh3_64_digest(_canonical_encoder.encode(part))
+    return digest * (MEDIA_PART_TOKENS * BYTES_PER_TOKEN // len(digest))
+
+
+def _encode_tool_call(tool_call: ToolCall) -> bytes:
+    # Clients parse the arguments and serialize them again, so spacing and key order can change.
+    function = tool_call.function
+    try:
+        arguments = _canonical_encoder.encode(msgspec.json.decode(function.arguments))
+    except (msgspec.DecodeError, RecursionError):
+        arguments = function.arguments.encode()
+    return function.name.encode() + arguments
