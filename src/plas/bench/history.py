@@ -4,15 +4,17 @@ Each process writes its own file, and the checker merges any number of them. Tim
 seconds on the writer's clock, so all events of one program must come from one machine.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from types import TracebackType
-from typing import Self
+from typing import Self, TypeVar
 
 import msgspec
 from xxhash import xxh3_64_hexdigest
 
 from plas.cluster.config import ConfigError
+
+T = TypeVar("T")
 
 
 class Record(msgspec.Struct, tag=True, omit_defaults=True, gc=False):
@@ -34,8 +36,8 @@ class Outage(Record):
     target: str
     started_at: float
     ended_at: float
-    may_lose_attempts: bool = True
-    """False if the fault leaves every engine running and connected, so that no call may rerun."""
+    lost_engine_prefixes: tuple[str, ...] = ()
+    """Calls may rerun only if the name of their engine starts with one of these."""
     truncates_ledger: bool = False
     """True for a power loss or a lost disk of an engine host."""
 
@@ -73,6 +75,8 @@ class Result(CallEvent):
     output_tokens: int
     sequence: int = 0
     """0 if the API does not report it."""
+    prompt_tokens: int = 0
+    """Bounds the grant of a lost attempt. One result of a call needs it."""
 
 
 class Streamed(CallEvent):
@@ -133,14 +137,19 @@ class HistoryWriter:
         self.close()
 
 
-def read_history(path: Path) -> Iterator[AnyRecord]:
-    decode = msgspec.json.Decoder(AnyRecord).decode
-    line_number = 0
+def read_json_lines(path: Path, decode: Callable[[bytes], T]) -> Iterator[T]:
+    """Yield each decoded line. A last line that a crash has cut short is skipped."""
     try:
         with path.open("rb") as file:
-            for line_number, line in enumerate(file, 1):  # noqa: B007
-                yield decode(line)
+            for line_number, line in enumerate(file, 1):
+                try:
+                    yield decode(line)
+                except (msgspec.DecodeError, UnicodeError) as error:
+                    if line.endswith(b"\n"):
+                        raise ConfigError(f"{path}, line {line_number}: {error}") from error
     except OSError as error:
-        raise ConfigError(f"cannot read history file {path}: {error}") from error
-    except (msgspec.DecodeError, UnicodeError) as error:
-        raise ConfigError(f"history file {path}, line {line_number}: {error}") from error
+        raise ConfigError(f"cannot read {path}: {error}") from error
+
+
+def read_history(path: Path) -> Iterator[AnyRecord]:
+    return read_json_lines(path, msgspec.json.Decoder(AnyRecord).decode)
