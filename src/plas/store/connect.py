@@ -1,0 +1,30 @@
+"""Chooses a cell's back end by the scheme of its store URL."""
+
+from plas.cluster.config import ClusterConfig, ConfigError
+from plas.cluster.security import build_credentials
+from plas.protocol.rpc import split_address
+from plas.store.interface import Store
+from plas.store.sqlite_client import SqliteClient
+
+SQLITE_SCHEME = "sqlite://"
+
+
+def get_sqlite_address(config: ClusterConfig, cell: int) -> str:
+    """Return the `HOST:PORT` in the cell's `sqlite://` URL."""
+    url = config.cells[cell].store
+    if not url.startswith(SQLITE_SCHEME):
+        raise ConfigError(
+            f"`store` of cell {cell} has the scheme {url.partition(':')[0]!r}, "
+            f"expected {SQLITE_SCHEME}HOST:PORT"
+        )
+    address = url.removeprefix(SQLITE_SCHEME)
+    try:
+        split_address(address)
+    except ValueError as error:
+        raise ConfigError(f"`store` of cell {cell}: {error}") from error
+    return address
+
+
+def create_store(config: ClusterConfig, cell: int) -> Store:
+    """Return the cell's store. It connects on first use."""
+    return SqliteClient(get_sqlite_address(config, cell), build_credentials(config, cell))

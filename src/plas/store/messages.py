@@ -1,0 +1,62 @@
+"""Messages between schedulers and the `plas store` process that serves SQLite."""
+
+import msgspec
+
+from plas.protocol.base import Message
+from plas.protocol.wire import Ping
+from plas.store.interface import Acquisition, Batch, Layout, Membership, Outcome, SchedulerRow
+
+
+class Open(Message):
+    layout: Layout
+
+
+class Commit(Message):
+    batches: list[Batch]
+
+
+class SendHeartbeat(Message):
+    scheduler: SchedulerRow
+
+
+class RemoveScheduler(Message):
+    name: str
+    incarnation: int
+
+
+class AcquireShard(Message):
+    shard: int
+    epoch: int
+    incarnation: int
+
+
+class ReleaseShard(Message):
+    shard: int
+    epoch: int
+
+
+Operation = Open | Commit | SendHeartbeat | RemoveScheduler | AcquireShard | ReleaseShard
+
+
+class Request(Message):
+    request_id: int
+    operation: Operation
+
+
+class Success(Message):
+    """Only the field that belongs to the operation is filled."""
+
+    request_id: int
+    outcomes: list[Outcome] = msgspec.field(default_factory=list)
+    membership: Membership | None = None
+    acquisition: Acquisition | None = None
+
+
+class Failure(Message):
+    request_id: int
+    message: str
+    is_refusal: bool
+
+
+ToStore = Request | Ping
+FromStore = Success | Failure | Ping
