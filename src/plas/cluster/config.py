@@ -24,6 +24,23 @@ class AuthSettings(Settings, frozen=True):
     operator_keys: list[str] = []
 
 
+class GatewaySettings(Settings, frozen=True):
+    """Limits of one gateway process. Durations are in wall seconds."""
+
+    outcome_timeout_s: PositiveFloat = 30.0
+    """A request that no shard owner confirms for this long gets 503. Spans a store failover."""
+    keep_alive_interval_s: PositiveFloat = 10.0
+    drain_timeout_s: PositiveFloat = 20.0
+    transfer_timeout_s: PositiveInt = 60
+    """For a client to send one request, or to resume reading a response."""
+    idle_timeout_s: PositiveInt = 300
+    connection_count: PositiveInt | None = None
+    """Nine tenths of the limit on file descriptors if unset."""
+    pending_request_count: PositiveInt = 200_000
+    buffered_bytes: PositiveInt = 1024 * 1024 * 1024
+    """Applies to incomplete uploads, and separately to requests that are kept for a resend."""
+
+
 class CellSettings(Settings, frozen=True):
     store: str
     """`sqlite://HOST:PORT` for a `plas store` process, or a PostgreSQL URL."""
@@ -46,6 +63,7 @@ class ClusterConfig(Settings, frozen=True):
     limits: Limits = Limits()
     auth: AuthSettings = AuthSettings()
     tls: TlsSettings | None = None
+    gateway: GatewaySettings = GatewaySettings()
 
 
 def load_config(path: Path) -> ClusterConfig:

@@ -1,0 +1,1 @@
+"""An HTTP/1.1 server for gateways and standalone engines."""

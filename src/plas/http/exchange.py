@@ -1,0 +1,110 @@
+"""One request and its response, as handlers see them."""
+
+import asyncio
+import math
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+from urllib.parse import unquote_plus
+
+import msgspec
+
+JSON = b"application/json"
+MAX_RETRY_AFTER_S = 60.0
+
+_ERROR_TYPES = {
+    401: "authentication_error",
+    403: "permission_error",
+    404: "not_found_error",
+    410: "not_found_error",
+    413: "request_too_large",
+    429: "rate_limit_error",
+    503: "overloaded_error",
+}
+
+
+class ErrorDetail(msgspec.Struct, gc=False):
+    type: str
+    code: str
+    message: str
+
+
+class ErrorResponse(msgspec.Struct, gc=False):
+    error: ErrorDetail
+
+
+class HttpError(Exception):
+    """A handler raises this to answer with an error. `retry_after_s` is in wall seconds."""
+
+    def __init__(
+        self, status: int, code: str, message: str, retry_after_s: float = 0.0, headers: bytes = b""
+    ) -> None:
+        super().__init__(message)
+        self.status = status
+        self.code = code
+        self.message = message
+        self.retry_after_ms = math.ceil(min(retry_after_s, MAX_RETRY_AFTER_S) * 1000)
+        self.headers = headers
+
+    def build_detail(self) -> ErrorDetail:
+        default_type = "api_error" if self.status >= 500 else "invalid_request_error"
+        return ErrorDetail(_ERROR_TYPES.get(self.status, default_type), self.code, self.message)
+
+
+class Exchange(ABC):
+    """After the response has ended or the client has left, every output method does nothing."""
+
+    __slots__ = ("body", "headers", "method", "on_disconnect", "path", "query", "route")
+
+    def __init__(self, method: str, target: str, headers: dict[bytes, bytes], body: bytes) -> None:
+        self.method = method
+        self.path, _, self.query = target.partition("?")
+        self.headers = headers
+        """Names are in lowercase. Emptied, like `body`, when a synchronous handler returns."""
+        self.body = body
+        self.route = "unmatched"
+        """The template of the route that matched, a label of bounded cardinality."""
+        self.on_disconnect: Callable[[], object] | None = None
+        """Called if the client leaves before the response has ended."""
+
+    def get_query(self, name: str) -> str | None:
+        for parameter in self.query.split("&"):
+            key, _, value = parameter.partition("=")
+            if key == name:
+                return unquote_plus(value) if "%" in value or "+" in value else value
+        return None
+
+    @abstractmethod
+    def respond(
+        self, status: int, body: bytes, content_type: bytes = JSON, headers: bytes = b""
+    ) -> None:
+        """`headers` is zero or more lines, each ending in CRLF."""
+
+    def respond_with_error(self, error: HttpError, body: bytes, headers: bytes = b"") -> None:
+        headers += error.headers
+        if error.retry_after_ms:
+            retry_after = (math.ceil(error.retry_after_ms / 1000), error.retry_after_ms)
+            headers += b"Retry-After: %d\r\nretry-after-ms: %d\r\n" % retry_after
+        self.respond(error.status, body, JSON, headers)
+
+    @abstractmethod
+    def start_stream(self, headers: bytes = b"") -> None:
+        """Start a response of server-sent events with status 200."""
+
+    @abstractmethod
+    def write(self, data: bytes) -> None: ...
+
+    @abstractmethod
+    def end_stream(self, data: bytes = b"") -> None: ...
+
+    @abstractmethod
+    def upgrade(self, name: str, protocol: asyncio.Protocol) -> None:
+        """Answer 101 and pass the connection to `protocol`. Raises `HttpError` if not requested."""
+
+    def notify_disconnect(self) -> None:
+        callback, self.on_disconnect = self.on_disconnect, None
+        if callback is not None:
+            callback()
+
+
+def send_error(exchange: Exchange, error: HttpError) -> None:
+    exchange.respond_with_error(error, msgspec.json.encode(ErrorResponse(error.build_detail())))

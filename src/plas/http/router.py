@@ -1,0 +1,86 @@
+"""Maps methods and paths to handlers, and handlers' exceptions to responses."""
+
+import asyncio
+import logging
+import re
+from collections.abc import Callable, Coroutine
+from typing import Any
+from urllib.parse import unquote
+
+from plas.http.exchange import Exchange, HttpError, send_error
+
+Handler = Callable[..., Coroutine[Any, Any, None] | None]
+ErrorSender = Callable[[Exchange, HttpError], None]
+
+logger = logging.getLogger(__name__)
+
+
+class Router:
+    def __init__(self, send_error: ErrorSender = send_error) -> None:
+        self._send_error = send_error
+        self._routes: dict[str, list[tuple[re.Pattern[str], str, Handler]]] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def add(self, method: str, template: str, handler: Handler) -> None:
+        """`handler` gets the exchange, then the value of each `{parameter}` in `template`.
+
+        A coroutine is cancelled if the client leaves.
+        """
+        pattern = re.compile("([^/]+)".join(map(re.escape, re.split(r"\{\w+\}", template))))
+        self._routes.setdefault(method, []).append((pattern, template, handler))
+
+    def dispatch(self, exchange: Exchange) -> None:
+        try:
+            coroutine = self._call_handler(exchange)
+        except Exception as error:
+            self._report_exception(exchange, error)
+            return
+        if coroutine is None:
+            # A response can wait for minutes, and the request is most of its memory.
+            exchange.body = b""
+            exchange.headers = {}
+        else:
+            task = asyncio.create_task(coroutine)
+            self._tasks.add(task)
+            task.add_done_callback(lambda _: self._finish_task(exchange, task))
+            exchange.on_disconnect = task.cancel
+
+    def _call_handler(self, exchange: Exchange) -> Coroutine[Any, Any, None] | None:
+        path = exchange.path
+        for pattern, template, handler in self._routes.get(exchange.method, ()):
+            if match := pattern.fullmatch(path):
+                exchange.route = template
+                if "%" in path:
+                    return handler(exchange, *map(_decode_parameter, match.groups()))
+                return handler(exchange, *match.groups())
+        allowed_methods = ", ".join(
+            method
+            for method, routes in self._routes.items()
+            if any(pattern.fullmatch(path) for pattern, _, _ in routes)
+        )
+        if not allowed_methods:
+            raise HttpError(404, "route_not_found", f"no route matches the path {path[:200]!r}")
+        raise HttpError(
+            405,
+            "method_not_allowed",
+            f"this path allows only {allowed_methods}",
+            headers=f"Allow: {allowed_methods}\r\n".encode(),
+        )
+
+    def _finish_task(self, exchange: Exchange, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()) is not None:
+            self._report_exception(exchange, error)
+
+    def _report_exception(self, exchange: Exchange, error: BaseException) -> None:
+        if not isinstance(error, HttpError):
+            logger.error("the handler of %s failed", exchange.route, exc_info=error)
+            error = HttpError(500, "internal_error", "the request failed; see the server's log")
+        self._send_error(exchange, error)
+
+
+def _decode_parameter(value: str) -> str:
+    try:
+        return unquote(value, errors="strict")
+    except UnicodeError:
+        raise HttpError(400, "invalid_path", "the path is not percent-encoded UTF-8") from None
