@@ -8,6 +8,11 @@ def build_program_key(tenant: str, program_id: str) -> str:
     return f"{tenant}\x1f{program_id}"
 
 
+def split_program_key(key: str) -> tuple[str, str]:
+    tenant, _, program_id = key.partition("\x1f")
+    return tenant, program_id
+
+
 def locate_program(
     tenant: str, program_id: str, cell_count: int, shard_count: int
 ) -> tuple[int, int]:

@@ -30,6 +30,8 @@ class CallRecord(msgspec.Struct, array_like=True, gc=False):
     text: str = ""
     """The checkpoint: all output that the owner has received."""
     output_tokens: int = 0
+    wait_started_at: float = 0.0
+    """A copy of `OpenCall.wait_started_at`, so that the wait clock survives a takeover."""
 
 
 class AttemptRecord(msgspec.Struct, array_like=True, gc=False):
@@ -54,6 +56,7 @@ class ProgramRecord(msgspec.Struct, array_like=True, gc=False):
     prefill_tokens: int
     decode_tokens: int
     delay_s: float
+    last_engine: str
     is_finished: bool
     calls: list[CallRecord]
     attempts: list[AttemptRecord]

@@ -21,7 +21,8 @@ class EngineHandle(msgspec.Struct, gc=False, eq=False):
     """An engine as its shard's owner knows it."""
 
     spec: EngineSpec
-    host: str
+    incarnation: int
+    """Identifies the host process."""
     attempt_count: int = 0
     is_draining: bool = False
     status: EngineStatus | None = None
@@ -43,6 +44,8 @@ class Program(msgspec.Struct, gc=False, eq=False):
     decode_tokens: int = 0
     delay_s: float = 0.0
     """How much longer its final calls took than they would have alone."""
+    last_engine: str = ""
+    """Name of the engine of its latest attempt. It is stored, so it survives a takeover."""
     is_finished: bool = False
     is_deleted: bool = False
     is_live: bool = False
@@ -52,16 +55,16 @@ class Program(msgspec.Struct, gc=False, eq=False):
     """Open attempts by ID. The attempt of a cancelled call stays open until its engine reports."""
     history: dict[str, bytes] = {}
     """The encoded `CallSummary` of each final call, in sequence order."""
-    last_context: tuple[str, bytes] | None = None
-    """Call ID, and prompt with output, of the call that completed last."""
+    last_context: tuple[str, bytes, bytes] | None = None
+    """ID, prompt and output segment of the call that completed last."""
     scheduled_count: int = 0
     """Calls that the policy has queued or bound."""
     deferred_calls: list["OpenCall"] | None = None
     """Runnable calls beyond the limit on concurrent calls."""
     undelivered_call_ids: list[str] | None = None
     """Recent calls that became final while no client waited for them."""
-    result_waiters: list[tuple[Waiter, int, int]] | None = None
-    """Each waiter for results, with its `after_sequence` and `limit`."""
+    result_waiters: list[tuple[Waiter, int]] | None = None
+    """Each waiter for results, with its `after_sequence`."""
     policy_state: Any = None
 
 
@@ -87,6 +90,7 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     attempt: "Attempt | None" = None
     waiters: list[Waiter] | None = None
     is_streaming: bool = False
+    engine_name: str = ""
     policy_state: Any = None
 
 
@@ -99,3 +103,5 @@ class Attempt(msgspec.Struct, gc=False, eq=False):
     """None after a takeover, until the host's snapshot arrives."""
     scheduled_call: OpenCall | None = None
     """The call that the policy counts as bound to `engine`."""
+    notified_service_us: int = 0
+    """The attained service that the engine was last told."""

@@ -1,0 +1,265 @@
+"""The engines of one host that belong to one shard: the host's side of the engine protocol."""
+
+import heapq
+import math
+from collections.abc import Callable
+
+from plas.engine.interface import Engine
+from plas.protocol.engines import (
+    Acknowledge,
+    CommandFrame,
+    Dispatch,
+    Drained,
+    EngineDraining,
+    EngineFailed,
+    EngineJoined,
+    Finished,
+    Hello,
+    HostCommand,
+    HostReport,
+    Progress,
+    ReportFrame,
+    Snapshot,
+)
+from plas.protocol.settings import DISCONNECTED_HOST_LEASE_S, HOST_LEASE_S
+
+# In wall seconds: how stale the owner's count of a call's output tokens can be.
+PROGRESS_INTERVAL_S = 5.0
+
+
+class EngineGroup:
+    """A sans-I/O state machine. Times are model seconds.
+
+    The driver calls `advance` when `next_event_at` is due, `tick` once per heartbeat interval, and
+    `flush` after any other call, which passes the engines' reports to `send`.
+
+    Engines work only under a lease from the owner. Without one they are suspended and keep their
+    attempts and results, so that the next owner can adopt them however late it comes.
+    """
+
+    def __init__(
+        self,
+        shard: int,
+        host: str,
+        incarnation: int,
+        time_scale: float,
+        send: Callable[[Hello | ReportFrame], None],
+    ) -> None:
+        self.shard = shard
+        self.engines: dict[int, Engine] = {}
+        self.draining: set[int] = set()
+        self.drained: list[Engine] = []
+        """Engines that have left the shard. The driver empties this list."""
+        self.dispatches: dict[int, Dispatch] = {}
+        """Every attempt that the owner has not acknowledged."""
+        self.generation = 0
+        self.is_attached = False
+        self.is_suspended = True
+        self._host = host
+        self._incarnation = incarnation
+        self._time_scale = time_scale
+        self._send = send
+        self._results: dict[int, Finished] = {}
+        self._reports: list[HostReport] = []
+        self._sent_count = 0
+        self._received_count = 0
+        self._heard_at = -math.inf
+        self._lease_expires_at = -math.inf
+        self._progress_reported_at = -math.inf
+        self._events: list[tuple[float, int]] = []
+        self._scheduled_at: dict[int, float] = {}
+
+    @property
+    def next_event_at(self) -> float:
+        """Can be early, because superseded events stay in the heap."""
+        return self._events[0][0] if self._events and not self.is_suspended else math.inf
+
+    def add_engine(self, engine: Engine, now: float) -> None:
+        """Add an engine that is not suspended."""
+        self.advance(now)
+        self.engines[engine.spec.engine] = engine
+        self._reports.append(EngineJoined(engine.spec))
+        if self.is_suspended:
+            engine.suspend(now)
+        self.collect_reports(engine)
+
+    def drain_engine(self, index: int) -> None:
+        """Move the engine to `drained` once the owner has settled its attempts."""
+        self.draining.add(index)
+        self._reports.append(EngineDraining(index))
+
+    def fail_engine(self, index: int, reason: str) -> None:
+        """Remove an engine that has stopped. Its unfinished attempts are lost."""
+        self.collect_reports(self.engines[index])
+        self._remove_engine(index)
+        self._reports.append(EngineFailed(index))
+        for attempt_id, dispatch in self.dispatches.items():
+            if dispatch.engine == index and attempt_id not in self._results:
+                self._end_without_engine(dispatch, reason, was_started=True)
+
+    def handle_owner_change(self, is_connected: bool, now: float) -> None:
+        self.advance(now)
+        self.is_attached = False
+        if is_connected:
+            self._send_hello()
+        else:
+            self._lease_expires_at = min(
+                self._lease_expires_at, now + DISCONNECTED_HOST_LEASE_S * self._time_scale
+            )
+
+    def handle_frame(self, frame: CommandFrame, now: float) -> None:
+        if frame.incarnation != self._incarnation or frame.generation < self.generation:
+            return
+        self.advance(now)
+        if frame.generation > self.generation:
+            if frame.number == 0:
+                self._attach(frame.generation, now)
+            return
+        if not self.is_attached or frame.number < self._received_count:
+            return
+        if frame.number > self._received_count:
+            self.handle_owner_change(True, now)
+            return
+        self._received_count += 1
+        self._heard_at = now
+        for command in frame.commands:
+            self._handle_command(command, now)
+        if frame.echoed_sent_at is not None:
+            self._renew_lease(frame.echoed_sent_at + HOST_LEASE_S * self._time_scale, now)
+
+    def advance(self, now: float) -> None:
+        """Run every engine event that is due, but none after the end of the lease."""
+        if self.is_suspended:
+            return
+        until = min(now, self._lease_expires_at)
+        events, scheduled_at = self._events, self._scheduled_at
+        while events and events[0][0] <= until:
+            event_at, index = heapq.heappop(events)
+            if scheduled_at.get(index) == event_at:
+                scheduled_at[index] = math.inf
+                engine = self.engines[index]
+                if engine.next_event_at <= until:
+                    engine.advance(until)
+                self.collect_reports(engine)
+        if until < now:
+            self.is_suspended = True
+            for engine in self.engines.values():
+                engine.suspend(until)
+                self.collect_reports(engine)
+
+    def collect_reports(self, engine: Engine) -> None:
+        """Take the reports of an engine that has changed. A real engine changes by itself."""
+        if engine.reports:
+            for report in engine.reports:
+                if type(report) is Finished:
+                    self._results[report.attempt_id] = report
+            self._reports += engine.reports
+            engine.reports.clear()
+        index = engine.spec.engine
+        if engine.next_event_at < self._scheduled_at.get(index, math.inf):
+            self._scheduled_at[index] = engine.next_event_at
+            heapq.heappush(self._events, (engine.next_event_at, index))
+
+    def report_streams(self, now: float) -> None:
+        """Report the new output of streaming attempts."""
+        self._report_progress(now, 0.0, streaming_only=True)
+
+    def tick(self, now: float) -> None:
+        """Send a heartbeat, or ask for a generation."""
+        self.advance(now)
+        if now - self._heard_at > HOST_LEASE_S * self._time_scale:
+            self.is_attached = False
+        if not self.is_attached:
+            self._send_hello()
+            return
+        if now - self._progress_reported_at >= self._time_scale:
+            self._progress_reported_at = now
+            self._report_progress(now, PROGRESS_INTERVAL_S * self._time_scale, streaming_only=False)
+        self._send_reports(now)
+
+    def flush(self, now: float) -> None:
+        if not self.is_attached:
+            self._reports.clear()  # The next snapshot replaces them.
+        elif self._reports:
+            self._send_reports(now)
+
+    def _report_progress(self, now: float, min_interval_s: float, streaming_only: bool) -> None:
+        self.advance(now)
+        for engine in self.engines.values():
+            engine.report_progress(now, min_interval_s, streaming_only)
+            self.collect_reports(engine)
+
+    def _send_hello(self) -> None:
+        self._send(Hello(self.shard, self._host, self._incarnation, self.generation))
+
+    def _send_reports(self, now: float) -> None:
+        reports, self._reports = self._reports, []
+        self._sent_count += 1
+        self._send(
+            ReportFrame(self.shard, self._host, self.generation, self._sent_count - 1, now, reports)
+        )
+
+    def _attach(self, generation: int, now: float) -> None:
+        self.generation, self.is_attached = generation, True
+        self._sent_count, self._received_count, self._heard_at = 0, 1, now
+        attempts: list[Progress | Finished] = []
+        self._reports = []
+        for engine in self.engines.values():
+            attempts += engine.snapshot_attempts(now)
+            self.collect_reports(engine)
+        attempts += self._results.values()
+        specs = [engine.spec for engine in self.engines.values()]
+        self._reports.insert(0, Snapshot(specs, sorted(self.draining), attempts))
+        self._send_reports(now)
+
+    def _renew_lease(self, expires_at: float, now: float) -> None:
+        self._lease_expires_at = max(self._lease_expires_at, expires_at)
+        if self.is_suspended and now < self._lease_expires_at:
+            self.is_suspended = False
+            for engine in self.engines.values():
+                engine.resume(now)
+                self.collect_reports(engine)
+
+    def _handle_command(self, command: HostCommand, now: float) -> None:
+        if isinstance(command, Acknowledge):
+            if self._results.pop(command.attempt_id, None) is not None:
+                del self.dispatches[command.attempt_id]
+            return
+        engine = self.engines.get(command.engine)
+        if isinstance(command, Drained):
+            if engine is not None and command.engine in self.draining:
+                self._remove_engine(command.engine)
+                if self.is_suspended:
+                    engine.resume(now)
+                self.drained.append(engine)
+            return
+        if isinstance(command, Dispatch):
+            self.dispatches[command.attempt_id] = command
+            if engine is None:
+                self._end_without_engine(command, "the engine has left", was_started=False)
+        if engine is not None:
+            engine.handle_command(command, now)
+            self.collect_reports(engine)
+
+    def _remove_engine(self, index: int) -> None:
+        del self.engines[index]
+        self.draining.discard(index)
+        self._scheduled_at.pop(index, None)
+
+    def _end_without_engine(self, dispatch: Dispatch, reason: str, was_started: bool) -> None:
+        result = self._results[dispatch.attempt_id] = Finished(
+            engine=dispatch.engine,
+            attempt_id=dispatch.attempt_id,
+            service_us=0,
+            prefill_tokens=0,
+            decode_tokens=0,
+            outcome="lost" if was_started else "aborted",
+            text="",
+            output_segment=b"",
+            finish_reason=reason,
+            cached_tokens=0,
+            engine_s=0.0,
+            queue_s=0.0,
+            max_wait_s=dispatch.waited_s,
+        )
+        self._reports.append(result)

@@ -1,0 +1,176 @@
+"""Write-ahead service accounting: starting attempts, raising their grants and settling them.
+
+A program's recorded service is its settled service plus the ceilings of its open attempts. An
+engine learns of a ceiling only after its commit and never works past it, so the recorded service
+is an upper bound of the work at every instant (P3).
+"""
+
+import msgspec
+
+from plas.protocol.calls import Counters
+from plas.protocol.engines import (
+    Dispatch,
+    EngineCommand,
+    Grant,
+    HostCommand,
+    Progress,
+    SetService,
+    Stream,
+    Work,
+)
+from plas.protocol.settings import Limits
+from plas.scheduler.commits import CommitQueue
+from plas.scheduler.hosts import EPOCH_SHIFT, HostLinks
+from plas.scheduler.records import AttemptRecord
+from plas.scheduler.state import Attempt, EngineHandle, OpenCall, Program
+
+# Siblings hear of the program's total once it has grown by this factor. An update per report would
+# cost a fan-out of n calls n * n messages.
+SERVICE_UPDATE_RATIO = 1.2
+
+
+def get_recorded_service_us(program: Program) -> int:
+    ceilings_us = sum(attempt.record.ceiling_us for attempt in program.attempts.values())
+    return program.settled_service_us + ceilings_us
+
+
+class Attempts:
+    """Implements the policy's `Dispatcher`."""
+
+    def __init__(
+        self,
+        epoch: int,
+        grant_us: int,
+        limits: Limits,
+        commits: CommitQueue,
+        hosts: HostLinks,
+        counters: Counters,
+    ) -> None:
+        self._last_attempt_id = epoch << EPOCH_SHIFT
+        self._grant_us = grant_us
+        self._context_tokens = limits.context_tokens
+        self._commits = commits
+        self._hosts = hosts
+        self._counters = counters
+
+    def start_attempt(
+        self,
+        call: OpenCall,
+        engine: EngineHandle,
+        now: float,
+        prefill_us: int = 0,
+        hints: tuple[float, ...] = (),
+    ) -> None:
+        program, record = call.program, call.record
+        link = self._hosts.by_incarnation[engine.incarnation]
+        assert call.queued_at is not None
+        call.shard_queue_s += now - call.queued_at
+        call.queued_at = None
+        record.attempt_count += 1
+        self._last_attempt_id = attempt_id = self._last_attempt_id + 1
+        ceiling_us = self._grant_us + prefill_us
+        attempt_record = AttemptRecord(
+            attempt_id,
+            record.call_id,
+            link.host,
+            link.incarnation,
+            link.generation,
+            engine.spec.engine,
+            ceiling_us,
+            record.output_tokens,
+        )
+        attempt = Attempt(call, program, attempt_record, engine, call, program.attained_service_us)
+        call.attempt = program.attempts[attempt_id] = link.attempts[attempt_id] = attempt
+        engine.attempt_count += 1
+        program.last_engine = engine.spec.name
+        self._counters.attempts_started += 1
+        self._commits.mark_changed(program)
+        sampling = record.sampling
+        if call.prompt_tokens + sampling.max_tokens > self._context_tokens:
+            max_tokens = self._context_tokens - call.prompt_tokens
+            sampling = msgspec.structs.replace(sampling, max_tokens=max_tokens)
+        dispatch = Dispatch(
+            engine.spec.engine,
+            attempt_id,
+            program.tenant,
+            program.program_id,
+            record.call_id,
+            record.attempt_count,
+            call.prompt,
+            call.prompt_tokens,
+            sampling,
+            program.attained_service_us,
+            ceiling_us,
+            now - call.wait_started_at,
+            call.is_streaming,
+            record.text,
+            record.output_tokens,
+            hints,
+        )
+        self._hosts.add_command(link, dispatch)
+
+    def send_command(self, engine: EngineHandle, command: EngineCommand) -> None:
+        link = self._hosts.by_incarnation.get(engine.incarnation)
+        if link is not None:
+            self._hosts.add_command(link, command)
+
+    def command_attempt(self, attempt: Attempt, command: HostCommand) -> None:
+        self._hosts.add_command(self._hosts.by_incarnation[attempt.record.incarnation], command)
+
+    def start_streaming(self, call: OpenCall) -> None:
+        call.is_streaming = True
+        if call.attempt is not None:
+            record = call.attempt.record
+            self.command_attempt(call.attempt, Stream(record.engine, record.attempt_id))
+
+    def record_work(self, attempt: Attempt, work: Work) -> None:
+        """Add what `work` reports beyond the attempt's earlier reports to the program's totals."""
+        program, record, counters = attempt.program, attempt.record, self._counters
+        if work.service_us < record.service_us:
+            return  # The report of a lost attempt can be empty.
+        service_us = work.service_us - record.service_us
+        prefill_tokens = work.prefill_tokens - record.prefill_tokens
+        decode_tokens = work.decode_tokens - record.decode_tokens
+        record.service_us = work.service_us
+        record.prefill_tokens, record.decode_tokens = work.prefill_tokens, work.decode_tokens
+        program.attained_service_us += service_us
+        program.prefill_tokens += prefill_tokens
+        program.decode_tokens += decode_tokens
+        counters.service_us += service_us
+        counters.prefill_tokens += prefill_tokens
+        counters.decode_tokens += decode_tokens
+        if attempt.call is not None:
+            attempt.call.record.prefill_tokens += prefill_tokens
+        if len(program.attempts) > 1:
+            self._update_siblings(program)
+
+    def renew_grant(self, attempt: Attempt, progress: Progress) -> None:
+        """Raise the ceiling. The same commit checkpoints the call's output."""
+        record = attempt.record
+        requested_us = progress.service_us + self._grant_us + progress.prefill_us
+        record.ceiling_us = max(record.ceiling_us, requested_us)
+        self._commits.mark_changed(attempt.program)
+        self.command_attempt(attempt, Grant(record.engine, record.attempt_id, record.ceiling_us))
+
+    def settle(self, attempt: Attempt, charge_us: int) -> None:
+        """Close the attempt and replace its ceiling by `charge_us`."""
+        program, record = attempt.program, attempt.record
+        program.settled_service_us += charge_us
+        del program.attempts[record.attempt_id]
+        link = self._hosts.by_incarnation.get(record.incarnation)
+        if link is not None:
+            del link.attempts[record.attempt_id]
+        if attempt.engine is not None:
+            attempt.engine.attempt_count -= 1
+        if attempt.call is not None:
+            attempt.call.attempt = None
+        self._commits.mark_changed(program)
+
+    def _update_siblings(self, program: Program) -> None:
+        for sibling in program.attempts.values():
+            record = sibling.record
+            service_us = program.attained_service_us - record.service_us
+            if service_us > sibling.notified_service_us * SERVICE_UPDATE_RATIO:
+                sibling.notified_service_us = service_us
+                command = SetService(record.engine, record.attempt_id, service_us)
+                self.command_attempt(sibling, command)

@@ -1,0 +1,115 @@
+"""The programs that a shard holds in memory, and their moves between memory and the store."""
+
+from collections import OrderedDict, deque
+
+import msgspec
+
+from plas.protocol.routing import split_program_key
+from plas.scheduler.commits import CommitQueue
+from plas.scheduler.history import decode_summary
+from plas.scheduler.policies.interface import Policy
+from plas.scheduler.records import ProgramRecord
+from plas.scheduler.state import Program
+from plas.scheduler.waiters import Waiters
+from plas.store.interface import ProgramStatus, StoredProgram
+
+SLOWDOWN_SAMPLE_COUNT = 500
+
+decode_program_record = msgspec.msgpack.Decoder(ProgramRecord).decode
+
+
+def build_tombstone(key: str, now: float) -> Program:
+    return Program(key, *split_program_key(key), now, now, is_finished=True, is_deleted=True)
+
+
+def restore_dormant_program(stored: StoredProgram, now: float) -> Program:
+    if stored.status == ProgramStatus.DELETED:
+        return build_tombstone(stored.key, now)
+    return restore_program(stored, now)[0]
+
+
+def restore_program(stored: StoredProgram, now: float) -> tuple[Program, ProgramRecord]:
+    """Return the program without its open calls and attempts, and the record that lists those."""
+    tenant, program_id = split_program_key(stored.key)
+    record = decode_program_record(stored.state)
+    program = Program(
+        stored.key,
+        tenant,
+        program_id,
+        min(record.admitted_at, now),
+        now,
+        record.call_count,
+        record.attained_service_us,
+        record.settled_service_us,
+        record.prefill_tokens,
+        record.decode_tokens,
+        record.delay_s,
+        record.last_engine,
+        record.is_finished,
+        history={decode_summary(summary).call_id: summary for summary in stored.summaries},
+    )
+    return program, record
+
+
+class Programs:
+    def __init__(
+        self,
+        idle_timeout_s: float,
+        has_store: bool,
+        policy: Policy,
+        commits: CommitQueue,
+        waiters: Waiters,
+    ) -> None:
+        self.by_key: dict[str, Program] = {}
+        self.live: OrderedDict[str, Program] = OrderedDict()
+        """The least recently active program is first."""
+        self.slowdowns: deque[tuple[int, float]] = deque(maxlen=SLOWDOWN_SAMPLE_COUNT)
+        self._idle_timeout_s = idle_timeout_s
+        self._has_store = has_store
+        self._policy = policy
+        self._commits = commits
+        self._waiters = waiters
+
+    def mark_active(self, program: Program, now: float) -> None:
+        program.last_active_at = now
+        if program.is_live:
+            self.live.move_to_end(program.key)
+        else:
+            program.is_live = True
+            self.by_key[program.key] = self.live[program.key] = program
+            self._policy.add_program(program, now)
+
+    def retire_if_done(self, program: Program, now: float) -> None:
+        """Drop a finished or deleted program once it has no open call or attempt."""
+        if program.is_finished and not (program.open_calls or program.attempts):
+            self._commits.transaction.dropped_prompts.append(program.key)
+            self._waiters.end_program(program)
+            self._make_dormant(program, now)
+
+    def evict_idle(self, now: float) -> None:
+        while self.live:
+            program = next(iter(self.live.values()))
+            if now - program.last_active_at < self._idle_timeout_s:
+                return
+            if program.open_calls or program.attempts:
+                self.mark_active(program, now)
+            else:
+                self._make_dormant(program, now)
+
+    def forget_if_unused(self, program: Program) -> None:
+        """A later request reloads the program, and that read follows its pending writes."""
+        can_be_forgotten = self._has_store or program.is_finished
+        if can_be_forgotten and not (program.is_live or program.result_waiters):
+            self.by_key.pop(program.key, None)
+
+    def _make_dormant(self, program: Program, now: float) -> None:
+        if program.is_live:
+            program.is_live = False
+            del self.live[program.key]
+            self._policy.remove_program(program, now)
+            elapsed_s = program.last_active_at - program.admitted_at
+            if elapsed_s > program.delay_s and not program.is_deleted:
+                slowdown = elapsed_s / (elapsed_s - program.delay_s)
+                self.slowdowns.append((program.call_count, slowdown))
+        self._commits.mark_changed(program)
+        self.forget_if_unused(program)

@@ -1,0 +1,218 @@
+"""One shard under one epoch: a sans-I/O state machine over its programs and engines."""
+
+from itertools import islice
+
+import msgspec
+
+from plas.protocol.calls import Counters, EngineStats, GetStats, ProgramRequest, ShardStats
+from plas.protocol.engines import Hello, ReportFrame
+from plas.protocol.settings import Limits, PolicySettings
+from plas.scheduler.attempts import Attempts
+from plas.scheduler.commits import CommitQueue, Transaction
+from plas.scheduler.hosts import HostLinks, Outbox
+from plas.scheduler.lifecycle import Lifecycle
+from plas.scheduler.policies.registry import create_policy
+from plas.scheduler.programs import Programs, build_tombstone, restore_program
+from plas.scheduler.reports import ReportHandler
+from plas.scheduler.requests import RequestHandler
+from plas.scheduler.state import Attempt, OpenCall
+from plas.scheduler.waiters import Waiters
+from plas.store.interface import Acquisition, Batch, Read, ReadKind, ReadResult, StoredProgram
+
+# In wall seconds: how long after a takeover queued calls wait for the known hosts to attach, so
+# that they do not all go to the first one.
+ATTACH_GRACE_S = 0.5
+RECENT_PROGRAM_COUNT = 20
+EXPIRY_BATCH_SIZE = 200
+
+
+class Shard:
+    """Times are model seconds. A peer is any integer that identifies a connection.
+
+    The driver passes events in, calls `tick` once per heartbeat interval, and sends what appears in
+    `outbox`. After events it calls `take_batch`, commits the batch, and calls `complete_batch`; it
+    repeats a commit of unknown outcome, and discards the shard if the commit is fenced.
+
+    Without an `acquisition` there is no store: idle programs stay in memory, and the driver calls
+    `commit_in_memory` instead. The simulator runs that way.
+    """
+
+    def __init__(
+        self,
+        index: int,
+        settings: PolicySettings,
+        limits: Limits,
+        time_scale: float,
+        now: float,
+        acquisition: Acquisition | None = None,
+    ) -> None:
+        self.index = index
+        self.epoch = acquisition.epoch if acquisition else 1
+        self.commit_number = acquisition.commit_number if acquisition else 0
+        self.outbox: Outbox = []
+        """Each message with its peer. The driver empties this list."""
+        self.counters = counters = Counters()
+        self._time_scale = time_scale
+        self._ticked_at = now
+        self._holds_calls_until = now + ATTACH_GRACE_S * time_scale
+        self._committing: Transaction | None = None
+        self._commits = commits = CommitQueue()
+        self._waiters = waiters = Waiters(commits)
+        self.hosts = hosts = HostLinks(index, self.epoch, commits, self.outbox)
+        attempts = Attempts(self.epoch, settings.grant_us, limits, commits, hosts, counters)
+        self.policy = policy = create_policy(settings, limits, attempts)
+        has_store = acquisition is not None
+        self.programs = programs = Programs(
+            settings.idle_timeout_s, has_store, policy, commits, waiters
+        )
+        self._lifecycle = lifecycle = Lifecycle(
+            limits, policy, commits, programs, attempts, waiters, counters
+        )
+        self._reports = ReportHandler(policy, hosts, attempts, lifecycle, waiters, counters)
+        self._requests = RequestHandler(
+            limits,
+            has_store,
+            policy,
+            commits,
+            self.outbox,
+            programs,
+            attempts,
+            lifecycle,
+            waiters,
+            counters,
+        )
+        if acquisition and acquisition.programs:
+            lifecycle.held_calls = {}
+            for stored in acquisition.programs:
+                self._take_over_program(stored, now)
+
+    def handle_request(self, peer: int, request: ProgramRequest, now: float) -> None:
+        self._requests.handle_request(peer, request, now)
+
+    def handle_hello(self, peer: int, hello: Hello) -> None:
+        self.hosts.handle_hello(peer, hello)
+
+    def handle_frame(self, frame: ReportFrame, now: float) -> None:
+        link = self.hosts.accept_frame(frame)
+        if link is not None:
+            for report in frame.reports:
+                self._reports.handle_report(link, report, now)
+
+    def handle_disconnect(self, peer: int) -> None:
+        self.hosts.handle_disconnect(peer)
+        self._requests.handle_disconnect(peer)
+
+    def tick(self, now: float) -> None:
+        elapsed_wall_s = (now - self._ticked_at) / self._time_scale
+        self._ticked_at = now
+        for link in self.hosts.tick(elapsed_wall_s):
+            self._reports.handle_lost_host(link, now)
+        self._reports.release_drained_engines()
+        self.programs.evict_idle(now)
+
+    def expire_programs(self, updated_before_unix_s: int) -> None:
+        """Delete some of the dormant programs that were last changed before the given time."""
+        read = Read(ReadKind.EXPIRED, start=updated_before_unix_s, limit=EXPIRY_BATCH_SIZE)
+
+        def delete_programs(result: ReadResult, now: float) -> None:
+            transaction = self._commits.transaction
+            for key in result.keys:
+                is_in_use = key in self.programs.by_key or key in self._requests.loading
+                if not is_in_use and key not in transaction.programs:
+                    self._lifecycle.delete_program(build_tombstone(key, now), now)
+            if len(result.keys) == EXPIRY_BATCH_SIZE and transaction.dropped_results:
+                self._commits.add_read(read, delete_programs)
+
+        self._commits.add_read(read, delete_programs)
+
+    def take_batch(self, now: float) -> Batch | None:
+        """Run the policy, and return the next commit unless one is in flight or none is needed."""
+        if self._committing is not None:
+            return None
+        self._schedule(now)
+        if self._commits.transaction.is_empty():
+            return None
+        self._committing = self._commits.take_transaction()
+        return self._committing.build_batch(self.index, self.epoch, self.commit_number + 1)
+
+    def complete_batch(self, results: list[ReadResult], now: float) -> None:
+        transaction, self._committing = self._committing, None
+        assert transaction is not None
+        self.commit_number += 1
+        self.counters.commits += 1
+        self._send_messages(transaction)
+        for (_, on_result), result in zip(transaction.reads, results, strict=True):
+            on_result(result, now)
+
+    def commit_in_memory(self, now: float) -> None:
+        self._schedule(now)
+        if not self._commits.transaction.is_empty():
+            self._send_messages(self._commits.take_transaction())
+
+    def count_engines(self) -> int:
+        links = self.hosts.by_incarnation.values()
+        return sum(not engine.is_draining for link in links for engine in link.engines.values())
+
+    def build_stats(self, request: GetStats, owner: str) -> ShardStats:
+        links = self.hosts.by_incarnation.values()
+        live_programs = self.programs.live.values()
+        running_count = sum(len(link.attempts) for link in links)
+        open_count = sum(len(program.open_calls) for program in live_programs)
+        return ShardStats(
+            request.request_id,
+            self.index,
+            self.epoch,
+            owner,
+            self.count_engines(),
+            len(live_programs),
+            max(0, open_count - running_count),
+            running_count,
+            self._waiters.count,
+            self.policy.get_worst_case_bound_s(),
+            msgspec.structs.asdict(self.counters),
+            list(self.programs.slowdowns),
+            [
+                (p.tenant, p.program_id, p.call_count, p.attained_service_us)
+                for p in islice(reversed(live_programs), RECENT_PROGRAM_COUNT)
+            ],
+            [
+                EngineStats(engine.spec, engine.status, engine.attempt_count)
+                for link in links
+                for engine in link.engines.values()
+                if request.include_engines
+            ],
+        )
+
+    def _schedule(self, now: float) -> None:
+        if self._lifecycle.held_calls is not None:
+            links = self.hosts.by_incarnation.values()
+            if now >= self._holds_calls_until or (links and all(k.received_count for k in links)):
+                self._lifecycle.release_held_calls(now)
+        self.policy.schedule(now)
+
+    def _send_messages(self, transaction: Transaction) -> None:
+        self.outbox += transaction.replies
+        self.hosts.send_commands(transaction.commands)
+
+    def _take_over_program(self, stored: StoredProgram, now: float) -> None:
+        program, record = restore_program(stored, now)
+        self.programs.mark_active(program, now)
+        for call_record in record.calls:
+            # Another machine's clock wrote these times. They affect only the call's priority.
+            call = OpenCall(program, call_record, runnable_at=min(call_record.admitted_at, now))
+            call.wait_started_at = min(call_record.wait_started_at, now)
+            self._lifecycle.open_call(call)
+        for attempt_record in record.attempts:
+            attempt = Attempt(None, program, attempt_record)
+            attempt.call = program.open_calls.get(attempt_record.call_id)
+            if attempt.call is not None:
+                attempt.call.attempt = attempt
+                self._lifecycle.resolve_prompt(attempt.call)
+            link = self.hosts.get_or_create(attempt_record.host, attempt_record.incarnation)
+            link.attempts[attempt_record.attempt_id] = attempt
+            program.attempts[attempt_record.attempt_id] = attempt
+            program.scheduled_count += 1
+        unbound = [
+            c for c in program.open_calls.values() if not c.blocker_count and c.attempt is None
+        ]
+        self._lifecycle.start_calls(unbound, now)
