@@ -1,8 +1,8 @@
 """A request channel that survives the loss of a gateway.
 
-Every native request is idempotent, so a channel resends its unanswered requests whenever it replaces
-its connection. A silent connection is replaced only once another one has been opened: a busy
-gateway with no responsive alternative keeps its requests.
+Every native request is idempotent, so a channel resends its unanswered requests whenever it
+replaces its connection. A silent connection is replaced only once another one has been opened: a
+busy gateway with no responsive alternative keeps its requests.
 """
 
 import asyncio
