@@ -22,6 +22,7 @@ class Owner(msgspec.Struct):
     connection: rpc.Connection | None = None
     epoch: int = 0
     engine_count: int = 0
+    draining_count: int = 0
 
 
 class Directory:
@@ -99,6 +100,7 @@ class Directory:
                 self._on_owner_change(shard)
             elif owner.connection is connection:
                 owner.engine_count = engine_count
+                owner.draining_count = announcement.draining_counts.get(shard, 0)
 
     def _forget_connection(self, connection: rpc.Connection) -> None:
         for shard, owner in enumerate(self.owners):

@@ -59,7 +59,7 @@ class EngineGroup:
         self._incarnation = incarnation
         self._time_scale = time_scale
         self._send = send
-        self._results: dict[int, Finished] = {}
+        self.results: dict[int, Finished] = {}
         self._reports: list[HostReport] = []
         self._sent_count = 0
         self._received_count = 0
@@ -94,7 +94,7 @@ class EngineGroup:
         self._remove_engine(index)
         self._reports.append(EngineFailed(index))
         for attempt_id, dispatch in self.dispatches.items():
-            if dispatch.engine == index and attempt_id not in self._results:
+            if dispatch.engine == index and attempt_id not in self.results:
                 self._end_without_engine(dispatch, reason, was_started=True)
 
     def handle_owner_change(self, is_connected: bool, now: float) -> None:
@@ -152,7 +152,7 @@ class EngineGroup:
         if engine.reports:
             for report in engine.reports:
                 if type(report) is Finished:
-                    self._results[report.attempt_id] = report
+                    self.results[report.attempt_id] = report
             self._reports += engine.reports
             engine.reports.clear()
         index = engine.spec.engine
@@ -207,7 +207,7 @@ class EngineGroup:
         for engine in self.engines.values():
             attempts += engine.snapshot_attempts(now)
             self.collect_reports(engine)
-        attempts += self._results.values()
+        attempts += self.results.values()
         specs = [engine.spec for engine in self.engines.values()]
         self._reports.insert(0, Snapshot(specs, sorted(self.draining), attempts))
         self._send_reports(now)
@@ -222,7 +222,7 @@ class EngineGroup:
 
     def _handle_command(self, command: HostCommand, now: float) -> None:
         if isinstance(command, Acknowledge):
-            if self._results.pop(command.attempt_id, None) is not None:
+            if self.results.pop(command.attempt_id, None) is not None:
                 del self.dispatches[command.attempt_id]
             return
         engine = self.engines.get(command.engine)
@@ -247,7 +247,7 @@ class EngineGroup:
         self._scheduled_at.pop(index, None)
 
     def _end_without_engine(self, dispatch: Dispatch, reason: str, was_started: bool) -> None:
-        result = self._results[dispatch.attempt_id] = Finished(
+        result = self.results[dispatch.attempt_id] = Finished(
             engine=dispatch.engine,
             attempt_id=dispatch.attempt_id,
             service_us=0,

@@ -16,6 +16,8 @@ class Announcement(Message):
     """Index, epoch and engine count of each shard that it serves."""
     scheduler_addresses: list[str]
     """The live schedulers of its cell."""
+    draining_counts: dict[int, int] = {}
+    """By shard: engines that are draining, which the engine count excludes."""
 
 
 ToScheduler = ProgramRequest | GetStats | Hello | ReportFrame | Ping
