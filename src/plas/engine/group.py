@@ -17,6 +17,7 @@ from plas.protocol.engines import (
     Hello,
     HostCommand,
     HostReport,
+    Poll,
     Progress,
     ReportFrame,
     Snapshot,
@@ -25,6 +26,7 @@ from plas.protocol.settings import DISCONNECTED_HOST_LEASE_S, HOST_LEASE_S
 
 # In wall seconds: how stale the owner's count of a call's output tokens can be.
 PROGRESS_INTERVAL_S = 5.0
+POLLED_PROGRESS_INTERVAL_S = 0.1
 
 
 class EngineGroup:
@@ -237,9 +239,13 @@ class EngineGroup:
             self.dispatches[command.attempt_id] = command
             if engine is None:
                 self._end_without_engine(command, "the engine has left", was_started=False)
-        if engine is not None:
+        if engine is None:
+            return
+        if isinstance(command, Poll):
+            engine.report_progress(now, POLLED_PROGRESS_INTERVAL_S * self._time_scale, False)
+        else:
             engine.handle_command(command, now)
-            self.collect_reports(engine)
+        self.collect_reports(engine)
 
     def _remove_engine(self, index: int) -> None:
         del self.engines[index]

@@ -161,6 +161,10 @@ class EngineDraining(Report):
     """Dispatch no more calls to this engine. The owner answers with `Drained` once it is idle."""
 
 
+class Poll(Command):
+    """A client asked how far a call is, so report the progress of this engine's attempts."""
+
+
 class Drained(Command):
     """The engine has no open attempt and has left the shard."""
 
@@ -178,7 +182,7 @@ class Snapshot(Message):
 
 EngineCommand = Dispatch | Grant | SetService | Stream | Abort | ReleaseContext
 EngineReport = Progress | Finished | EngineStatus
-HostCommand = EngineCommand | Acknowledge | Drained
+HostCommand = EngineCommand | Acknowledge | Drained | Poll
 HostReport = EngineReport | EngineJoined | EngineDraining | EngineFailed | Snapshot
 
 

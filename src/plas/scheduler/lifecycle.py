@@ -43,7 +43,7 @@ class Lifecycle:
         counters: Counters,
     ) -> None:
         self.held_calls: dict[OpenCall, None] | None = None
-        """Runnable calls that the policy gets only when the hosts have attached after a takeover."""
+        """Runnable calls that the policy gets once the hosts have attached after a takeover."""
         self._limits = limits
         self._policy = policy
         self._commits = commits

@@ -8,6 +8,7 @@ import msgspec
 
 from plas.protocol import calls
 from plas.protocol.calls import Call, Counters, ProgramRequest, Wait
+from plas.protocol.engines import Poll
 from plas.protocol.routing import build_program_key
 from plas.protocol.settings import Limits
 from plas.scheduler import submission
@@ -159,6 +160,8 @@ class RequestHandler:
             self._waiters.add_call_waiter(call, waiter)
             if waiter.wait == Wait.STREAM and not call.is_streaming:
                 self._attempts.start_streaming(call)
+            elif waiter.wait == Wait.NONE and call.attempt is not None:
+                self._attempts.command_attempt(call.attempt, Poll(call.attempt.record.engine))
             return
 
         def send_result(result: ReadResult, _now: float) -> None:

@@ -149,9 +149,21 @@ class Shard:
         if not self._commits.transaction.is_empty():
             self._send_messages(self._commits.take_transaction())
 
-    def count_engines(self) -> int:
+    def close(self) -> None:
+        """Break the reference cycles of the shard's state, which the collector does not track."""
+        for link in self.hosts.by_incarnation.values():
+            for engine in link.engines.values():
+                engine.policy_state = None
+        for program in self.programs.by_key.values():
+            for call in program.open_calls.values():
+                call.attempt = call.policy_state = None
+            program.open_calls.clear()
+            program.attempts.clear()
+            program.deferred_calls = program.policy_state = None
+
+    def count_engines(self, is_draining: bool) -> int:
         links = self.hosts.by_incarnation.values()
-        return sum(not engine.is_draining for link in links for engine in link.engines.values())
+        return sum(e.is_draining == is_draining for link in links for e in link.engines.values())
 
     def build_stats(self, request: GetStats, owner: str) -> ShardStats:
         links = self.hosts.by_incarnation.values()
@@ -163,7 +175,7 @@ class Shard:
             self.index,
             self.epoch,
             owner,
-            self.count_engines(),
+            self.count_engines(is_draining=False),
             len(live_programs),
             max(0, open_count - running_count),
             running_count,

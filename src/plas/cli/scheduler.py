@@ -1,0 +1,111 @@
+"""Run a scheduler, which owns some of a cell's shards."""
+
+import argparse
+import asyncio
+import gc
+import logging
+import signal
+import socket
+from pathlib import Path
+
+import uvloop
+
+from plas.cluster.config import ClusterConfig, ConfigError, load_config
+from plas.cluster.security import build_credentials, check_listen_address
+from plas.protocol import rpc
+from plas.protocol.wire import ToScheduler
+from plas.scheduler.ownership import Ownership
+from plas.scheduler.server import CommitMissingError, SchedulerServer
+from plas.store.connect import create_store
+from plas.store.interface import Layout, Store, StoreRefusedError, StoreUnavailableError
+
+HANDOVER_TIMEOUT_S = 10.0
+
+logger = logging.getLogger(__name__)
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--config", type=Path, required=True, help="the fleet's TOML file")
+    parser.add_argument("--cell", type=int, default=0, help="index of the cell (default: 0)")
+    parser.add_argument("--name", help="unique in the cell (default: the advertised address)")
+    parser.add_argument("--listen", metavar="HOST:PORT", required=True)
+    parser.add_argument(
+        "--advertise",
+        metavar="HOST:PORT",
+        help="address by which other nodes reach this one (default: --listen, with the host name "
+        "in place of 0.0.0.0)",
+    )
+
+
+def run(arguments: argparse.Namespace) -> int:
+    config = load_config(arguments.config)
+    if not 0 <= arguments.cell < len(config.cells):
+        raise ConfigError(
+            f"--cell is {arguments.cell}, but {arguments.config} has {len(config.cells)} cells"
+        )
+    check_listen_address(config, arguments.listen)
+    # Program state is outside the collector, so frequent collections would find nothing.
+    gc.freeze()
+    gc.set_threshold(50_000, 20, 100)
+    try:
+        uvloop.run(_serve(config, arguments))
+    except (StoreRefusedError, CommitMissingError) as error:
+        raise ConfigError(str(error)) from error
+    return 0
+
+
+async def _open_store(store: Store, layout: Layout) -> None:
+    last_message = ""
+    while True:
+        try:
+            return await store.open(layout)
+        except StoreUnavailableError as error:
+            if str(error) != last_message:
+                last_message = str(error)
+                logger.info("waiting for the store: %s", error)
+            await asyncio.sleep(0.1)
+
+
+async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
+    address = arguments.advertise or arguments.listen.replace("0.0.0.0", socket.gethostname())
+    name = arguments.name or address
+    store = create_store(config, arguments.cell)
+    server = SchedulerServer(config, name, store)
+    ownership = Ownership(
+        server, store, name, address, len(config.cells[arguments.cell].schedulers)
+    )
+    try:
+        listener = await rpc.serve(
+            arguments.listen,
+            build_credentials(config, arguments.cell),
+            ToScheduler,
+            server.receive_messages,
+            server.forget_connection,
+            server.accept_connection,
+        )
+    except OSError as error:
+        raise ConfigError(f"cannot listen on {arguments.listen}: {error}") from error
+    tasks: list[asyncio.Task[None]] = []
+    try:
+        await _open_store(store, Layout(arguments.cell, len(config.cells), config.shard_count))
+        coroutines = (ownership.run(), server.run_ticks(), server.run_commits())
+        tasks += map(asyncio.create_task, coroutines)
+        loop = asyncio.get_running_loop()
+
+        def start_handover() -> None:
+            ownership.is_stopping = True
+            loop.call_later(HANDOVER_TIMEOUT_S, tasks[0].cancel)
+
+        loop.add_signal_handler(signal.SIGTERM, start_handover)
+        logger.info("scheduler %s serves on %s", name, arguments.listen)
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        for task in done:
+            if not task.cancelled():
+                task.result()
+                await ownership.remove_scheduler(name, ownership.incarnation)
+    finally:
+        for task in tasks:
+            task.cancel()
+        listener.close()
+        server.close_connections()
+        await store.close()

@@ -1,0 +1,108 @@
+"""Keeps a scheduler's lease, and acquires the shards that the plan gives it."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import time
+
+from plas.cluster.leases import LeaseTable
+from plas.protocol.rpc import split_address
+from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.scheduler.server import SchedulerServer
+from plas.store.interface import SchedulerRow, ShardRow, Store, StoreUnavailableError
+
+# How long a starting scheduler waits for the configured others, so that it does not take all shards.
+STARTUP_GRACE_S = 2.0
+# A scheduler that reaches the store but hears no gateway or engine host gives its shards away.
+MAX_ISOLATED_TICKS = 10
+
+logger = logging.getLogger(__name__)
+
+
+class Ownership:
+    def __init__(
+        self, server: SchedulerServer, store: Store, name: str, address: str, seed_count: int
+    ) -> None:
+        self.incarnation = secrets.randbits(62) + 1
+        self.is_stopping = False
+        """Set this to hand the shards over. `run` then returns once that is done or impossible."""
+        self._server = server
+        self._store = store
+        self._name = name
+        self._address = address
+        self._seed_count = seed_count
+        self._leases = LeaseTable()
+        self._acquisitions: dict[int, asyncio.Task[None]] = {}
+
+    async def run(self) -> None:
+        started_at = observed_at = time.monotonic()
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                try:
+                    membership = await self._store.send_heartbeat(self._describe_self())
+                except StoreUnavailableError:
+                    self._leases.observe_outage()
+                    if self.is_stopping:
+                        return
+                else:
+                    now = time.monotonic()
+                    self._leases.observe(membership, now - observed_at)
+                    observed_at = now
+                    self._drop_lost_shards()
+                    live = self._leases.list_live()
+                    self._server.scheduler_addresses = [row.address for row in live]
+                    if self.is_stopping:
+                        if not (self._server.shards and self._leases.plan_owners()):
+                            return
+                    elif len(live) >= self._seed_count or now - started_at > STARTUP_GRACE_S:
+                        self._start_acquisitions(tasks)
+                    for row in self._leases.list_suspected():
+                        tasks.create_task(self._probe_scheduler(row))
+                    for row in self._leases.list_removable():
+                        await self.remove_scheduler(row.name, row.incarnation)
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    async def remove_scheduler(self, name: str, incarnation: int) -> None:
+        with contextlib.suppress(StoreUnavailableError):  # Its lease then expires.
+            await self._store.remove_scheduler(name, incarnation)
+
+    def _describe_self(self) -> SchedulerRow:
+        is_isolated = (self._server.isolated_ticks or 0) > MAX_ISOLATED_TICKS
+        is_draining = self.is_stopping or is_isolated
+        return SchedulerRow(self._name, self.incarnation, self._address, is_draining)
+
+    def _drop_lost_shards(self) -> None:
+        for row in self._leases.membership.shards:
+            shard = self._server.shards.get(row.shard)
+            if shard is not None and shard.epoch < row.epoch:
+                self._server.drop_shard(row.shard)
+
+    def _start_acquisitions(self, tasks: asyncio.TaskGroup) -> None:
+        plan = self._leases.plan_owners()
+        for row in self._leases.membership.shards:
+            is_held = row.shard in self._server.shards or row.shard in self._acquisitions
+            if plan.get(row.shard) == self.incarnation and not is_held:
+                self._acquisitions[row.shard] = tasks.create_task(self._acquire_shard(row))
+
+    async def _acquire_shard(self, row: ShardRow) -> None:
+        try:
+            acquisition = await self._store.acquire_shard(row.shard, row.epoch, self.incarnation)
+        except StoreUnavailableError as error:
+            logger.warning("cannot acquire shard %d yet: %s", row.shard, error)
+        else:
+            if acquisition is not None:
+                self._server.add_shard(row.shard, acquisition)
+        finally:
+            del self._acquisitions[row.shard]
+
+    async def _probe_scheduler(self, row: SchedulerRow) -> None:
+        """A refused connection shows that the process has ended, so its lease need not run out."""
+        try:
+            async with asyncio.timeout(HEARTBEAT_INTERVAL_S):
+                _, writer = await asyncio.open_connection(*split_address(row.address))
+            writer.close()
+        except ConnectionRefusedError:
+            self._leases.mark_dead(row.incarnation)
+        except OSError:
+            pass  # It may be paused or cut off, which only the lease decides.

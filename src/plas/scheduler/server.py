@@ -1,0 +1,202 @@
+"""Drives a scheduler's shards: their connections, their timers and their group commit."""
+
+import asyncio
+import logging
+import time
+from itertools import count
+
+from plas.cluster.config import ClusterConfig
+from plas.protocol import rpc
+from plas.protocol.calls import Error, GetStats, Request, Unsubscribe
+from plas.protocol.engines import Hello, ReportFrame
+from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.protocol.wire import Announcement, ToScheduler
+from plas.scheduler.shard import Shard
+from plas.store.interface import (
+    Acquisition,
+    Batch,
+    CommitStatus,
+    Outcome,
+    Store,
+    StoreUnavailableError,
+)
+
+# The least time between the starts of two commits. Each commit has a fixed cost in CPU and disk
+# flushes, which a longer interval spreads over more calls.
+COMMIT_INTERVAL_S = 0.003
+COMMIT_RETRY_INTERVAL_S = 0.05
+MAX_SILENT_TICKS = 24
+EXPIRY_INTERVAL_TICKS = 8
+
+logger = logging.getLogger(__name__)
+
+
+class CommitMissingError(Exception):
+    """The store has lost a commit that it acknowledged."""
+
+
+class SchedulerServer:
+    def __init__(self, config: ClusterConfig, name: str, store: Store) -> None:
+        self.shards: dict[int, Shard] = {}
+        self.scheduler_addresses: list[str] = []
+        self.isolated_ticks: int | None = None
+        """Ticks since any gateway or engine host was heard. None until one has been."""
+        self._config = config
+        self._name = name
+        self._store = store
+        self._peers: dict[rpc.Connection, int] = {}
+        self._connections: dict[int, rpc.Connection] = {}
+        self._peer_ids = count()
+        self._has_events = asyncio.Event()
+        # Close to other machines' clocks, so that stored wait clocks carry over, but never jumping.
+        self._clock_offset_s = time.time() - time.monotonic()
+
+    def read_clock(self) -> float:
+        return (time.monotonic() + self._clock_offset_s) * self._config.time_scale
+
+    def add_shard(self, index: int, acquisition: Acquisition) -> None:
+        config = self._config
+        self.drop_shard(index)
+        self.shards[index] = Shard(
+            index, config.policy, config.limits, config.time_scale, self.read_clock(), acquisition
+        )
+        logger.info(
+            "acquired shard %d at epoch %d with %d live programs",
+            index,
+            acquisition.epoch,
+            len(acquisition.programs),
+        )
+        self._announce()
+
+    def drop_shard(self, index: int) -> None:
+        shard = self.shards.pop(index, None)
+        if shard is not None:
+            logger.info("lost shard %d at epoch %d", index, shard.epoch)
+            shard.close()
+
+    def accept_connection(self, connection: rpc.Connection) -> None:
+        peer = self._peers[connection] = next(self._peer_ids)
+        self._connections[peer] = connection
+        connection.send(self._build_announcement())
+
+    def forget_connection(self, connection: rpc.Connection) -> None:
+        peer = self._peers.pop(connection)
+        del self._connections[peer]
+        for shard in self.shards.values():
+            shard.handle_disconnect(peer)
+
+    def close_connections(self) -> None:
+        for connection in list(self._peers):
+            connection.close()
+
+    def receive_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
+        peer, now, shards = self._peers[connection], self.read_clock(), self.shards
+        self.isolated_ticks = 0
+        for message in messages:
+            if not isinstance(message, (Request, ReportFrame, Hello, GetStats)):
+                continue
+            shard = shards.get(message.shard)
+            if shard is None:
+                if not isinstance(message, (ReportFrame, Hello, Unsubscribe)):
+                    text = f"scheduler {self._name} does not own shard {message.shard}"
+                    connection.send(Error(message.request_id, "not_owner", text))
+            elif isinstance(message, Request):
+                shard.handle_request(peer, message, now)
+            elif isinstance(message, ReportFrame):
+                shard.handle_frame(message, now)
+            elif isinstance(message, Hello):
+                shard.handle_hello(peer, message)
+                self._send_outbox(shard)
+            else:
+                connection.send(shard.build_stats(message, self._name))
+        self._has_events.set()
+
+    async def run_ticks(self) -> None:
+        for tick in count():
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            now, retention_s = self.read_clock(), self._config.retention_s
+            for shard in self.shards.values():
+                shard.tick(now)
+                self._send_outbox(shard)
+                if retention_s is not None and tick % EXPIRY_INTERVAL_TICKS == 0:
+                    shard.expire_programs(int(now / self._config.time_scale - retention_s))
+            for connection in list(self._peers):
+                connection.silent_ticks += 1
+                if connection.silent_ticks > MAX_SILENT_TICKS:
+                    connection.close()
+            if self.isolated_ticks is not None:
+                self.isolated_ticks += 1
+            self._announce()
+            self._has_events.set()
+
+    async def run_commits(self) -> None:
+        """Raises `CommitMissingError`."""
+        while True:
+            await self._has_events.wait()
+            self._has_events.clear()
+            started_at, now = time.monotonic(), self.read_clock()
+            shards, batches = [], []
+            for shard in self.shards.values():
+                batch = shard.take_batch(now)
+                if batch is not None:
+                    shards.append(shard)
+                    batches.append(batch)
+            if not batches:
+                continue
+            outcomes = await self._commit_until_known(batches)
+            now = self.read_clock()
+            for shard, outcome in zip(shards, outcomes, strict=True):
+                self._apply_outcome(shard, outcome, now)
+            remaining_s = started_at + COMMIT_INTERVAL_S - time.monotonic()
+            if remaining_s > 0:
+                await asyncio.sleep(remaining_s)
+
+    async def _commit_until_known(self, batches: list[Batch]) -> list[Outcome]:
+        for failure_count in count():
+            try:
+                return await self._store.commit(batches)
+            except StoreUnavailableError as error:
+                if failure_count % 100 == 0:
+                    logger.warning("repeating a commit of unknown outcome: %s", error)
+                await asyncio.sleep(COMMIT_RETRY_INTERVAL_S)
+        raise AssertionError("unreachable")
+
+    def _apply_outcome(self, shard: Shard, outcome: Outcome, now: float) -> None:
+        if outcome.status == CommitStatus.COMMIT_MISSING:
+            raise CommitMissingError(
+                f"the store has lost acknowledged commit {shard.commit_number} or epoch "
+                f"{shard.epoch} of shard {shard.index}; it may have been restored from an old disk"
+            )
+        if self.shards.get(shard.index) is not shard:
+            return
+        if outcome.status == CommitStatus.FENCED:
+            self.drop_shard(shard.index)
+            return
+        shard.complete_batch(outcome.reads, now)
+        self._send_outbox(shard)
+        if outcome.reads:
+            self._has_events.set()
+
+    def _send_outbox(self, shard: Shard) -> None:
+        connections = self._connections
+        for peer, message in shard.outbox:
+            connection = connections.get(peer)
+            if connection is not None:
+                connection.send(message)
+        shard.outbox.clear()
+
+    def _build_announcement(self) -> Announcement:
+        shards = self.shards.values()
+        return Announcement(
+            [
+                (shard.index, shard.epoch, shard.count_engines(is_draining=False))
+                for shard in shards
+            ],
+            self.scheduler_addresses,
+            {shard.index: shard.count_engines(is_draining=True) for shard in shards},
+        )
+
+    def _announce(self) -> None:
+        announcement = self._build_announcement()
+        for connection in self._peers:
+            connection.send(announcement)
