@@ -1,7 +1,7 @@
 """The configuration file that every node of a fleet shares."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import msgspec
 
@@ -41,13 +41,31 @@ class GatewaySettings(Settings, frozen=True):
     """Applies to incomplete uploads, and separately to requests that are kept for a resend."""
 
 
+Port = Annotated[int, msgspec.Meta(gt=0, lt=65536)]
+
+
+class StoreMemberSettings(Settings, frozen=True):
+    """One of the three members of a replicated store."""
+
+    name: Annotated[str, msgspec.Meta(pattern=r"^[a-z0-9][a-z0-9-]{0,39}\Z")]
+    host: str
+    postgres_port: Port = 5432
+    status_port: Port = 7432
+    etcd_peer_port: Port = 2380
+    etcd_client_port: Port = 2379
+    """On loopback only, like `patroni_port`."""
+    patroni_port: Port = 8008
+
+
 class CellSettings(Settings, frozen=True):
     store: str
-    """`sqlite://HOST:PORT` for a `plas store` process, or a PostgreSQL URL."""
+    """`sqlite://HOST:PORT` for a `plas store` process, a PostgreSQL URL, or `postgres` for the
+    replicated store that `store_members` lists."""
     schedulers: Annotated[list[str], msgspec.Meta(min_length=1)]
     """`HOST:PORT` of some schedulers. They announce the others."""
     gateways: list[str] = []
     """Base URLs, by which the SDK reaches the cell directly."""
+    store_members: list[StoreMemberSettings] = []
 
 
 class ClusterConfig(Settings, frozen=True):
@@ -63,11 +81,20 @@ class ClusterConfig(Settings, frozen=True):
     limits: Limits = Limits()
     auth: AuthSettings = AuthSettings()
     tls: TlsSettings | None = None
+    postgres_parameters: dict[str, str | int] = {}
+    """PostgreSQL settings of the replicated store, such as `shared_buffers`."""
     gateway: GatewaySettings = GatewaySettings()
 
 
-def load_config(path: Path) -> ClusterConfig:
+SettingsT = TypeVar("SettingsT", bound=Settings)
+
+
+def load_settings(path: Path, settings_type: type[SettingsT]) -> SettingsT:
     try:
-        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=ClusterConfig)
+        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=settings_type)
     except (OSError, UnicodeError, msgspec.DecodeError) as error:
         raise ConfigError(f"cannot load configuration file {path}: {error}") from error
+
+
+def load_config(path: Path) -> ClusterConfig:
+    return load_settings(path, ClusterConfig)

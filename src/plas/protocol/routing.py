@@ -2,6 +2,13 @@
 
 from xxhash import xxh3_64_intdigest
 
+ENGINES_PER_SHARD = 50
+
+
+def choose_shard_count(engine_count: int) -> int:
+    """Return the default number of shards for a cell of `engine_count` engines."""
+    return max(1, round(engine_count / ENGINES_PER_SHARD))
+
 
 def build_program_key(tenant: str, program_id: str) -> str:
     """Join the two IDs. Neither can contain a control character, so the key is unambiguous."""

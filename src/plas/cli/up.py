@@ -1,0 +1,216 @@
+"""Run a local cluster in the foreground.
+
+Prints `ready URL` once all engines serve, restarts processes that die, and stops them all on
+SIGINT or SIGTERM. A later run on the same data directory continues where this one ended.
+"""
+
+import argparse
+import secrets
+from pathlib import Path
+
+import msgspec
+
+from plas.cli.options import (
+    add_fleet_arguments,
+    build_policy_settings,
+    parse_non_negative_int,
+    parse_positive_float,
+    parse_positive_int,
+)
+from plas.cluster.config import (
+    AuthSettings,
+    ClusterConfig,
+    ConfigError,
+    GatewaySettings,
+    TlsSettings,
+    load_settings,
+)
+from plas.cluster.data_directory import Identity, StoreKind, lock_cluster, read_identity
+from plas.cluster.launcher import run_cluster
+from plas.cluster.topology import LOOPBACK, Topology, choose_process_count
+from plas.protocol.routing import choose_shard_count
+from plas.protocol.settings import Limits, PolicySettings, Settings
+
+DEFAULT_PORT = 8400
+DEFAULT_DATA_DIR = Path("plas-data")
+
+
+class LocalSettings(Settings, frozen=True):
+    """The tables of the configuration file that `--config` accepts."""
+
+    auth: AuthSettings = AuthSettings()
+    gateway: GatewaySettings = GatewaySettings()
+    limits: Limits = Limits()
+    policy: PolicySettings = PolicySettings()
+    tls: TlsSettings | None = None
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_fleet_arguments(parser)
+    add = parser.add_argument
+    add("--engine-speeds", metavar="X,Y", help="relative speeds, cycled over the engines")
+    add("--host", default=LOOPBACK, help="address of the gateways (default: %(default)s)")
+    add(
+        "--port",
+        type=parse_non_negative_int,
+        default=DEFAULT_PORT,
+        metavar="P",
+        help="port that the gateways share; 0 picks a free one (default: %(default)s)",
+    )
+    add(
+        "--data-dir",
+        type=Path,
+        default=DEFAULT_DATA_DIR,
+        metavar="DIR",
+        help="directory for the store, logs and cluster.json (default: %(default)s)",
+    )
+    for option, description in (
+        ("--gateways", "gateway processes (default: by engines and cores)"),
+        ("--schedulers", "scheduler processes (default: by engines and cores)"),
+        ("--engine-hosts", "engine host processes (default: by engines and cores)"),
+        ("--cells", "cells, fixed at creation (default: 1)"),
+        ("--shards", "shards per cell, fixed at creation (default: by engines)"),
+    ):
+        add(option, type=parse_positive_int, metavar="N", help=f"number of {description}")
+    add(
+        "--store",
+        metavar="sqlite|postgres|URL",
+        help="`postgres` runs three replicated members; in a PostgreSQL URL, {cell} stands for "
+        "the cell's index (default: as the directory was created, else sqlite)",
+    )
+    add("--ledger", action="store_true", help="record the engines' work in DIR/ledger")
+    add(
+        "--time-scale",
+        type=parse_positive_float,
+        default=1.0,
+        metavar="X",
+        help="run engines and policy timers X times faster (default: 1)",
+    )
+    add(
+        "--retention-s",
+        type=parse_positive_float,
+        metavar="S",
+        help="delete a program S wall seconds after it finished or went idle (default: never)",
+    )
+    add(
+        "--config",
+        type=Path,
+        metavar="FILE",
+        help="TOML file with the tables [auth], [gateway], [limits], [policy] and [tls]",
+    )
+    add("--parent-pid", type=int, metavar="PID", help="stop once this parent process has ended")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    settings = load_settings(arguments.config, LocalSettings) if arguments.config else None
+    data_dir = arguments.data_dir.absolute()
+    with lock_cluster(data_dir) as lock_fd:
+        identity = resolve_identity(arguments, data_dir)
+        config = build_config(arguments, settings or LocalSettings(), identity)
+        topology = build_topology(arguments, data_dir, identity, config)
+        run_cluster(topology, identity, config, lock_fd, arguments.parent_pid)
+    return 0
+
+
+def parse_store_kind(store: str | None) -> StoreKind | None:
+    match store:
+        case None | "sqlite" | "postgres":
+            return store
+    if not store.startswith(("postgresql://", "postgres://")):
+        raise ConfigError("--store must be sqlite, postgres or a postgresql:// URL")
+    return "url"
+
+
+def resolve_identity(arguments: argparse.Namespace, data_dir: Path) -> Identity:
+    """Return the stored identity, which the options must match, or else a new one."""
+    store_kind = parse_store_kind(arguments.store)
+    cell_count = arguments.cells or 1
+    identity = read_identity(data_dir) or Identity(
+        cell_count=cell_count,
+        shard_count=arguments.shards or choose_shard_count(arguments.engines // cell_count),
+        store_kind=store_kind or "sqlite",
+        secret=secrets.token_hex(32),
+        operator_key=secrets.token_hex(16),
+    )
+    for option, value, stored_value in (
+        ("--cells", arguments.cells, identity.cell_count),
+        ("--shards", arguments.shards, identity.shard_count),
+        ("--store", store_kind, identity.store_kind),
+    ):
+        if value not in (None, stored_value):
+            raise ConfigError(
+                f"{option} is {value}, but {data_dir} was created with {option} {stored_value}; "
+                "use that value or another --data-dir"
+            )
+    if identity.store_kind == "url":
+        if arguments.store is None:
+            raise ConfigError(f"{data_dir} was created with a PostgreSQL URL; pass it as --store")
+        if identity.cell_count > 1 and "{cell}" not in arguments.store:
+            raise ConfigError("each cell needs its own database: put {cell} in the --store URL")
+    return identity
+
+
+def build_config(
+    arguments: argparse.Namespace, settings: LocalSettings, identity: Identity
+) -> ClusterConfig:
+    """Return the configuration without cells. Policy options override the file's values."""
+    policy_options = build_policy_settings(arguments)
+    policy_overrides = {
+        field: getattr(policy_options, field)
+        for field in ("name", "promotion_threshold_s")
+        if getattr(policy_options, field) != getattr(PolicySettings(), field)
+    }
+    policy_overrides["parameters"] = settings.policy.parameters | policy_options.parameters
+    auth = settings.auth
+    if auth.api_keys and not auth.operator_keys:
+        auth = msgspec.structs.replace(auth, operator_keys=[identity.operator_key])
+    return ClusterConfig(
+        cells=[],
+        shard_count=identity.shard_count,
+        secret=identity.secret,
+        time_scale=arguments.time_scale,
+        retention_s=arguments.retention_s,
+        policy=msgspec.structs.replace(settings.policy, **policy_overrides),
+        limits=settings.limits,
+        gateway=settings.gateway,
+        auth=auth,
+        tls=settings.tls,
+    )
+
+
+def build_topology(
+    arguments: argparse.Namespace, data_dir: Path, identity: Identity, config: ClusterConfig
+) -> Topology:
+    total_shard_count = identity.cell_count * identity.shard_count
+    for description, count in (
+        ("the number of shards", total_shard_count),
+        ("--engine-hosts", arguments.engine_hosts or 1),
+    ):
+        if arguments.engines < count:
+            raise ConfigError(f"--engines ({arguments.engines}) is below {description} ({count})")
+    for option in ("gateways", "schedulers", "engine_hosts"):
+        count = getattr(arguments, option) or identity.cell_count
+        if count < identity.cell_count:
+            raise ConfigError(
+                f"--{option.replace('_', '-')} ({count}) is below the number of cells "
+                f"({identity.cell_count})"
+            )
+    engine_arguments = ["--engine-preset", arguments.engine_preset]
+    if arguments.engine_speeds:
+        engine_arguments += [f"--engine-speeds={arguments.engine_speeds}"]
+    if arguments.ledger:
+        engine_arguments += ["--ledger-dir", str(data_dir / "ledger")]
+    default_count = choose_process_count(arguments.engines, config.time_scale, identity.cell_count)
+    return Topology(
+        data_dir=data_dir,
+        host=arguments.host,
+        port=arguments.port,
+        scheme="https" if config.tls else "http",
+        store_url=arguments.store or "",
+        engine_count=arguments.engines,
+        gateway_count=arguments.gateways or default_count,
+        scheduler_count=arguments.schedulers or min(default_count, total_shard_count),
+        engine_host_count=arguments.engine_hosts or default_count,
+        engine_arguments=engine_arguments,
+        log_level=arguments.log_level,
+    )

@@ -1,0 +1,22 @@
+"""Reads `/v1/cluster` of a gateway, for `plas up` and `plas status`."""
+
+import ssl
+from typing import Any
+
+import httpx
+
+
+def create_status_client(api_key: str | None, ca_file: str | None) -> httpx.Client:
+    """Proxy variables are ignored, so that an operator key goes to the gateway only."""
+    return httpx.Client(
+        headers={"Authorization": f"Bearer {api_key}"} if api_key else None,
+        verify=ssl.create_default_context(cafile=ca_file),
+        timeout=5.0,
+        trust_env=False,
+    )
+
+
+def fetch_cluster_status(client: httpx.Client, url: str) -> dict[str, Any]:
+    """Raises `httpx.HTTPError`, or `ValueError` if the reply is not JSON."""
+    status: dict[str, Any] = client.get(f"{url.rstrip('/')}/v1/cluster").raise_for_status().json()
+    return status

@@ -1,0 +1,23 @@
+"""Fixtures that all test packages share."""
+
+import itertools
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from plas.cluster.local import LocalCluster
+
+
+@pytest.fixture
+def start_cluster(tmp_path: Path) -> Iterator[Callable[..., LocalCluster]]:
+    """Return a function that starts `plas up ARGUMENTS`. Its clusters stop after the test."""
+    cluster_indexes = itertools.count()
+    with ExitStack() as clusters:
+
+        def start(*arguments: object) -> LocalCluster:
+            data_dir = tmp_path / f"cluster-{next(cluster_indexes)}"
+            return clusters.enter_context(LocalCluster(data_dir, *arguments))
+
+        yield start
