@@ -152,7 +152,7 @@ class ReplayWorker:
 
 async def run_replay_job(job: ReplayJob, link: WorkerLink[ReplayUpdate]) -> None:
     async with contextlib.AsyncExitStack() as stack:
-        history = job.history_path and stack.enter_context(HistoryWriter(job.history_path))
+        history = stack.enter_context(HistoryWriter(job.history_path)) if job.history_path else None
         if history and (cluster := job.target.cluster):
             history.write(Bounds(cluster.time_scale, cluster.progress_bound_s, cluster.grant_us))
         workload = read_workload(job.workload_path)

@@ -81,9 +81,16 @@ class Session(abc.ABC):
         except ApiError as error:
             history.write(Failure(time.time(), *key, error.status))
             raise
-        usage = answer.usage
-        result = (answer.status, compute_digest(answer.text), usage.output_tokens, answer.sequence)
-        history.write(Result(time.time(), *key, *result, usage.prompt_tokens))
+        result = Result(
+            time.time(),
+            *key,
+            status=answer.status,
+            digest=compute_digest(answer.text),
+            output_tokens=answer.usage.output_tokens,
+            sequence=answer.sequence,
+            prompt_tokens=answer.usage.prompt_tokens,
+        )
+        history.write(result)
         return answer
 
     def _check_answer(self, call: WorkloadCall, answer: Answer) -> None:
