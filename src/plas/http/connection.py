@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, cast
 
 import httptools
 
-from plas.http.exchange import JSON, Exchange, HttpError
+from plas.http.exchange import JSON, Exchange, HttpError, build_body_size_error
 
 if TYPE_CHECKING:
     from plas.http.server import HttpServer
@@ -254,8 +254,7 @@ class HttpConnection(asyncio.Protocol):
     def _check_body_size(self, body_bytes: int) -> None:
         limits = self.server.limits
         if body_bytes > limits.body_bytes:
-            message = f"the body exceeds the limit of {limits.body_bytes} bytes"
-            raise HttpError(413, "body_too_large", message)
+            raise build_body_size_error(limits.body_bytes)
         if self.server.buffered_bytes > limits.buffered_bytes and body_bytes > MAX_HEAD_BYTES:
             message = f"incomplete requests exceed the limit of {limits.buffered_bytes} bytes"
             raise HttpError(503, "too_many_uploads", message, 1.0)

@@ -108,3 +108,7 @@ class Exchange(ABC):
 
 def send_error(exchange: Exchange, error: HttpError) -> None:
     exchange.respond_with_error(error, msgspec.json.encode(ErrorResponse(error.build_detail())))
+
+
+def build_body_size_error(limit_bytes: int) -> HttpError:
+    return HttpError(413, "body_too_large", f"the body exceeds the limit of {limit_bytes} bytes")

@@ -1,0 +1,55 @@
+"""Run a gateway: the HTTP APIs in front of the schedulers.
+
+SIGTERM stops accepting requests and exits once the open ones are answered. SIGINT exits at once.
+"""
+
+import argparse
+import asyncio
+import gc
+import logging
+import signal
+from pathlib import Path
+
+import uvloop
+
+from plas.cluster.config import ClusterConfig, ConfigError, load_config
+from plas.gateway.server import build_gateway, listen, serve
+
+DEFAULT_ADDRESS = "127.0.0.1:8000"
+
+logger = logging.getLogger(__name__)
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--config", type=Path, required=True, help="the fleet's TOML file")
+    parser.add_argument("--cell", type=int, default=0, help="default: %(default)s")
+    parser.add_argument(
+        "--listen",
+        action="append",
+        metavar="HOST:PORT",
+        help=f"can be repeated; default: {DEFAULT_ADDRESS}",
+    )
+    parser.add_argument(
+        "--reuse-port", action="store_true", help="share the ports with other gateways"
+    )
+
+
+def run(arguments: argparse.Namespace) -> int:
+    config = load_config(arguments.config)
+    if not 0 <= arguments.cell < len(config.cells):
+        raise ConfigError(f"--cell must be from 0 to {len(config.cells) - 1}")
+    uvloop.run(_run_gateway(config, arguments))
+    return 0
+
+
+async def _run_gateway(config: ClusterConfig, arguments: argparse.Namespace) -> None:
+    drain_requested = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, drain_requested.set)
+    gateway = build_gateway(config, arguments.cell)
+    addresses = arguments.listen or [DEFAULT_ADDRESS]
+    await listen(gateway, addresses, arguments.reuse_port)
+    logger.info("listening on %s", ", ".join(addresses))
+    # Requests are freed by reference counting, so frequent collections would find nothing.
+    gc.freeze()
+    gc.set_threshold(50_000, 20, 20)
+    await serve(gateway, drain_requested)

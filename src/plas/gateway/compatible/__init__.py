@@ -1,0 +1,1 @@
+"""The OpenAI and Anthropic APIs, as translations onto the native call path."""

@@ -1,0 +1,148 @@
+"""`POST /v1/chat/completions`."""
+
+import time
+from typing import Annotated, Generic, Literal, TypeVar
+
+import msgspec
+
+from plas.gateway.compatible.delivery import Renderer, resolve_program_id, submit_call
+from plas.gateway.compatible.errors import encode_openai_error
+from plas.gateway.compatible.models import DEFAULT_MODEL, ModelName
+from plas.gateway.context import Gateway
+from plas.gateway.errors import decode_json
+from plas.gateway.native_bodies import Output, Timing, build_output, build_timing
+from plas.gateway.prompts import CallInput, encode_tools
+from plas.gateway.sampling import JsonObject, Parameters, TokenCount
+from plas.http.exchange import Exchange, HttpError
+from plas.protocol.calls import Call
+from plas.protocol.chat import decode_tool_calls
+
+MessageT = TypeVar("MessageT")
+ToolsT = TypeVar("ToolsT")
+
+
+class StreamOptions(msgspec.Struct, gc=False):
+    include_usage: bool | None = None
+
+
+class ChatRequest(Parameters, Generic[MessageT, ToolsT], kw_only=True):
+    """Other fields are ignored."""
+
+    messages: Annotated[list[MessageT], msgspec.Meta(min_length=1)]
+    model: ModelName = DEFAULT_MODEL
+    tools: ToolsT = None  # type: ignore[assignment]
+    max_completion_tokens: TokenCount | None = None
+    stream: bool | None = None
+    stream_options: StreamOptions | None = None
+    prompt_cache_key: str | None = None
+    n: Annotated[int, msgspec.Meta(ge=1, le=1)] | None = None
+
+
+class PromptTokensDetails(msgspec.Struct, gc=False):
+    cached_tokens: int
+
+
+class ChatUsage(msgspec.Struct, gc=False):
+    prompt_tokens: int
+    completion_tokens: int
+    total_tokens: int
+    prompt_tokens_details: PromptTokensDetails
+
+
+class Choice(msgspec.Struct, gc=False):
+    message: Output
+    finish_reason: str | None
+    index: int = 0
+    logprobs: None = None
+
+
+class ChatCompletion(msgspec.Struct, gc=False):
+    id: str
+    created: int
+    model: str
+    choices: list[Choice]
+    usage: ChatUsage
+    timing: Timing
+    object: Literal["chat.completion"] = "chat.completion"
+
+
+# Messages stay encoded, because most of them are only hashed.
+_request_decoder = msgspec.json.Decoder(ChatRequest[msgspec.Raw, msgspec.Raw])
+_encode = msgspec.json.Encoder().encode
+
+
+class ChatRenderer(Renderer):
+    _chunk_start = b""
+
+    def __init__(self, model: str, includes_usage: bool) -> None:
+        self._model = model
+        self._includes_usage = includes_usage
+
+    def render_response(self, call: Call) -> bytes:
+        return _encode(
+            ChatCompletion(
+                f"chatcmpl-{call.call_id}",
+                int(time.time()),
+                self._model,
+                [Choice(build_output(call), call.finish_reason)],
+                _build_usage(call),
+                build_timing(call.timing),
+            )
+        )
+
+    def render_stream_start(self, call: Call) -> bytes:
+        self._chunk_start = (
+            b'data: {"id":%b,"object":"chat.completion.chunk","created":%d,"model":%b,"choices":'
+            % (_encode(f"chatcmpl-{call.call_id}"), time.time(), _encode(self._model))
+        )
+        return self._render_chunk(b'{"role":"assistant","content":""}')
+
+    def render_text(self, text: str) -> bytes:
+        return self._render_chunk(b'{"content":%b}' % _encode(text))
+
+    def render_keep_alive(self) -> bytes:
+        return b": keep-alive\n\n"
+
+    def render_stream_end(self, call: Call) -> bytes:
+        events = b""
+        for index, tool_call in enumerate(decode_tool_calls(call.tool_calls)):
+            delta: JsonObject = {"index": index, **msgspec.structs.asdict(tool_call)}
+            events += self._render_chunk(_encode({"tool_calls": [delta]}))
+        finish_reason = _encode(call.finish_reason)
+        timing = b',"timing":%b' % _encode(build_timing(call.timing))
+        if self._includes_usage:
+            events += self._render_chunk(b"{}", finish_reason)
+            usage = _encode(_build_usage(call))
+            events += b'%b[],"usage":%b%b}\n\n' % (self._chunk_start, usage, timing)
+        else:
+            events += self._render_chunk(b"{}", finish_reason, timing)
+        return events + b"data: [DONE]\n\n"
+
+    def render_stream_error(self, error: HttpError) -> bytes:
+        return b"data: %b\n\n" % encode_openai_error(error)
+
+    def _render_chunk(
+        self, delta: bytes, finish_reason: bytes = b"null", extra_fields: bytes = b""
+    ) -> bytes:
+        values = (self._chunk_start, delta, finish_reason, extra_fields)
+        return b'%b[{"index":0,"delta":%b,"finish_reason":%b}]%b}\n\n' % values
+
+
+def create_chat_completion(gateway: Gateway, exchange: Exchange) -> None:
+    tenant = gateway.authenticator.get_tenant(exchange)
+    body = decode_json(_request_decoder, exchange.body, "request body")
+    body.max_tokens = body.max_completion_tokens or body.max_tokens
+    call = CallInput(body.messages, encode_tools(body.tools), body)
+    program_id = resolve_program_id(exchange, tenant, call, body.prompt_cache_key)
+    includes_usage = bool(body.stream_options and body.stream_options.include_usage)
+    renderer = ChatRenderer(body.model, includes_usage)
+    submit_call(gateway, exchange, tenant, program_id, call, renderer, bool(body.stream))
+
+
+def _build_usage(call: Call) -> ChatUsage:
+    return ChatUsage(
+        call.prompt_tokens,
+        call.output_tokens,
+        call.prompt_tokens + call.output_tokens,
+        PromptTokensDetails(call.cached_tokens),
+    )

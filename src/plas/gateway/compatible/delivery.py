@@ -1,0 +1,192 @@
+"""Submits a call of a compatible API and delivers its result, whole or as a stream."""
+
+import asyncio
+from abc import ABC, abstractmethod
+
+from plas.gateway.context import Gateway
+from plas.gateway.identifiers import (
+    CALL_ID_HEADERS,
+    PROGRAM_ID_HEADERS,
+    check_id,
+    find_header_id,
+    generate_call_id,
+    is_sdk_retry,
+)
+from plas.gateway.pending import Operation
+from plas.gateway.prompts import CallInput, derive_program_id
+from plas.http.exchange import Exchange, HttpError
+from plas.protocol import calls
+from plas.protocol.calls import Call, Wait
+
+# A retry by an SDK would join the same final call.
+_NO_RETRY = b"x-should-retry: false\r\n"
+
+
+class Renderer(ABC):
+    """Encodes one response in the format of one API."""
+
+    @abstractmethod
+    def render_response(self, call: Call) -> bytes: ...
+
+    @abstractmethod
+    def render_stream_start(self, call: Call) -> bytes: ...
+
+    @abstractmethod
+    def render_text(self, text: str) -> bytes: ...
+
+    @abstractmethod
+    def render_keep_alive(self) -> bytes: ...
+
+    @abstractmethod
+    def render_stream_end(self, call: Call) -> bytes:
+        """Encode everything that follows the text of the completed `call`."""
+
+    @abstractmethod
+    def render_stream_error(self, error: HttpError) -> bytes: ...
+
+    def translate_error(self, error: HttpError) -> HttpError:
+        return error
+
+
+class Completion(Operation):
+    def __init__(self, gateway: Gateway, exchange: Exchange, renderer: Renderer) -> None:
+        self._gateway = gateway
+        self._exchange = exchange
+        self._renderer = renderer
+
+    def handle_reply(self, reply: calls.AnyReply) -> None:
+        assert isinstance(reply, calls.CallState)
+        call = reply.call
+        if call.status == "completed":
+            self._deliver_result(call)
+            return
+        message = f"call {call.call_id!r} has status {call.status}: {call.error}"
+        status = 502 if call.status == "failed" else 422
+        self.handle_error(HttpError(status, f"call_{call.status}", message, headers=_NO_RETRY))
+
+    def handle_error(self, error: HttpError) -> None:
+        request = self.request
+        assert isinstance(request, calls.Submit | calls.GetCall)
+        error = self._renderer.translate_error(error)
+        error.headers += self._build_id_headers(request.call_id)
+        self._gateway.send_error(self._exchange, error)
+
+    def handle_disconnect(self) -> None:
+        self._gateway.owners.cancel(self)
+
+    def _deliver_result(self, call: Call) -> None:
+        body = self._renderer.render_response(call)
+        self._exchange.respond(200, body, headers=self._build_id_headers(call.call_id))
+
+    def _build_id_headers(self, call_id: str) -> bytes:
+        assert isinstance(self.request, calls.Request)
+        return f"X-Program-Id: {self.request.program_id}\r\nX-Call-Id: {call_id}\r\n".encode()
+
+
+class StreamedCompletion(Completion):
+    """Starts once the call is admitted, so that a refusal is an HTTP status.
+
+    After a failover the owner replays the output from offset 0, and a new attempt continues from
+    its checkpoint. Text that was sent is compared and skipped.
+    """
+
+    _sent_text = ""
+    _keep_alive_timer: asyncio.TimerHandle | None = None
+    """Set when the stream starts."""
+
+    def handle_progress(self, reply: calls.CallState | calls.TextDelta) -> None:
+        if isinstance(reply, calls.CallState):
+            self._start_stream(reply.call)
+            return
+        sent_length = len(self._sent_text)
+        # After a gap, the final result supplies the remaining text.
+        if self._keep_alive_timer is None or reply.offset > sent_length:
+            return
+        overlap = sent_length - reply.offset
+        if not self._sent_text.startswith(reply.text[:overlap], reply.offset):
+            self._gateway.owners.fail(self, _build_divergence_error())
+        elif new_text := reply.text[overlap:]:
+            self._sent_text += new_text
+            self._exchange.write(self._renderer.render_text(new_text))
+
+    def handle_error(self, error: HttpError) -> None:
+        if self._keep_alive_timer is None:
+            super().handle_error(error)
+        else:
+            self._keep_alive_timer.cancel()
+            self._exchange.end_stream(self._renderer.render_stream_error(error))
+
+    def handle_disconnect(self) -> None:
+        super().handle_disconnect()
+        if self._keep_alive_timer is not None:
+            self._keep_alive_timer.cancel()
+
+    def _deliver_result(self, call: Call) -> None:
+        if not call.text.startswith(self._sent_text):
+            self.handle_error(_build_divergence_error())
+            return
+        self._start_stream(call)
+        assert self._keep_alive_timer is not None
+        self._keep_alive_timer.cancel()
+        new_text = call.text[len(self._sent_text) :]
+        events = self._renderer.render_text(new_text) if new_text else b""
+        self._exchange.end_stream(events + self._renderer.render_stream_end(call))
+
+    def _start_stream(self, call: Call) -> None:
+        if self._keep_alive_timer is None:
+            self._exchange.start_stream(self._build_id_headers(call.call_id))
+            self._exchange.write(self._renderer.render_stream_start(call))
+            self._schedule_keep_alive()
+
+    def _schedule_keep_alive(self) -> None:
+        self._keep_alive_timer = asyncio.get_running_loop().call_later(
+            self._gateway.config.gateway.keep_alive_interval_s, self._send_keep_alive
+        )
+
+    def _send_keep_alive(self) -> None:
+        self._exchange.write(self._renderer.render_keep_alive())
+        self._schedule_keep_alive()
+
+
+def resolve_program_id(
+    exchange: Exchange, tenant: str, call: CallInput, body_program_id: str | None
+) -> str:
+    return (
+        find_header_id(exchange.headers, PROGRAM_ID_HEADERS)
+        or (body_program_id and check_id(body_program_id, "`prompt_cache_key`"))
+        or derive_program_id(tenant, call)
+    )
+
+
+def submit_call(
+    gateway: Gateway,
+    exchange: Exchange,
+    tenant: str,
+    program_id: str,
+    call: CallInput,
+    renderer: Renderer,
+    is_streaming: bool,
+) -> None:
+    operation = (StreamedCompletion if is_streaming else Completion)(gateway, exchange, renderer)
+    given_call_id = find_header_id(exchange.headers, CALL_ID_HEADERS)
+    call_id = given_call_id or generate_call_id()
+    if call.parent is None:
+        submit, operation.build_full_request = gateway.prompts.build_incremental_submit(
+            tenant, program_id, call_id, call
+        )
+    else:
+        submit = gateway.prompts.build_submit(tenant, program_id, call_id, call)
+    submit.wait = Wait.STREAM if is_streaming else Wait.CURRENT_AND_FINAL
+    submit.is_retry = given_call_id is None and is_sdk_retry(exchange.headers)
+    operation.buffered_bytes = len(exchange.body)
+    gateway.owners.start(operation, gateway.owners.locate(submit), submit)
+    exchange.on_disconnect = operation.handle_disconnect
+
+
+def _build_divergence_error() -> HttpError:
+    return HttpError(
+        503,
+        "stream_diverged",
+        "a failure lost output that this stream had already sent; discard the streamed text and "
+        "resubmit the same call ID",
+    )

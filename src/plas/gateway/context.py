@@ -1,0 +1,27 @@
+"""What the handlers of one gateway share."""
+
+from plas.cluster.config import ClusterConfig
+from plas.gateway.authentication import Authenticator
+from plas.gateway.owners import Owners
+from plas.gateway.prompts import PromptEncoder
+from plas.http.router import ErrorSender, Router
+from plas.http.server import HttpLimits, HttpServer, compute_connection_limit
+
+
+class Gateway:
+    def __init__(self, config: ClusterConfig, cell: int, send_error: ErrorSender) -> None:
+        self.config = config
+        self.cell = cell
+        self.send_error = send_error
+        self.authenticator = Authenticator(config.auth)
+        self.prompts = PromptEncoder(config.limits, self.authenticator.is_enabled)
+        self.owners = Owners(config, cell)
+        self.router = Router(send_error)
+        limits = HttpLimits(
+            body_bytes=config.limits.body_bytes,
+            buffered_bytes=config.gateway.buffered_bytes,
+            connection_count=config.gateway.connection_count or compute_connection_limit(),
+            transfer_timeout_s=config.gateway.transfer_timeout_s,
+            idle_timeout_s=config.gateway.idle_timeout_s,
+        )
+        self.server = HttpServer(self.router.dispatch, limits, send_error)

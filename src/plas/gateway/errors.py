@@ -1,0 +1,43 @@
+"""The HTTP form of schedulers' errors and of invalid bodies."""
+
+from typing import TypeVar
+
+import msgspec
+
+from plas.http.exchange import HttpError
+from plas.protocol.calls import Error
+
+T = TypeVar("T")
+
+MIN_RETRY_AFTER_S = 0.001
+MAX_MESSAGE_LENGTH = 500
+
+_STATUSES = {
+    "program_not_found": 404,
+    "call_not_found": 404,
+    "program_deleted": 410,
+    "context_limit_exceeded": 413,
+    # Not 429, which means that the program was not admitted.
+    "too_many_pending_calls": 413,
+    "program_finished": 422,
+    "call_id_reused": 422,
+    "unknown_dependency": 422,
+    "program_rejected": 429,
+}
+
+
+def convert_error(error: Error, time_scale: float) -> HttpError:
+    status = _STATUSES[error.code]
+    retry_after_s = max(error.retry_after_s / time_scale, MIN_RETRY_AFTER_S) if status == 429 else 0
+    return HttpError(status, error.code, error.message, retry_after_s)
+
+
+def build_request_error(message: str) -> HttpError:
+    return HttpError(400, "invalid_request", message[:MAX_MESSAGE_LENGTH])
+
+
+def decode_json(decoder: msgspec.json.Decoder[T], data: bytes | msgspec.Raw, name: str) -> T:
+    try:
+        return decoder.decode(data)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise build_request_error(f"invalid {name}: {error}") from None

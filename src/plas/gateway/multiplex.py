@@ -1,0 +1,118 @@
+"""The gateway's side of `protocol/multiplex.py`."""
+
+import asyncio
+import logging
+from typing import NoReturn, cast
+
+import msgspec
+
+from plas.gateway.context import Gateway
+from plas.http.exchange import JSON, Exchange, HttpError, build_body_size_error, send_error
+from plas.http.router import Router
+from plas.protocol.multiplex import MULTIPLEX_PROTOCOL, Request, Response, encode_frame
+
+MAX_FRAME_BYTES = 64 * 1024 * 1024
+
+logger = logging.getLogger(__name__)
+_decoder = msgspec.msgpack.Decoder(list[Request])
+
+
+class MultiplexedExchange(Exchange):
+    __slots__ = ("channel", "request_id")
+
+    channel: "Channel"
+    request_id: int
+
+    def respond(
+        self, status: int, body: bytes, content_type: bytes = JSON, headers: bytes = b""
+    ) -> None:
+        self.channel.send_response(self, Response(self.request_id, status, body))
+
+    def respond_with_error(self, error: HttpError, body: bytes, headers: bytes = b"") -> None:
+        response = Response(self.request_id, error.status, body, error.retry_after_ms)
+        self.channel.send_response(self, response)
+
+    def _refuse_stream(self, *_arguments: object, **_keywords: object) -> NoReturn:
+        raise HttpError(400, "invalid_request", "a multiplexed request cannot stream or upgrade")
+
+    start_stream = write = end_stream = upgrade = _refuse_stream
+
+
+class Channel(asyncio.Protocol):
+    """Responses that are ready in one iteration of the event loop share a frame."""
+
+    def __init__(self, gateway: Gateway, router: Router, headers: dict[bytes, bytes]) -> None:
+        self._router = router
+        self._headers = headers
+        self._response_counts = gateway.server.response_counts
+        self._max_body_bytes = gateway.config.limits.body_bytes
+        self._loop = asyncio.get_running_loop()
+        self._buffer = bytearray()
+        self._exchanges: set[MultiplexedExchange] = set()
+        self._responses: list[Response] = []
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        while self._exchanges:
+            self._exchanges.pop().notify_disconnect()
+
+    def data_received(self, data: bytes) -> None:
+        buffer = self._buffer
+        buffer += data
+        while len(buffer) >= 4:
+            end = 4 + int.from_bytes(buffer[:4])
+            if end > MAX_FRAME_BYTES + self._max_body_bytes:
+                self._abort(f"a frame of {end} bytes is over the limit")
+                return
+            if len(buffer) < end:
+                return
+            try:
+                requests = _decoder.decode(memoryview(buffer)[4:end])
+            except (msgspec.DecodeError, UnicodeError) as error:
+                self._abort(f"invalid frame: {error}")
+                return
+            del buffer[:end]
+            for request in requests:
+                self._dispatch(request)
+            if not requests:
+                self._flush()
+
+    def send_response(self, exchange: MultiplexedExchange, response: Response) -> None:
+        if exchange not in self._exchanges:
+            return
+        self._exchanges.remove(exchange)
+        exchange.on_disconnect = None
+        self._response_counts[exchange.route, response.status] += 1
+        if not self._responses:
+            self._loop.call_soon(self._flush)
+        self._responses.append(response)
+
+    def _dispatch(self, request: Request) -> None:
+        headers = self._headers
+        if request.tenant:
+            headers = headers | {b"x-tenant-id": request.tenant.encode()}
+        exchange = MultiplexedExchange(request.method, request.target, headers, request.body)
+        exchange.channel = self
+        exchange.request_id = request.request_id
+        self._exchanges.add(exchange)
+        if len(request.body) > self._max_body_bytes:
+            send_error(exchange, build_body_size_error(self._max_body_bytes))
+        else:
+            self._router.dispatch(exchange)
+
+    def _flush(self) -> None:
+        responses, self._responses = self._responses, []
+        if not self._transport.is_closing():
+            self._transport.write(encode_frame(responses))
+
+    def _abort(self, reason: str) -> None:
+        logger.warning("closing a multiplexed connection: %s", reason)
+        self._transport.abort()
+
+
+def open_channel(gateway: Gateway, router: Router, exchange: Exchange) -> None:
+    """Upgrade the connection to a channel for the routes of `router`."""
+    gateway.authenticator.get_tenant(exchange)
+    exchange.upgrade(MULTIPLEX_PROTOCOL, Channel(gateway, router, exchange.headers))

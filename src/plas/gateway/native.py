@@ -1,0 +1,153 @@
+"""The native API: programs, calls and results."""
+
+import math
+import re
+from functools import partial
+
+import msgspec
+
+from plas.gateway.context import Gateway
+from plas.gateway.errors import build_request_error, decode_json
+from plas.gateway.identifiers import check_id
+from plas.gateway.native_bodies import (
+    CallRequest,
+    ResultsResponse,
+    build_call_response,
+    build_program_response,
+)
+from plas.gateway.owners import FINAL_STATUSES
+from plas.gateway.pending import Operation
+from plas.gateway.prompts import CallInput, encode_messages, encode_tools
+from plas.http.exchange import Exchange, HttpError, send_error
+from plas.http.router import Router
+from plas.protocol import calls
+from plas.protocol.calls import Wait
+
+PROGRAM_PATH = "/v1/programs/{program_id}"
+CALL_PATH = PROGRAM_PATH + "/calls/{call_id}"
+MAX_WAIT_S = 3600
+MAX_SEQUENCE = 2**31 - 1
+DEFAULT_PAGE_SIZE = 100
+MAX_PAGE_SIZE = 1000
+
+_INTEGER = re.compile(r"[0-9]{1,10}")
+_request_decoder = msgspec.json.Decoder(CallRequest)
+_encoder = msgspec.json.Encoder()
+
+
+class NativeOperation(Operation):
+    def __init__(self, exchange: Exchange, program_id: str) -> None:
+        self._exchange = exchange
+        self._program_id = program_id
+
+    def handle_reply(self, reply: calls.AnyReply) -> None:
+        program_id = self._program_id
+        status = 200
+        response: object
+        if isinstance(reply, calls.CallState):
+            response = build_call_response(program_id, reply.call)
+            if reply.call.status not in FINAL_STATUSES:
+                status = 202
+        elif isinstance(reply, calls.Results):
+            response = ResultsResponse([build_call_response(program_id, c) for c in reply.calls])
+        else:
+            assert isinstance(reply, calls.ProgramState)
+            response = build_program_response(program_id, reply)
+        self._exchange.respond(status, _encoder.encode(response))
+
+    def handle_error(self, error: HttpError) -> None:
+        send_error(self._exchange, error)
+
+
+class NativeApi:
+    def __init__(self, gateway: Gateway) -> None:
+        self._gateway = gateway
+        self._owners = gateway.owners
+
+    def add_routes(self, router: Router) -> None:
+        router.add("PUT", CALL_PATH, self._submit_call)
+        router.add("GET", CALL_PATH, self._get_call)
+        router.add("POST", CALL_PATH + "/cancel", self._cancel_call)
+        router.add("GET", PROGRAM_PATH + "/results", self._get_results)
+        for method, path, request_type in (
+            ("GET", PROGRAM_PATH, calls.GetProgram),
+            ("POST", PROGRAM_PATH + "/finish", calls.FinishProgram),
+            ("DELETE", PROGRAM_PATH, calls.DeleteProgram),
+        ):
+            router.add(method, path, partial(self._send_program_request, request_type))
+
+    def _submit_call(self, exchange: Exchange, program_id: str, call_id: str) -> None:
+        tenant = self._authorize(exchange, program_id)
+        wait_s = _parse_wait_s(exchange)
+        body = decode_json(_request_decoder, exchange.body, "request body")
+        depends_on = body.depends_on or ()
+        if len(depends_on) > (limit := self._gateway.config.limits.dependencies_per_call):
+            message = f"`depends_on` has {len(depends_on)} entries; the limit is {limit}"
+            raise HttpError(413, "too_many_dependencies", message)
+        call = CallInput(
+            encode_messages(body.messages), encode_tools(body.tools), body, body.parent, depends_on
+        )
+        submit = self._gateway.prompts.build_submit(
+            tenant, program_id, check_id(call_id, "call_id"), call
+        )
+        submit.wait = Wait.CURRENT_AND_FINAL if wait_s else Wait.NONE
+        self._start(exchange, submit, wait_s, len(submit.content))
+
+    def _get_call(self, exchange: Exchange, program_id: str, call_id: str) -> None:
+        tenant = self._authorize(exchange, program_id)
+        wait_s = _parse_wait_s(exchange)
+        wait = Wait.CURRENT_AND_FINAL if wait_s else Wait.NONE
+        request = calls.GetCall(0, 0, tenant, program_id, check_id(call_id, "call_id"), wait)
+        self._start(exchange, request, wait_s)
+
+    def _cancel_call(self, exchange: Exchange, program_id: str, call_id: str) -> None:
+        tenant = self._authorize(exchange, program_id)
+        request = calls.CancelCall(0, 0, tenant, program_id, check_id(call_id, "call_id"))
+        self._start(exchange, request)
+
+    def _get_results(self, exchange: Exchange, program_id: str) -> None:
+        tenant = self._authorize(exchange, program_id)
+        wait_s = _parse_wait_s(exchange)
+        after = _parse_integer(exchange, "after", 0, 0, MAX_SEQUENCE)
+        limit = _parse_integer(exchange, "limit", DEFAULT_PAGE_SIZE, 1, MAX_PAGE_SIZE)
+        request = calls.GetResults(0, 0, tenant, program_id, after, limit, wait_s > 0)
+        self._start(exchange, request, wait_s)
+
+    def _send_program_request(
+        self, request_type: type[calls.Request], exchange: Exchange, program_id: str
+    ) -> None:
+        self._start(exchange, request_type(0, 0, self._authorize(exchange, program_id), program_id))
+
+    def _authorize(self, exchange: Exchange, program_id: str) -> str:
+        """Return the tenant, in whose ID space `program_id` is resolved."""
+        tenant = self._gateway.authenticator.get_tenant(exchange)
+        check_id(program_id, "program_id")
+        return tenant
+
+    def _start(
+        self, exchange: Exchange, request: calls.Request, wait_s: float = 0, buffered_bytes: int = 0
+    ) -> None:
+        operation = NativeOperation(exchange, request.program_id)
+        operation.buffered_bytes = buffered_bytes
+        self._owners.start(operation, self._owners.locate(request), request, wait_s or math.inf)
+        exchange.on_disconnect = partial(self._owners.cancel, operation)
+
+
+def _parse_wait_s(exchange: Exchange) -> float:
+    text = exchange.get_query("wait_s")
+    try:
+        wait_s = 0.0 if text is None else float(text)
+    except ValueError:
+        wait_s = math.nan
+    if not 0 <= wait_s <= MAX_WAIT_S:
+        raise build_request_error(f"`wait_s` must be a number from 0 to {MAX_WAIT_S}, not {text!r}")
+    return wait_s
+
+
+def _parse_integer(exchange: Exchange, name: str, default: int, low: int, high: int) -> int:
+    text = exchange.get_query(name)
+    if text is None:
+        return default
+    if not (_INTEGER.fullmatch(text) and low <= int(text) <= high):
+        raise build_request_error(f"`{name}` must be an integer from {low} to {high}, not {text!r}")
+    return int(text)

@@ -1,0 +1,179 @@
+"""Converts prompts to `Submit` requests, with work in proportion to their new messages.
+
+Clients of the compatible APIs repeat the whole conversation in each request. The messages before
+the last assistant message were the prompt of an earlier call, so they are only hashed, as raw
+bytes, into a key by which the scheduler finds that call. The gateway keeps no state for this.
+"""
+
+from collections.abc import Callable, Sequence
+
+import msgspec
+import zstandard
+from xxhash import xxh3_64, xxh3_64_intdigest
+
+from plas.gateway.errors import build_request_error, decode_json
+from plas.gateway.sampling import Parameters, Tool, build_sampling
+from plas.http.exchange import HttpError
+from plas.protocol.calls import Submit
+from plas.protocol.chat import TOOLS_ROLE, ChatMessage, build_message_segment
+from plas.protocol.segments import build_namespace_segment, count_tokens
+from plas.protocol.settings import Limits
+
+MAX_MESSAGE_COUNT = 20_000
+COMPRESSION_LEVEL = 1
+
+EncodedMessage = bytes | msgspec.Raw
+
+_message_decoder = msgspec.json.Decoder(ChatMessage)
+_json_encoder = msgspec.json.Encoder()
+_msgpack_encoder = msgspec.msgpack.Encoder()
+
+
+class CallInput(msgspec.Struct, gc=False):
+    """A call in chat completions format, whichever API it arrived through."""
+
+    messages: Sequence[EncodedMessage]
+    tools_message: bytes | None
+    parameters: Parameters
+    parent: str | None = None
+    depends_on: tuple[str, ...] = ()
+
+
+class PromptEncoder:
+    def __init__(self, limits: Limits, is_private: bool) -> None:
+        """With `is_private`, no two tenants' prompts have a common prefix."""
+        self._limits = limits
+        self._is_private = is_private
+        self._compressor = zstandard.ZstdCompressor(COMPRESSION_LEVEL)
+
+    def build_submit(self, tenant: str, program_id: str, call_id: str, call: CallInput) -> Submit:
+        """Return a request that carries all of `call.messages`."""
+        encoded_messages = _list_messages(call)
+        segments = build_segments(encoded_messages, call)
+        content = b"[%b]" % b",".join(encoded_messages)
+        submit = self._build_request(tenant, program_id, call_id, call, xxh3_64_intdigest(content))
+        self._set_content(submit, segments, content)
+        return submit
+
+    def build_incremental_submit(
+        self, tenant: str, program_id: str, call_id: str, call: CallInput
+    ) -> tuple[Submit, Callable[[], Submit] | None]:
+        """Return a request with the new messages only, and a builder of the whole one if needed."""
+        encoded_messages = _list_messages(call)
+        start = len(encoded_messages)
+        segments = []
+        while start:
+            start -= 1
+            message = _decode_message(encoded_messages, start, call)
+            segments.append(build_message_segment(message))
+            if message.role == "assistant":
+                break
+        new_content = b",".join(encoded_messages[start:])
+        hasher = xxh3_64()
+        base_key = 0
+        if start:
+            hasher.update(b",".join(encoded_messages[:start]))
+            base_key = hasher.intdigest()
+            hasher.update(b",")
+        hasher.update(new_content)
+        submit = self._build_request(tenant, program_id, call_id, call, hasher.intdigest())
+        submit.prompt_key, submit.base_key = hasher.intdigest(), base_key
+        self._set_content(submit, b"".join(reversed(segments)), b"[%b]" % new_content)
+        if not start:
+            return submit, None
+
+        def build_full_submit() -> Submit:
+            full_submit = msgspec.structs.replace(submit, base_key=0)
+            content = b"[%b]" % b",".join(encoded_messages)
+            self._set_content(full_submit, build_segments(encoded_messages, call), content)
+            return full_submit
+
+        return submit, build_full_submit
+
+    def _build_request(
+        self, tenant: str, program_id: str, call_id: str, call: CallInput, prompt_hash: int
+    ) -> Submit:
+        default_max_tokens = self._limits.default_max_tokens
+        parent, depends_on = call.parent, call.depends_on
+        seed = xxh3_64_intdigest(parent.encode(), prompt_hash) if parent else prompt_hash
+        sampling = build_sampling(call.parameters, call.tools_message, default_max_tokens, seed)
+        # The default of `max_tokens` is left out, so that a change of it breaks no resubmission.
+        definition = (
+            depends_on,
+            call.parameters.max_tokens,
+            sampling.simulated_output_tokens,
+            sampling.ignore_eos,
+            sampling.options,
+            sampling.simulated_tool_calls,
+        )
+        body_hash = xxh3_64_intdigest(_msgpack_encoder.encode(definition), seed)
+        submit = Submit(0, 0, tenant, program_id, call_id, body_hash, b"", b"", sampling)
+        submit.parent, submit.depends_on = parent, depends_on
+        return submit
+
+    def _set_content(self, submit: Submit, segments: bytes, content: bytes) -> None:
+        token_count = count_tokens(segments)
+        if token_count > self._limits.context_tokens:
+            raise HttpError(
+                413,
+                "context_limit_exceeded",
+                f"the prompt has at least {token_count} tokens, which exceeds the context limit "
+                f"of {self._limits.context_tokens}",
+            )
+        if submit.parent is None and not submit.base_key:
+            if not token_count:
+                raise build_request_error("the prompt is empty: no message has content")
+            if self._is_private:
+                segments = build_namespace_segment(submit.tenant) + segments
+        submit.segments = segments
+        submit.content = self._compressor.compress(content)
+
+
+def encode_messages(messages: list[ChatMessage]) -> list[bytes]:
+    return list(map(_json_encoder.encode, messages))
+
+
+def encode_tools(tools: list[Tool] | msgspec.Raw | None) -> bytes | None:
+    if not tools or (
+        len(tools) <= len(b"null") and _json_encoder.encode(tools) in (b"null", b"[]")
+    ):
+        return None
+    return _json_encoder.encode({"role": TOOLS_ROLE, "content": tools})
+
+
+def build_segments(encoded_messages: Sequence[EncodedMessage], call: CallInput) -> bytes:
+    return b"".join(
+        [
+            build_message_segment(_decode_message(encoded_messages, index, call))
+            for index in range(len(encoded_messages))
+        ]
+    )
+
+
+def count_prompt_tokens(call: CallInput) -> int:
+    return count_tokens(build_segments(_list_messages(call), call))
+
+
+def derive_program_id(tenant: str, call: CallInput) -> str:
+    """Hash the tenant and the messages up to the first user message."""
+    hasher = xxh3_64(tenant.encode())
+    for index, encoded_message in enumerate(call.messages[:MAX_MESSAGE_COUNT]):
+        hasher.update(encoded_message)
+        if decode_json(_message_decoder, encoded_message, f"`messages[{index}]`").role == "user":
+            break
+    return f"prompt-{hasher.hexdigest()}"
+
+
+def _list_messages(call: CallInput) -> Sequence[EncodedMessage]:
+    if len(call.messages) > MAX_MESSAGE_COUNT:
+        message = f"the prompt has {len(call.messages)} messages; the limit is {MAX_MESSAGE_COUNT}"
+        raise HttpError(413, "too_many_messages", message)
+    return [call.tools_message, *call.messages] if call.tools_message else call.messages
+
+
+def _decode_message(
+    encoded_messages: Sequence[EncodedMessage], index: int, call: CallInput
+) -> ChatMessage:
+    message_index = index - (call.tools_message is not None)
+    name = f"`messages[{message_index}]`" if message_index >= 0 else "`tools`"
+    return decode_json(_message_decoder, encoded_messages[index], name)

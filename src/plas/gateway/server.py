@@ -1,0 +1,82 @@
+"""Assembles a gateway from its APIs, and runs it."""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+from functools import partial
+
+from plas.cluster.config import ClusterConfig
+from plas.cluster.security import build_tls_contexts, check_listen_address
+from plas.gateway.compatible import chat, models
+from plas.gateway.compatible.errors import send_api_error
+from plas.gateway.context import Gateway
+from plas.gateway.multiplex import open_channel
+from plas.gateway.native import NativeApi
+from plas.http.exchange import Exchange, HttpError
+from plas.http.router import Router
+from plas.protocol.multiplex import MULTIPLEX_PATH
+
+FLUSH_TIMEOUT_S = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+def build_gateway(config: ClusterConfig, cell: int) -> Gateway:
+    gateway = Gateway(config, cell, send_api_error)
+    native_api = NativeApi(gateway)
+    native_api.add_routes(gateway.router)
+    multiplexed_router = Router()
+    native_api.add_routes(multiplexed_router)
+    gateway.router.add("GET", MULTIPLEX_PATH, partial(open_channel, gateway, multiplexed_router))
+    for method, path, handler in (
+        ("POST", "/v1/chat/completions", chat.create_chat_completion),
+        ("GET", "/v1/models", models.list_models),
+        ("GET", "/health", check_health),
+    ):
+        gateway.router.add(method, path, partial(handler, gateway))
+    return gateway
+
+
+def check_health(gateway: Gateway, exchange: Exchange) -> None:
+    owners = gateway.owners.get_directory(gateway.cell).owners
+    if shards := [shard for shard, owner in enumerate(owners) if owner.connection is None]:
+        message = f"shards {shards} of cell {gateway.cell} have no owner"
+        raise HttpError(503, "shards_unavailable", message, retry_after_s=1.0)
+    exchange.respond(200, b'{"status":"ok"}')
+
+
+async def listen(gateway: Gateway, addresses: Sequence[str], reuse_port: bool = False) -> list[int]:
+    """Return the port of each address."""
+    config = gateway.config
+    for address in addresses:
+        check_listen_address(config, address)
+    tls = build_tls_contexts(config.tls)[0] if config.tls else None
+    return [await gateway.server.listen(address, tls, reuse_port) for address in addresses]
+
+
+async def serve(gateway: Gateway, drain_requested: asyncio.Event) -> None:
+    """Keep the connections to the schedulers until `drain_requested` is set, then drain."""
+    connections = asyncio.create_task(gateway.owners.run())
+    drained = asyncio.create_task(_drain(gateway, drain_requested))
+    try:
+        done, _ = await asyncio.wait((connections, drained), return_when=asyncio.FIRST_COMPLETED)
+        done.pop().result()
+    finally:
+        connections.cancel()
+        drained.cancel()
+        await asyncio.wait((connections, drained))
+        await gateway.server.drain(0)
+
+
+async def _drain(gateway: Gateway, drain_requested: asyncio.Event) -> None:
+    """Native clients poll again elsewhere. Other clients get time to receive their results."""
+    await drain_requested.wait()
+    logger.info("draining %d pending requests", gateway.owners.pending_count)
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + gateway.config.gateway.drain_timeout_s
+    gateway.server.stop_accepting()
+    gateway.owners.end_long_polls()
+    while gateway.owners.pending_count and loop.time() < deadline:
+        await asyncio.sleep(0.05)
+    gateway.owners.fail_all()
+    await gateway.server.drain(FLUSH_TIMEOUT_S)
