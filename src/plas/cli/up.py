@@ -27,12 +27,15 @@ from plas.cluster.config import (
 )
 from plas.cluster.data_directory import Identity, StoreKind, lock_cluster, read_identity
 from plas.cluster.launcher import run_cluster
-from plas.cluster.topology import LOOPBACK, Topology, choose_process_count
+from plas.cluster.topology import (
+    DEFAULT_DATA_DIR,
+    DEFAULT_PORT,
+    LOOPBACK,
+    Topology,
+    choose_process_count,
+)
 from plas.protocol.routing import choose_shard_count
 from plas.protocol.settings import Limits, PolicySettings, Settings
-
-DEFAULT_PORT = 8400
-DEFAULT_DATA_DIR = Path("plas-data")
 
 
 class LocalSettings(Settings, frozen=True):

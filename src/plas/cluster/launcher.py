@@ -1,4 +1,4 @@
-"""Runs a local cluster in the foreground: writes its files, supervises it, and reports readiness."""
+"""Runs a local cluster: writes its files, supervises it, and reports when it is ready."""
 
 import os
 import signal

@@ -62,7 +62,7 @@ class Supervisor:
         self._write_process_list()
 
     def check_startup(self) -> None:
-        """Raise `ConfigError` if a process has exited with an error, which a restart would repeat."""
+        """Raise `ConfigError` if a process has failed, which a restart would only repeat."""
         for child in self._children:
             if (child.process.poll() or 0) > 0:
                 log_path = self._get_log_path(child.spec)
@@ -114,7 +114,7 @@ class Supervisor:
 
     @staticmethod
     def _update_restart_delay(child: Child, now: float) -> float:
-        """Back off only from a process that keeps failing by itself, not from one that is killed."""
+        """Back off from a process that keeps failing by itself, not from one that is killed."""
         if child.process.returncode <= 0 or now - child.started_at > STABLE_UPTIME_S:
             child.restart_delay_s = 0.0
         else:

@@ -12,8 +12,10 @@ from plas.cluster.ports import PortReservations, join_address
 from plas.cluster.supervisor import ProcessSpec
 
 LOOPBACK = "127.0.0.1"
+DEFAULT_PORT = 8400
+DEFAULT_DATA_DIR = Path("plas-data")
 STORE_MEMBER_COUNT = 3
-# At the peak of `swing`, this many real-speed engines keep one process of each role about half busy.
+# Real-speed engines per process of each role, which leaves CPU to spare at the peak of `swing`.
 ENGINES_PER_PROCESS = 200
 
 

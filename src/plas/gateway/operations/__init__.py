@@ -1,0 +1,1 @@
+"""What operators read from a gateway: cluster status, metrics and the dashboard."""
