@@ -12,7 +12,7 @@ from plas.cluster.ports import PortReservations, join_address
 from plas.cluster.supervisor import ProcessSpec
 
 LOOPBACK = "127.0.0.1"
-DEFAULT_PORT = 8400
+DEFAULT_PORT = 8000
 DEFAULT_DATA_DIR = Path("plas-data")
 STORE_MEMBER_COUNT = 3
 # Real-speed engines per process of each role, which leaves CPU to spare at the peak of `swing`.

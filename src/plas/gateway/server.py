@@ -7,11 +7,12 @@ from functools import partial
 
 from plas.cluster.config import ClusterConfig
 from plas.cluster.security import build_tls_contexts, check_listen_address
-from plas.gateway.compatible import chat, models
+from plas.gateway.compatible import chat, messages, models, responses
 from plas.gateway.compatible.errors import send_api_error
 from plas.gateway.context import Gateway
 from plas.gateway.multiplex import open_channel
 from plas.gateway.native import NativeApi
+from plas.gateway.operations.routes import add_operations_routes
 from plas.http.exchange import Exchange, HttpError
 from plas.http.router import Router
 from plas.protocol.multiplex import MULTIPLEX_PATH
@@ -30,10 +31,14 @@ def build_gateway(config: ClusterConfig, cell: int) -> Gateway:
     gateway.router.add("GET", MULTIPLEX_PATH, partial(open_channel, gateway, multiplexed_router))
     for method, path, handler in (
         ("POST", "/v1/chat/completions", chat.create_chat_completion),
+        ("POST", "/v1/responses", responses.create_response),
+        ("POST", "/v1/messages", messages.create_message),
+        ("POST", "/v1/messages/count_tokens", messages.count_message_tokens),
         ("GET", "/v1/models", models.list_models),
         ("GET", "/health", check_health),
     ):
         gateway.router.add(method, path, partial(handler, gateway))
+    add_operations_routes(gateway, multiplexed_router)
     return gateway
 
 

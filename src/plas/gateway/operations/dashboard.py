@@ -9,8 +9,9 @@ from typing import Any
 import msgspec
 
 from plas.gateway.context import Gateway
+from plas.gateway.identifiers import check_id
 from plas.gateway.operations.cluster_status import build_cluster_status, collect_stats, parse_cell
-from plas.http.exchange import Exchange, HttpError
+from plas.http.exchange import Exchange
 from plas.protocol.calls import Call, GetProgram, GetResults, ProgramState, Results, ShardStats
 
 STATIC_FILES = {
@@ -94,9 +95,9 @@ async def get_overview(gateway: Gateway, exchange: Exchange) -> None:
 async def get_timeline(gateway: Gateway, exchange: Exchange) -> None:
     """Answer with the program's last `MAX_TIMELINE_CALLS` final calls and its open calls."""
     gateway.authenticator.check_operator(exchange)
-    tenant, program_id = exchange.get_query("tenant"), exchange.get_query("program_id")
-    if not (tenant and program_id and (tenant + program_id).isprintable()):
-        raise HttpError(400, "invalid_query", "tenant and program_id must be printable, not empty")
+    tenant, program_id = (
+        check_id(exchange.get_query(name) or "", name) for name in ("tenant", "program_id")
+    )
 
     async def fetch(request: GetProgram | GetResults) -> Any:
         cell = gateway.owners.locate(request)

@@ -7,9 +7,10 @@ from plas.gateway.operations.cluster_status import build_cluster_status, collect
 from plas.gateway.operations.dashboard import add_dashboard_routes
 from plas.gateway.operations.metrics import CONTENT_TYPE, encode_metrics
 from plas.http.exchange import Exchange, HttpError
+from plas.http.router import Router
 
 
-def add_routes(gateway: Gateway) -> None:
+def add_operations_routes(gateway: Gateway, multiplexed_router: Router) -> None:
     authenticator = gateway.authenticator
 
     def identify_caller(exchange: Exchange) -> tuple[str, bool]:
@@ -36,6 +37,7 @@ def add_routes(gateway: Gateway) -> None:
         stats_by_shard = await collect_stats(gateway, [gateway.cell], include_engines=True)
         exchange.respond(200, encode_metrics(gateway, stats_by_shard), CONTENT_TYPE)
 
-    gateway.router.add("GET", "/v1/cluster", get_cluster)
+    for router in (gateway.router, multiplexed_router):
+        router.add("GET", "/v1/cluster", get_cluster)
     gateway.router.add("GET", "/metrics", get_metrics)
     add_dashboard_routes(gateway)
