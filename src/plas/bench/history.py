@@ -40,6 +40,15 @@ class Outage(Record):
     """Calls may rerun only if the name of their engine starts with one of these."""
     truncates_ledger: bool = False
     """True for a power loss or a lost disk of an engine host."""
+    live_programs_per_engine: float = 0.0
+    """The load when the fault started."""
+
+
+class Stall(Record):
+    """An interval in which an admitted probe program saw no new token."""
+
+    started_at: float
+    ended_at: float
 
 
 class Event(Record):
@@ -102,7 +111,7 @@ class Total(Event):
 
 
 AnyEvent = Submitted | Pending | Result | Streamed | Failure | Total
-AnyRecord = Bounds | Outage | AnyEvent
+AnyRecord = Bounds | Outage | Stall | AnyEvent
 
 
 def compute_digest(text: str) -> str:

@@ -101,6 +101,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="FILE",
         help="TOML file with the tables [auth], [gateway], [limits], [policy] and [tls]",
     )
+    add(
+        "--first-group-id",
+        type=parse_positive_int,
+        metavar="GID",
+        help="run each process under its own group ID, counted from GID, so that firewall rules "
+        "can tell them apart, as those of `plas chaos` do; requires root",
+    )
     add("--parent-pid", type=int, metavar="PID", help="stop once this parent process has ended")
 
 
@@ -216,4 +223,5 @@ def build_topology(
         engine_host_count=arguments.engine_hosts or default_count,
         engine_arguments=engine_arguments,
         log_level=arguments.log_level,
+        first_group_id=arguments.first_group_id,
     )

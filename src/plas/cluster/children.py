@@ -11,7 +11,10 @@ PR_SET_PDEATHSIG = 1
 
 
 def spawn_child(
-    command: Sequence[str], log_path: Path, pass_fds: Sequence[int] = ()
+    command: Sequence[str],
+    log_path: Path,
+    pass_fds: Sequence[int] = (),
+    group_id: int | None = None,
 ) -> subprocess.Popen[bytes]:
     """Start `command` in its own session, with its output appended to `log_path`.
 
@@ -32,6 +35,7 @@ def spawn_child(
             stdout=log_file,
             stderr=log_file,
             pass_fds=pass_fds,
+            group=group_id,
             start_new_session=True,
             preexec_fn=bind_to_parent,
         )

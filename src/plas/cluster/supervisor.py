@@ -37,6 +37,7 @@ class ProcessSpec:
     """Of `plas ROLE`."""
     address: str | None = None
     data_dir: Path | None = None
+    group_id: int | None = None
 
 
 @dataclass
@@ -128,7 +129,7 @@ class Supervisor:
     def _spawn(self, spec: ProcessSpec) -> subprocess.Popen[bytes]:
         # -P keeps modules in the working directory from shadowing the installed ones.
         command = [sys.executable, "-P", "-m", "plas", spec.role, *spec.arguments]
-        return spawn_child(command, self._get_log_path(spec), [self._lock_fd])
+        return spawn_child(command, self._get_log_path(spec), [self._lock_fd], spec.group_id)
 
     def _write_process_list(self) -> None:
         if not self._is_process_list_stale:

@@ -34,6 +34,7 @@ class Topology:
     engine_host_count: int
     engine_arguments: list[str]
     log_level: str
+    first_group_id: int | None = None
 
 
 def choose_process_count(engine_count: int, time_scale: float, cell_count: int) -> int:
@@ -96,7 +97,10 @@ class ClusterPlan:
     ) -> None:
         common = ["--config", str(self._topology.data_dir / CONFIG_FILE), "--cell", str(cell)]
         common += ["--log-level", self._topology.log_level]
-        self.processes.append(ProcessSpec(role, name, cell, common + arguments, address, data_dir))
+        first_group_id = self._topology.first_group_id
+        group_id = first_group_id + len(self.processes) if first_group_id else None
+        spec = ProcessSpec(role, name, cell, common + arguments, address, data_dir, group_id)
+        self.processes.append(spec)
 
     def _list_names(self, role: Role, total: int, cell: int) -> list[str]:
         return [f"{role}-{index}" for index in range(cell, total, self._identity.cell_count)]
