@@ -1,10 +1,12 @@
 """Validation of tenant, program and call IDs, and their sources in the compatible APIs."""
 
 import os
+import re
 
 from plas.http.exchange import HttpError
 
 MAX_ID_LENGTH = 256
+ID_PATTERN = r"^[^\x00-\x1f\x7f-\x9f]+$"
 
 PROGRAM_ID_HEADERS = (
     b"x-program-id",
@@ -17,19 +19,25 @@ PROGRAM_ID_HEADERS = (
 )
 CALL_ID_HEADERS = (b"x-call-id", b"idempotency-key")
 
+# Surrogates stand for bytes that are not UTF-8.
+_find_invalid_character = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]").search
+
 
 def check_id(value: str, name: str) -> str:
     """Return `value`. IDs become parts of store keys and of response headers."""
-    if not (0 < len(value) <= MAX_ID_LENGTH and value.isprintable()):
-        message = f"{name} must be 1 to {MAX_ID_LENGTH} printable characters, not {value[:50]!r}"
-        raise HttpError(400, "invalid_id", message)
+    if not 0 < len(value) <= MAX_ID_LENGTH or _find_invalid_character(value):
+        raise HttpError(
+            400,
+            "invalid_id",
+            f"{name} must be 1 to {MAX_ID_LENGTH} characters of UTF-8 without control characters, "
+            f"not {value[:50]!r}",
+        )
     return value
 
 
 def find_header_id(headers: dict[bytes, bytes], names: tuple[bytes, ...]) -> str | None:
     for name in names:
         if value := headers.get(name):
-            # Invalid UTF-8 becomes surrogates, which are not printable.
             return check_id(value.strip().decode(errors="surrogateescape"), name.decode())
     return None
 

@@ -37,6 +37,8 @@ class CallInput(msgspec.Struct, gc=False):
     parameters: Parameters
     parent: str | None = None
     depends_on: tuple[str, ...] = ()
+    has_parent_tools: bool = False
+    """The parent's prompt holds `tools_message` already."""
 
 
 class PromptEncoder:
@@ -150,8 +152,12 @@ def build_segments(encoded_messages: Sequence[EncodedMessage], call: CallInput) 
     )
 
 
+def build_prompt_segments(call: CallInput) -> bytes:
+    return build_segments(_list_messages(call), call)
+
+
 def count_prompt_tokens(call: CallInput) -> int:
-    return count_tokens(build_segments(_list_messages(call), call))
+    return count_tokens(build_prompt_segments(call))
 
 
 def derive_program_id(tenant: str, call: CallInput) -> str:
@@ -164,16 +170,22 @@ def derive_program_id(tenant: str, call: CallInput) -> str:
     return f"prompt-{hasher.hexdigest()}"
 
 
-def _list_messages(call: CallInput) -> Sequence[EncodedMessage]:
-    if len(call.messages) > MAX_MESSAGE_COUNT:
-        message = f"the prompt has {len(call.messages)} messages; the limit is {MAX_MESSAGE_COUNT}"
+def check_message_count(message_count: int) -> None:
+    if message_count > MAX_MESSAGE_COUNT:
+        message = f"the prompt has {message_count} messages; the limit is {MAX_MESSAGE_COUNT}"
         raise HttpError(413, "too_many_messages", message)
-    return [call.tools_message, *call.messages] if call.tools_message else call.messages
+
+
+def _list_messages(call: CallInput) -> Sequence[EncodedMessage]:
+    check_message_count(len(call.messages))
+    if call.tools_message is None or call.has_parent_tools:
+        return call.messages
+    return [call.tools_message, *call.messages]
 
 
 def _decode_message(
     encoded_messages: Sequence[EncodedMessage], index: int, call: CallInput
 ) -> ChatMessage:
-    message_index = index - (call.tools_message is not None)
+    message_index = index - len(encoded_messages) + len(call.messages)
     name = f"`messages[{message_index}]`" if message_index >= 0 else "`tools`"
     return decode_json(_message_decoder, encoded_messages[index], name)

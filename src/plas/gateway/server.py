@@ -5,6 +5,8 @@ import logging
 from collections.abc import Sequence
 from functools import partial
 
+import msgspec
+
 from plas.cluster.config import ClusterConfig
 from plas.cluster.security import build_tls_contexts, check_listen_address
 from plas.gateway.compatible import chat, messages, models, responses
@@ -12,6 +14,7 @@ from plas.gateway.compatible.errors import send_api_error
 from plas.gateway.context import Gateway
 from plas.gateway.multiplex import open_channel
 from plas.gateway.native import NativeApi
+from plas.gateway.openapi import build_openapi_document
 from plas.gateway.operations.routes import add_operations_routes
 from plas.http.exchange import Exchange, HttpError
 from plas.http.router import Router
@@ -39,6 +42,8 @@ def build_gateway(config: ClusterConfig, cell: int) -> Gateway:
     ):
         gateway.router.add(method, path, partial(handler, gateway))
     add_operations_routes(gateway, multiplexed_router)
+    document = msgspec.json.encode(build_openapi_document(gateway.authenticator.is_enabled))
+    gateway.router.add("GET", "/openapi.json", lambda exchange: exchange.respond(200, document))
     return gateway
 
 

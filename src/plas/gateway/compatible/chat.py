@@ -128,14 +128,20 @@ class ChatRenderer(Renderer):
         return b'%b[{"index":0,"delta":%b,"finish_reason":%b}]%b}\n\n' % values
 
 
-def create_chat_completion(gateway: Gateway, exchange: Exchange) -> None:
-    tenant = gateway.authenticator.get_tenant(exchange)
+def decode_chat_request(
+    exchange: Exchange,
+) -> tuple[ChatRequest[msgspec.Raw, msgspec.Raw], CallInput, ChatRenderer]:
     body = decode_json(_request_decoder, exchange.body, "request body")
     body.max_tokens = body.max_completion_tokens or body.max_tokens
     call = CallInput(body.messages, encode_tools(body.tools), body)
-    program_id = resolve_program_id(exchange, tenant, call, body.prompt_cache_key)
     includes_usage = bool(body.stream_options and body.stream_options.include_usage)
-    renderer = ChatRenderer(body.model, includes_usage)
+    return body, call, ChatRenderer(body.model, includes_usage)
+
+
+def create_chat_completion(gateway: Gateway, exchange: Exchange) -> None:
+    tenant = gateway.authenticator.get_tenant(exchange)
+    body, call, renderer = decode_chat_request(exchange)
+    program_id = resolve_program_id(exchange, tenant, call, body.prompt_cache_key)
     submit_call(gateway, exchange, tenant, program_id, call, renderer, bool(body.stream))
 
 

@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from plas.http.exchange import ErrorDetail, Exchange, HttpError, send_error
+from plas.http.exchange import ErrorDetail, ErrorResponse, Exchange, HttpError, send_error
 
 MESSAGES_PATH = "/v1/messages"
 OPENAI_PATHS = ("/v1/chat/", "/v1/responses", "/v1/models")
@@ -41,10 +41,17 @@ def encode_anthropic_error(error: HttpError) -> bytes:
     return msgspec.json.encode(AnthropicError("error", detail))
 
 
+def select_error_type(path: str) -> type[msgspec.Struct]:
+    if path.startswith(MESSAGES_PATH):
+        return AnthropicError
+    return OpenAiError if path.startswith(OPENAI_PATHS) else ErrorResponse
+
+
 def send_api_error(exchange: Exchange, error: HttpError) -> None:
-    if exchange.path.startswith(MESSAGES_PATH):
+    error_type = select_error_type(exchange.path)
+    if error_type is AnthropicError:
         exchange.respond_with_error(error, encode_anthropic_error(error))
-    elif exchange.path.startswith(OPENAI_PATHS):
+    elif error_type is OpenAiError:
         exchange.respond_with_error(error, encode_openai_error(error))
     else:
         send_error(exchange, error)

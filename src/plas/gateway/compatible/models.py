@@ -33,7 +33,11 @@ class ModelList(msgspec.Struct):
     object: Literal["list"] = "list"
 
 
+def encode_model_list(context_tokens: int) -> bytes:
+    model = Model(DEFAULT_MODEL, DEFAULT_MODEL, context_tokens)
+    return msgspec.json.encode(ModelList([model], model.id, model.id))
+
+
 def list_models(gateway: Gateway, exchange: Exchange) -> None:
     gateway.authenticator.get_tenant(exchange)
-    model = Model(DEFAULT_MODEL, DEFAULT_MODEL, gateway.config.limits.context_tokens)
-    exchange.respond(200, msgspec.json.encode(ModelList([model], model.id, model.id)))
+    exchange.respond(200, encode_model_list(gateway.config.limits.context_tokens))

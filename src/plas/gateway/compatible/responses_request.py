@@ -1,0 +1,219 @@
+"""Requests of the OpenAI Responses API, and their chat completions form."""
+
+import base64
+from typing import Literal
+
+import msgspec
+from xxhash import xxh3_64_hexdigest
+
+from plas.gateway.compatible.content import Part, append_tool_call, build_image_part, join_parts
+from plas.gateway.compatible.models import DEFAULT_MODEL, ModelName
+from plas.gateway.errors import build_request_error
+from plas.gateway.identifiers import check_id
+from plas.gateway.prompts import CallInput, check_message_count, encode_messages, encode_tools
+from plas.gateway.sampling import (
+    Function,
+    FunctionName,
+    JsonObject,
+    NamedToolChoice,
+    Parameters,
+    Simulation,
+    TokenCount,
+    Tool,
+)
+from plas.http.exchange import HttpError
+from plas.protocol.chat import ChatMessage
+
+RESPONSE_ID_PREFIX = "resp_"
+
+
+class InputPart(msgspec.Struct, gc=False):
+    type: str
+    text: str | None = None
+    refusal: str | None = None
+    image_url: str | None = None
+    file_data: str | None = None
+
+
+class InputItem(msgspec.Struct, gc=False):
+    """Has the fields of the types `message`, `function_call` and `function_call_output`."""
+
+    type: str = "message"
+    role: Literal["user", "assistant", "system", "developer"] = "user"
+    content: str | list[InputPart] | None = None
+    call_id: str | None = None
+    name: str | None = None
+    arguments: str = "{}"
+    output: str | list[InputPart] | None = None
+
+
+class ResponsesTool(msgspec.Struct, gc=False):
+    """Only tools of type `function` are offered to the model."""
+
+    type: str
+    name: str = ""
+    description: str | None = None
+    parameters: JsonObject | None = None
+    strict: bool | None = None
+
+
+class FunctionChoice(msgspec.Struct, gc=False):
+    type: Literal["function"]
+    name: str
+
+
+class TextFormat(msgspec.Struct, gc=False):
+    type: Literal["text", "json_object", "json_schema"]
+    name: str = "output"
+    schema: JsonObject | None = None
+
+
+class TextConfig(msgspec.Struct, gc=False):
+    format: TextFormat | None = None
+
+
+class Reasoning(msgspec.Struct, gc=False):
+    effort: str | None = None
+
+
+class ResponsesRequest(msgspec.Struct, gc=False):
+    """Other fields are ignored, `store` among them: a result is always kept for resubmission."""
+
+    input: str | list[InputItem]
+    model: ModelName = DEFAULT_MODEL
+    instructions: str | None = None
+    previous_response_id: str | None = None
+    prompt_cache_key: str | None = None
+    max_output_tokens: TokenCount | None = None
+    tools: list[ResponsesTool] | None = None
+    tool_choice: Literal["none", "auto", "required"] | FunctionChoice | None = None
+    parallel_tool_calls: bool | None = None
+    text: TextConfig | None = None
+    reasoning: Reasoning | None = None
+    temperature: float | None = None
+    top_p: float | None = None
+    stream: bool | None = None
+    background: Literal[False] | None = None
+    conversation: None = None
+    ignore_eos: bool = False
+    simulation: Simulation | None = None
+
+
+class ResponseId(msgspec.Struct, gc=False):
+    """A response ID holds all that a follow-up needs, so gateways keep no table of responses."""
+
+    program_id: str
+    call_id: str
+    preamble_hash: str
+    """Of the instructions and tools that the call's prompt holds last."""
+
+    def encode(self) -> str:
+        text = f"{self.program_id}\n{self.call_id}\n{self.preamble_hash}"
+        return RESPONSE_ID_PREFIX + base64.urlsafe_b64encode(text.encode()).decode().rstrip("=")
+
+
+def decode_response_id(response_id: str) -> ResponseId:
+    try:
+        text = base64.urlsafe_b64decode(response_id.removeprefix(RESPONSE_ID_PREFIX) + "==")
+        program_id, call_id, preamble_hash = text.decode().split("\n")
+        for value in (program_id, call_id, preamble_hash):
+            check_id(value, "a part of the ID")
+    except (ValueError, HttpError):
+        raise build_previous_response_error() from None
+    return ResponseId(program_id, call_id, preamble_hash)
+
+
+def build_previous_response_error() -> HttpError:
+    message = "`previous_response_id` names no response of this tenant"
+    return HttpError(400, "previous_response_not_found", message)
+
+
+def translate_request(
+    request: ResponsesRequest, previous: ResponseId | None
+) -> tuple[CallInput, str]:
+    """Return the call and its `ResponseId.preamble_hash`.
+
+    Clients repeat `instructions` and `tools` with `previous_response_id`. The parent's prompt holds
+    them already, so they are appended only when they change.
+    """
+    tools_message = encode_tools(
+        [
+            Tool("function", Function(tool.name, tool.description, tool.parameters, tool.strict))
+            for tool in request.tools or ()
+            if tool.type == "function"
+        ]
+    )
+    preamble_hash = xxh3_64_hexdigest(
+        (request.instructions or "").encode() + (tools_message or b"")
+    )
+    is_repeated = previous is not None and previous.preamble_hash == preamble_hash
+    messages = []
+    if isinstance(request.input, str):
+        messages.append(ChatMessage("user", request.input))
+    else:
+        check_message_count(len(request.input))
+        for item in request.input:
+            _append_item(messages, item)
+    if request.instructions and not is_repeated:
+        # The results of the parent's tool calls must directly follow those calls.
+        index = next((i for i, m in enumerate(messages) if m.role != "tool"), len(messages))
+        messages.insert(index, ChatMessage("system", request.instructions))
+    call = CallInput(encode_messages(messages), tools_message, _build_parameters(request))
+    if previous is not None:
+        call.parent = previous.call_id
+        call.has_parent_tools = is_repeated
+    return call, preamble_hash
+
+
+def _append_item(messages: list[ChatMessage], item: InputItem) -> None:
+    if item.type == "message":
+        role = "system" if item.role == "developer" else item.role
+        messages.append(ChatMessage(role, _translate_content(item.content)))
+    elif item.type == "function_call":
+        append_tool_call(messages, item.call_id or "", item.name or "", item.arguments)
+    elif item.type == "function_call_output":
+        content = _translate_content(item.output)
+        messages.append(ChatMessage("tool", content, tool_call_id=item.call_id))
+    elif item.type != "reasoning":
+        raise build_request_error(f"an input item of type {item.type!r} is not supported")
+
+
+def _translate_content(content: str | list[InputPart] | None) -> str | list[JsonObject]:
+    if isinstance(content, list):
+        return join_parts([_translate_part(part) for part in content])
+    return content or ""
+
+
+def _translate_part(part: InputPart) -> Part:
+    if (text := part.refusal or part.text) is not None:
+        return text
+    if part.image_url is not None:
+        return build_image_part(part.image_url)
+    if part.file_data is not None:
+        return {"type": "file", "file": {"file_data": part.file_data}}
+    raise build_request_error(
+        f"a content part of type {part.type!r} needs `text`, `image_url` or `file_data`"
+    )
+
+
+def _build_parameters(request: ResponsesRequest) -> Parameters:
+    choice = request.tool_choice
+    parameters = Parameters(
+        max_tokens=request.max_output_tokens,
+        ignore_eos=request.ignore_eos,
+        simulation=request.simulation,
+        tool_choice=NamedToolChoice("function", FunctionName(choice.name))
+        if isinstance(choice, FunctionChoice)
+        else choice,
+        parallel_tool_calls=request.parallel_tool_calls,
+        temperature=request.temperature,
+        top_p=request.top_p,
+        reasoning_effort=request.reasoning.effort if request.reasoning else None,
+    )
+    text_format = request.text.format if request.text else None
+    if text_format is not None and text_format.type != "text":
+        parameters.response_format = {"type": text_format.type}
+        if text_format.type == "json_schema":
+            json_schema = {"name": text_format.name, "schema": text_format.schema}
+            parameters.response_format["json_schema"] = json_schema
+    return parameters
