@@ -1,0 +1,74 @@
+"""First come, first served with LRU eviction: a stock engine, and the base of other policies."""
+
+import math
+from typing import Annotated, TypeVar
+
+import msgspec
+
+from plas.engine.batch import Batch
+from plas.engine.cost_model import MAX_NUM_SEQS, MAX_STEP_TOKENS
+from plas.engine.sequence import Sequence
+from plas.protocol.engines import EngineSpec
+from plas.protocol.settings import PolicySettings
+
+PROMOTION_QUANTUM_TOKENS = 256
+"""Output tokens for which a promoted call keeps top priority."""
+
+ParametersT = TypeVar("ParametersT", bound=msgspec.Struct)
+
+
+def read_parameters(settings: PolicySettings, parameters_type: type[ParametersT]) -> ParametersT:
+    """Return the entries of `settings.parameters` that `parameters_type` declares."""
+    return msgspec.convert(settings.parameters, parameters_type, strict=False)
+
+
+class BatchParameters(msgspec.Struct, frozen=True):
+    max_num_seqs: Annotated[int, msgspec.Meta(ge=1, le=MAX_NUM_SEQS)] = MAX_NUM_SEQS
+    token_budget: Annotated[int, msgspec.Meta(ge=MAX_NUM_SEQS, le=MAX_STEP_TOKENS)] = (
+        MAX_STEP_TOKENS
+    )
+    """Prefill and decode tokens of one step."""
+
+
+class FcfsPolicy:
+    """No policy reads `Sequence.hidden_output_tokens`."""
+
+    parameters_type: type[BatchParameters] = BatchParameters
+
+    def __init__(self, spec: EngineSpec, settings: PolicySettings) -> None:
+        parameters = read_parameters(settings, self.parameters_type)
+        self.max_num_seqs = parameters.max_num_seqs
+        self.token_budget = parameters.token_budget
+
+    def add_sequence(self, sequence: Sequence, now: float) -> None:
+        """Set the rank of a new sequence, and when to review it."""
+        sequence.rank = (0, sequence.arrival_index)
+
+    def review_sequence(self, sequence: Sequence, now: float) -> None:
+        """It has reached `review_service_ps` or `review_output_tokens`. Set them anew."""
+
+    def update_service(self, sequence: Sequence, now: float) -> None:
+        """A sibling call has changed `attained_service_us`."""
+
+    def remove_sequence(self, sequence: Sequence, now: float) -> None:
+        """The sequence has ended."""
+
+    def get_promotion_time(self, sequence: Sequence, now: float) -> float:
+        """Return when to promote a sequence if it produces no token from now on."""
+        return math.inf
+
+    def promote_sequence(self, sequence: Sequence, now: float) -> None:
+        """Its promotion time has come."""
+
+    def get_eviction_key(self, sequence: Sequence, is_final: bool, now: float) -> float:
+        """Rank the context of a sequence that stops running. The lowest is evicted first."""
+        return now
+
+    def plan_prefill(
+        self, prefilling: list[Sequence], batch: Batch, now: float
+    ) -> tuple[list[Sequence], int]:
+        """Choose among `prefilling`, which is in rank order, and limit their tokens per step.
+
+        The limit can be 0 only while `batch` has a decoding sequence.
+        """
+        return prefilling, self.token_budget
