@@ -11,7 +11,6 @@ from typing import Literal
 import msgspec
 
 from plas.cluster.config import ConfigError
-from plas.store.data_directory import sync_directory
 
 CONFIG_FILE = "cluster.toml"
 IDENTITY_FILE = "identity.json"
@@ -46,6 +45,15 @@ class Identity(msgspec.Struct):
     secret: str
     operator_key: str
     ports: dict[str, int] = {}
+
+
+def sync_directory(directory: Path) -> None:
+    """Make the creation, renaming and removal of the directory's entries durable."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def write_atomically(path: Path, content: bytes, *, sync: bool = False) -> None:
