@@ -1,0 +1,1 @@
+"""The scheduler side of each policy: admission and placement."""
