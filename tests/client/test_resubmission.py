@@ -65,7 +65,7 @@ class ScriptedGateway:
                     writer.write(encode_frame([*filter(None, map(self._answer, requests))]))
 
     def _answer(self, request: Request) -> Response | None:
-        if request.target != "/v1/cluster":
+        if not request.target.startswith("/v1/cluster"):
             self.requests.append(request)
             return self.respond(request)
         fields = ["engine_count", "live_program_count", "promotion_threshold_s", "grant_us"]

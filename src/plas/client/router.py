@@ -60,8 +60,8 @@ class Router:
             await asyncio.sleep(max(error.retry_after_s, MIN_RETRY_DELAY_S))
         raise PlasError("the client is closed")
 
-    async def get_cluster(self) -> ClusterInfo:
-        body = await self.request(self._get_channel(self._endpoints), "GET", "/v1/cluster", "", b"")
+    async def get_cluster(self, target: str = "/v1/cluster") -> ClusterInfo:
+        body = await self.request(self._get_channel(self._endpoints), "GET", target, "", b"")
         return msgspec.json.decode(body, type=ClusterInfo)
 
     async def discover_cells(self) -> None:
@@ -79,7 +79,8 @@ class Router:
         return self.cell_channels[locate_program(tenant, program_id, cell_count, 1)[0]]
 
     async def _load_cells(self) -> None:
-        self._cluster = await self.get_cluster()
+        # Fleet-wide counts would make the gateway connect to every cell.
+        self._cluster = await self.get_cluster("/v1/cluster?cell=local")
         if len(self._cluster.cells) <= 1:
             self.cell_channels = [self._get_channel(self._endpoints)]
             return

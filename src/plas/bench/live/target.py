@@ -41,7 +41,7 @@ async def _fetch_cluster(target: Target) -> ClusterInfo | None:
     async with aiohttp.ClientSession(headers=headers, timeout=timeout) as session:
         for url in target.urls:
             try:
-                async with session.get(f"{url}/v1/cluster") as response:
+                async with session.get(f"{url}/v1/cluster?cell=local") as response:
                     status, body = response.status, await response.read()
                 if status == 200:
                     return msgspec.json.decode(body, type=ClusterInfo)
@@ -83,7 +83,10 @@ class Driver:
             )
 
     def open_session(self, program: WorkloadProgram, program_id: str) -> Session:
-        target, client = self._target, self._get_tenant_client(program.tenant)
+        target = self._target
+        if target.cluster is not None and target.cluster.auth_enabled:
+            program = msgspec.structs.replace(program, tenant=target.cluster.tenant)
+        client = self._get_tenant_client(program.tenant)
         if self._transport is None:
             return NativeSession(program, program_id, self._history, client, self._poll_wait_s)
         return ChatSession(
