@@ -1,0 +1,50 @@
+# Each target installs what it needs: Python packages in .venv, programs in .tools.
+
+PYTHON ?= python3
+JOBS ?= $(shell $(PYTHON) -c "import os; print(max(2, len(os.sched_getaffinity(0)) // 3))")
+PIP_INSTALL = .venv/bin/python -m pip install --quiet --constraint requirements.lock
+
+export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(CURDIR)/.tools/agents/bin:$(PATH)
+
+.PHONY: demo test lint format install tools lock
+
+demo: install
+	.venv/bin/plas demo
+
+test: .venv/.dev-installed tools
+	.venv/bin/pytest --numprocesses $(JOBS) --dist worksteal --durations 10 $(PYTEST_ARGUMENTS)
+
+lint: .venv/.dev-installed
+	.venv/bin/ruff format --check .
+	.venv/bin/ruff check .
+	.venv/bin/mypy
+	.venv/bin/lint-imports --no-cache
+
+format: .venv/.dev-installed
+	.venv/bin/ruff check --fix-only .
+	.venv/bin/ruff format .
+
+install: .venv/.installed
+
+tools: .tools/.installed
+
+lock:
+	$(PYTHON) -m venv --clear build/lock
+	build/lock/bin/python -m pip install --quiet --editable ".[postgres,dev]"
+	echo "# Written by \`make lock\`." > requirements.lock
+	build/lock/bin/python -m pip freeze --exclude-editable >> requirements.lock
+
+.venv/pyvenv.cfg:
+	$(PYTHON) -m venv .venv
+
+.venv/.installed: pyproject.toml requirements.lock | .venv/pyvenv.cfg
+	$(PIP_INSTALL) --editable .
+	touch $@
+
+.venv/.dev-installed: pyproject.toml requirements.lock | .venv/pyvenv.cfg
+	$(PIP_INSTALL) --editable ".[postgres,dev]"
+	touch $@ .venv/.installed
+
+.tools/.installed: scripts/install-tools.sh | .venv/pyvenv.cfg
+	scripts/install-tools.sh .tools
+	touch $@
