@@ -1,6 +1,11 @@
-"""Run an engine host with simulated engines."""
+"""Run engines: simulated ones, or adapters of real servers.
+
+With --config, the engines join the cell's shards. With --standalone, each simulated engine serves
+HTTP by itself, first come first served, so that another router can be measured in front of them.
+"""
 
 import argparse
+import asyncio
 import random
 import socket
 from pathlib import Path
@@ -8,32 +13,51 @@ from pathlib import Path
 import uvloop
 
 from plas.cli.options import parse_non_negative_int, parse_positive_float, parse_positive_int
+from plas.cli.server_options import add_server_arguments, build_server_settings
 from plas.cluster.config import ClusterConfig, ConfigError, load_config
+from plas.cluster.ports import join_address
+from plas.cluster.security import is_loopback
+from plas.engine.adapter.driver import ServerDriver
+from plas.engine.clock import ModelClock
 from plas.engine.cost_model import ENGINE_PRESETS
 from plas.engine.host import EngineHost
 from plas.engine.process import run_until_stopped
 from plas.engine.simulated import SimulatedEngine
+from plas.engine.standalone import StandaloneEngine, send_streams
 from plas.protocol.engines import EngineSpec
+from plas.protocol.rpc import split_address
 
 
 def parse_speeds(text: str) -> list[float]:
     return [parse_positive_float(part) for part in text.split(",")]
 
 
+def parse_loopback_address(text: str) -> tuple[str, int]:
+    try:
+        host, port = split_address(text)
+    except ValueError as error:
+        raise argparse.ArgumentTypeError(str(error)) from error
+    if not is_loopback(host):
+        raise argparse.ArgumentTypeError(
+            f"standalone engines have no authentication, so {host!r} must be a loopback address"
+        )
+    return host, port
+
+
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--config", type=Path, required=True, help="the fleet's TOML file")
+    mode = parser.add_mutually_exclusive_group(required=True)
+    mode.add_argument("--config", type=Path, help="the fleet's TOML file")
+    mode.add_argument(
+        "--standalone",
+        type=parse_loopback_address,
+        metavar="HOST:PORT",
+        help="engine i listens on PORT + i, or on a free port if PORT is 0; prints `ready URL...`",
+    )
     parser.add_argument("--cell", type=int, default=0, help="index of the cell (default: 0)")
     parser.add_argument(
         "--name",
         default=socket.gethostname(),
         help="name of this host, unique in the fleet (default: the machine's)",
-    )
-    parser.add_argument(
-        "--engines",
-        type=parse_positive_int,
-        default=1,
-        metavar="N",
-        help="number of simulated engines (default: %(default)s)",
     )
     parser.add_argument(
         "--first-engine-index",
@@ -56,6 +80,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="speeds relative to the cost model, assigned in turn within each shard (default: 1)",
     )
     parser.add_argument(
+        "--time-scale",
+        type=parse_positive_float,
+        metavar="X",
+        help="with --standalone: run X times faster (default: 1)",
+    )
+    parser.add_argument(
         "--ledger-dir", type=Path, metavar="DIR", help="append the work of each attempt to a file"
     )
     parser.add_argument(
@@ -65,9 +95,24 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="S",
         help="how long running calls may take to end after SIGTERM (default: %(default)s)",
     )
+    parser.add_argument(
+        "--engines",
+        type=parse_positive_int,
+        default=1,
+        metavar="N",
+        help="number of simulated engines (default: %(default)s)",
+    )
+    add_server_arguments(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
+    if arguments.standalone:
+        if arguments.server_url or arguments.ledger_dir:
+            raise ConfigError("--server-url and --ledger-dir require --config, not --standalone")
+        uvloop.run(_run_standalone(arguments))
+        return 0
+    if arguments.time_scale:
+        raise ConfigError("--time-scale requires --standalone; a fleet's is in its configuration")
     config = load_config(arguments.config)
     if not 0 <= arguments.cell < len(config.cells):
         raise ConfigError(
@@ -77,16 +122,46 @@ def run(arguments: argparse.Namespace) -> int:
     return 0
 
 
+def _build_spec(
+    arguments: argparse.Namespace, index: int, shard_count: int
+) -> tuple[EngineSpec, int]:
+    """Return the specification of engine `index`, and the shard in which it starts."""
+    index_in_shard, shard = divmod(arguments.first_engine_index + index, shard_count)
+    cache_tokens = arguments.server_cache_tokens or ENGINE_PRESETS[arguments.engine_preset]
+    speed = arguments.engine_speeds[index_in_shard % len(arguments.engine_speeds)]
+    return EngineSpec(index, f"{arguments.name}/{index}", cache_tokens, speed), shard
+
+
 async def _run_host(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     host = EngineHost(config, arguments.cell, arguments.name, arguments.ledger_dir)
-    speeds = arguments.engine_speeds
-    for index in range(arguments.engines):
-        index_in_shard, shard = divmod(arguments.first_engine_index + index, config.shard_count)
-        spec = EngineSpec(
-            index,
-            f"{arguments.name}/{index}",
-            ENGINE_PRESETS[arguments.engine_preset],
-            speeds[index_in_shard % len(speeds)],
-        )
+    drivers = []
+    for index, settings in enumerate(build_server_settings(arguments)):
+        spec, shard = _build_spec(arguments, index, config.shard_count)
+        drivers.append(ServerDriver(host, config, spec, settings, shard))
+    for index in range(0 if drivers else arguments.engines):
+        spec, shard = _build_spec(arguments, index, config.shard_count)
         host.add_engine(SimulatedEngine(spec, config.policy, random.Random()), shard)
-    await run_until_stopped([host.run()], lambda: host.drain(arguments.drain_timeout_s))
+    await run_until_stopped(
+        [*(driver.run() for driver in drivers), host.run()],
+        lambda: host.drain(arguments.drain_timeout_s),
+    )
+
+
+async def _run_standalone(arguments: argparse.Namespace) -> None:
+    host, first_port = arguments.standalone
+    clock = ModelClock(arguments.time_scale or 1.0)
+    engines, urls = [], []
+    for index in range(arguments.engines):
+        engine = StandaloneEngine(_build_spec(arguments, index, 1)[0], clock)
+        port = await engine.server.listen(join_address(host, first_port and first_port + index))
+        engines.append(engine)
+        urls.append(f"http://{join_address(host, port)}")
+
+    async def serve_engines() -> None:
+        print("ready", *urls, flush=True)
+        await send_streams(engines)
+
+    async def drain_engines() -> None:
+        await asyncio.gather(*(item.server.drain(arguments.drain_timeout_s) for item in engines))
+
+    await run_until_stopped([serve_engines()], drain_engines)

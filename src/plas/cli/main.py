@@ -20,6 +20,7 @@ COMMANDS = (
     "replay",
     "simulate",
     "bench",
+    "peers",
     "chaos",
     "check",
 )

@@ -17,6 +17,7 @@ from plas.cli.options import (
     parse_positive_float,
     parse_positive_int,
 )
+from plas.cli.server_options import add_server_arguments, format_server_arguments
 from plas.cluster.config import (
     AuthSettings,
     ClusterConfig,
@@ -109,9 +110,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "can tell them apart, as those of `plas chaos` do; requires root",
     )
     add("--parent-pid", type=int, metavar="PID", help="stop once this parent process has ended")
+    add_server_arguments(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
+    if arguments.server_url:
+        if (arguments.engine_hosts or 1) > 1 or (arguments.cells or 1) > 1:
+            raise ConfigError("--server-url allows only one engine host and one cell")
+        arguments.engines, arguments.engine_hosts = len(arguments.server_url), 1
     settings = load_settings(arguments.config, LocalSettings) if arguments.config else None
     data_dir = arguments.data_dir.absolute()
     with lock_cluster(data_dir) as lock_fd:
@@ -206,6 +212,7 @@ def build_topology(
                 f"({identity.cell_count})"
             )
     engine_arguments = ["--engine-preset", arguments.engine_preset]
+    engine_arguments += format_server_arguments(arguments)
     if arguments.engine_speeds:
         engine_arguments += [f"--engine-speeds={arguments.engine_speeds}"]
     if arguments.ledger:

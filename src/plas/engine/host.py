@@ -12,11 +12,11 @@ from pathlib import Path
 
 from plas.cluster.config import ClusterConfig
 from plas.cluster.directory import Directory
-from plas.engine.clock import STREAM_INTERVAL_S, ModelClock
+from plas.engine.clock import STREAM_INTERVAL_S, Alarm, ModelClock
 from plas.engine.group import EngineGroup
 from plas.engine.interface import Engine
 from plas.engine.ledger import LEDGER_INTERVAL_S, Ledger
-from plas.engine.rebalancing import CHECK_INTERVAL_S, Rebalancer, ShardLoad
+from plas.engine.rebalancing import CHECK_INTERVAL_S, Rebalancer, ShardLoad, choose_destinations
 from plas.protocol.calls import AnyReply, GetPrompt, Prompt
 from plas.protocol.engines import CommandFrame, Dispatch, Hello, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
@@ -32,8 +32,9 @@ class EngineHost:
         self, config: ClusterConfig, cell: int, name: str, ledger_directory: Path | None = None
     ) -> None:
         incarnation = secrets.randbits(63)
-        self.clock = ModelClock(config.time_scale, self._advance_groups)
         self.is_draining = False
+        self._clock = ModelClock(config.time_scale)
+        self._alarm = Alarm(self._clock, self._advance_groups)
         self._directory = Directory(config, cell, self._handle_message, self._handle_owner_change)
         self._groups = [
             EngineGroup(shard, name, incarnation, config.time_scale, partial(self._send, shard))
@@ -62,8 +63,8 @@ class EngineHost:
             for task in tasks:
                 task.cancel()
             await asyncio.wait(tasks)
-            self.clock.cancel_alarm()
-            self._write_ledger(self.clock.get_time())
+            self._alarm.cancel()
+            self._write_ledger(self._clock.get_time())
             self._groups.clear()
             if self._ledger is not None:
                 self._ledger.close()
@@ -87,7 +88,7 @@ class EngineHost:
         group = self._group_by_engine[engine.spec.engine] = self._groups[shard]
         if self._ledger is not None:
             self._ledger.engine_names[engine.spec.engine] = engine.spec.name
-        group.add_engine(engine, self.clock.get_time())
+        group.add_engine(engine, self._clock.get_time())
         self._schedule_flush()
 
     def remove_engine(self, engine: Engine, reason: str) -> int:
@@ -102,7 +103,7 @@ class EngineHost:
 
     def update_engine(self, engine: Engine, update: Callable[[float], None]) -> None:
         """Call `update(now)`, which changes `engine`, and send the reports that result."""
-        group, now = self._group_by_engine[engine.spec.engine], self.clock.get_time()
+        group, now = self._group_by_engine[engine.spec.engine], self._clock.get_time()
         group.advance(now)  # This suspends the engine if the lease has expired.
         update(now)
         group.collect_reports(engine)
@@ -131,12 +132,12 @@ class EngineHost:
     async def _repeat_job(self, interval_s: float, job: Callable[[float], None]) -> None:
         while True:
             await asyncio.sleep(interval_s)
-            job(self.clock.get_time())
+            job(self._clock.get_time())
             self._schedule_flush()
 
     def _handle_message(self, message: AnyReply | CommandFrame) -> None:
         if isinstance(message, CommandFrame):
-            self._groups[message.shard].handle_frame(message, self.clock.get_time())
+            self._groups[message.shard].handle_frame(message, self._clock.get_time())
             self._schedule_flush()
         elif message.request_id in self._pending_replies:
             _, future = self._pending_replies[message.request_id]
@@ -149,7 +150,7 @@ class EngineHost:
                 future.set_result(None)
         if self._groups:  # Connections also close after `run` has ended.
             is_connected = self._directory.owners[shard].connection is not None
-            self._groups[shard].handle_owner_change(is_connected, self.clock.get_time())
+            self._groups[shard].handle_owner_change(is_connected, self._clock.get_time())
 
     def _send(self, shard: int, message: Hello | ReportFrame) -> None:
         if self._ledger is not None and isinstance(message, ReportFrame):
@@ -164,14 +165,14 @@ class EngineHost:
 
     def _flush_groups(self) -> None:
         self._is_flush_scheduled = False
-        self._advance_groups(self.clock.get_time())
+        self._advance_groups(self._clock.get_time())
 
     def _advance_groups(self, now: float) -> None:
         for group in self._groups:
             group.advance(now)
             group.flush(now)
         if self._groups:
-            self.clock.request_alarm(min(group.next_event_at for group in self._groups))
+            self._alarm.bring_forward(min(group.next_event_at for group in self._groups))
 
     def _send_heartbeats(self, now: float) -> None:
         for group in self._groups:
@@ -199,19 +200,21 @@ class EngineHost:
                 group.drain_engine(index)
 
     def _reassign_drained_engines(self) -> None:
-        """Choose the destination only now, because the counts can change during a drain."""
-        owners = self._directory.owners
-        engine_counts = [owner.engine_count for owner in owners]
+        engine_counts = {
+            group.shard: self._directory.owners[group.shard].engine_count
+            for group in self._groups
+            if group.is_attached
+        }
+        if not engine_counts:
+            return
+        engines = [engine for group in self._groups for engine in group.drained]
         for group in self._groups:
-            while group.drained:
-                engine = group.drained.pop()
-                shard = min(
-                    range(len(owners)),
-                    key=lambda shard: (owners[shard].connection is None, engine_counts[shard]),
-                )
-                engine_counts[shard] += 1
-                logger.info("adding %s to shard %d", engine.spec.name, shard)
-                self.add_engine(engine, shard)
+            group.drained.clear()
+        for engine, shard in zip(
+            engines, choose_destinations(engine_counts, len(engines)), strict=True
+        ):
+            logger.info("adding %s to shard %d", engine.spec.name, shard)
+            self.add_engine(engine, shard)
 
     def _get_shard_loads(self) -> list[ShardLoad] | None:
         if not all(group.is_attached for group in self._groups):

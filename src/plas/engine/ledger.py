@@ -52,7 +52,7 @@ class Ledger:
     def close(self) -> None:
         self._file.close()
 
-    def record_reports(self, group: EngineGroup, reports: Iterable[HostReport]) -> None:
+    def record_reports(self, group: EngineGroup, reports: Iterable[HostReport | Work]) -> None:
         """Call this before `reports` are sent."""
         recorded_service_us = self._recorded_service_us.setdefault(group.shard, {})
         time_unix_s = time.time()

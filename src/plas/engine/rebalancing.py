@@ -42,6 +42,20 @@ def compute_surpluses(loads: Sequence[ShardLoad]) -> list[int]:
     ]
 
 
+def choose_destinations(engine_counts: dict[int, int], engine_count: int) -> list[int]:
+    """Return a shard for each of `engine_count` drained engines, given the counts by shard.
+
+    The choice is made only when a drain has ended, because the counts can change during it.
+    """
+    counts = dict(engine_counts)
+    destinations = []
+    for _ in range(engine_count):
+        shard = min(counts, key=counts.__getitem__)
+        counts[shard] += 1
+        destinations.append(shard)
+    return destinations
+
+
 class Rebalancer:
     def __init__(self, rng: random.Random) -> None:
         self._rng = rng

@@ -1,0 +1,1 @@
+"""Runs other routers in front of the simulated engines, for comparisons."""

@@ -1,0 +1,148 @@
+"""Run sglang-router or vllm-router in front of simulated engines, to compare them with plas.
+
+The routers are not dependencies of plas. Install them in an environment of their own, and name
+its interpreter with --python.
+"""
+
+import argparse
+import shlex
+import signal
+import sys
+import tempfile
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from plas.bench.files import open_output_file
+from plas.bench.peers.conversations import MIN_PROMPT_TOKENS, generate_conversations
+from plas.bench.peers.cpu import VARIANTS, format_measurements, measure_cpu
+from plas.bench.peers.deployment import Fleet, deploy_peer
+from plas.bench.peers.routers import ROUTER_NAMES, RouterSettings
+from plas.bench.workload import write_workload
+from plas.cli.options import parse_output_path, parse_positive_float, parse_positive_int
+from plas.engine.cost_model import ENGINE_PRESETS
+
+DEFAULT_LOADS = [(2000, 2000.0), (60_000, 600.0), (250_000, 150.0)]
+
+
+def parse_json_object(text: str) -> dict[str, Any]:
+    try:
+        return msgspec.json.decode(text, type=dict[str, Any])
+    except msgspec.DecodeError as error:
+        raise argparse.ArgumentTypeError(f"expected a JSON object: {error}") from error
+
+
+def parse_load(text: str) -> tuple[int, float]:
+    prompt_tokens, _, calls_per_s = text.partition("@")
+    if parse_positive_int(prompt_tokens) < MIN_PROMPT_TOKENS:
+        raise argparse.ArgumentTypeError(f"TOKENS must be at least {MIN_PROMPT_TOKENS}")
+    return int(prompt_tokens), parse_positive_float(calls_per_s)
+
+
+def _add_deployment_arguments(parser: argparse.ArgumentParser, fleet: Fleet) -> None:
+    add = parser.add_argument
+    add("--router", choices=ROUTER_NAMES, default=ROUTER_NAMES[0], help="default: %(default)s")
+    add("--python", default=sys.executable, help="interpreter that has the router installed")
+    add("--router-arguments", type=shlex.split, default=[], metavar="TEXT", help="further options")
+    add(
+        "--program-scheduling",
+        type=parse_json_object,
+        default={},
+        metavar="JSON",
+        help="overrides of vllm-router's program scheduling configuration",
+    )
+    add(
+        "--engine-preset",
+        choices=list(ENGINE_PRESETS),
+        default=fleet.engine_preset,
+        help="default: %(default)s",
+    )
+    for option, parse, default in (
+        ("--engines", parse_positive_int, fleet.engine_count),
+        ("--engine-hosts", parse_positive_int, fleet.engine_host_count),
+        ("--time-scale", parse_positive_float, fleet.time_scale),
+    ):
+        add(option, type=parse, default=default, metavar="N", help="default: %(default)s")
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    actions = parser.add_subparsers(dest="action", required=True, metavar="ACTION")
+    description = "run a router for `plas replay --api chat`; prints `ready URL` once it serves"
+    serve = actions.add_parser("serve", help=description, description=description)
+    _add_deployment_arguments(serve, Fleet(16, "small-cache", 1.0, 1))
+    serve.add_argument("--log-dir", type=Path, metavar="DIR", help="default: a temporary one")
+
+    description = "measure the CPU time per call of a router and of plas, alternately"
+    cpu = actions.add_parser("cpu", help=description, description=description)
+    _add_deployment_arguments(cpu, Fleet(400, "large-cache", 10.0, 2))
+    cpu.add_argument(
+        "--load",
+        type=parse_load,
+        action="append",
+        metavar="TOKENS@RATE",
+        help="mean prompt size and calls per wall second; can be repeated "
+        f"(default: {' '.join(f'{tokens}@{rate:g}' for tokens, rate in DEFAULT_LOADS)})",
+    )
+    cpu.add_argument(
+        "--variant", choices=list(VARIANTS), action="append", help="can be repeated (default: all)"
+    )
+    for option, default, purpose in (
+        ("--duration-s", 15, "wall seconds in which programs arrive"),
+        ("--repeats", 3, "runs of each variant, each on new conversations"),
+        ("--workers", 2, "client processes"),
+    ):
+        cpu.add_argument(
+            option,
+            type=parse_positive_int,
+            default=default,
+            metavar="N",
+            help=f"{purpose} (default: %(default)s)",
+        )
+    cpu.add_argument("--report", type=parse_output_path, metavar="FILE", help="write JSON")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    router = RouterSettings(
+        arguments.router, arguments.python, arguments.router_arguments, arguments.program_scheduling
+    )
+    fleet = Fleet(
+        arguments.engines, arguments.engine_preset, arguments.time_scale, arguments.engine_hosts
+    )
+    with tempfile.TemporaryDirectory(prefix="plas-peers-") as directory:
+        if arguments.action == "serve":
+            _serve(router, fleet, arguments.log_dir or Path(directory))
+        else:
+            _compare_cpu(router, fleet, arguments, Path(directory))
+    return 0
+
+
+def _serve(router: RouterSettings, fleet: Fleet, log_directory: Path) -> None:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with deploy_peer(router, fleet, log_directory) as deployment:
+        print(f"ready {deployment.url}", flush=True)
+        signal.pause()
+
+
+def _compare_cpu(
+    router: RouterSettings, fleet: Fleet, arguments: argparse.Namespace, directory: Path
+) -> None:
+    measurements = []
+    for seed in range(arguments.repeats):
+        for prompt_tokens, calls_per_s in arguments.load or DEFAULT_LOADS:
+            path = directory / f"{prompt_tokens}@{calls_per_s:g}.jsonl"
+            programs = generate_conversations(
+                prompt_tokens,
+                calls_per_s / fleet.time_scale,
+                arguments.duration_s * fleet.time_scale,
+                seed,
+            )
+            write_workload(path, programs)
+            for variant in arguments.variant or VARIANTS:
+                measurement = measure_cpu(path, variant, router, fleet, arguments.workers)
+                print(msgspec.json.encode(measurement).decode(), file=sys.stderr)
+                measurements.append(measurement)
+    if arguments.report:
+        with open_output_file(arguments.report) as file:
+            file.write(msgspec.json.format(msgspec.json.encode(measurements)) + b"\n")
+    print(format_measurements(measurements))

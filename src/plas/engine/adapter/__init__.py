@@ -1,0 +1,1 @@
+"""Enrols an OpenAI-compatible server as an engine."""

@@ -1,0 +1,134 @@
+"""HTTP requests to an OpenAI-compatible server."""
+
+import asyncio
+import io
+from collections.abc import Callable
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from plas.engine.adapter.chunks import Chunk
+
+PROBE_TIMEOUT_S = 3.0
+CONNECT_TIMEOUT_S = 3.0
+READ_TIMEOUT_S = 600.0
+"""Catches a server that answers probes but never a request. A prefill on a CPU takes minutes."""
+BUSY_RETRY_INTERVAL_S = 1.0
+BUSY_STATUSES = (429, 503)
+INVALID_REQUEST_STATUSES = (400, 413, 422)
+MAX_EVENT_BYTES = 1 << 22
+MAX_ERROR_CHARACTERS = 500
+
+_chunk_decoder = msgspec.json.Decoder(Chunk)
+
+
+class InvalidRequestError(Exception):
+    """The server refuses this request, and would refuse it again."""
+
+
+class ServerError(Exception):
+    """The server failed to answer. Another attempt may succeed."""
+
+
+class ModelMetadata(msgspec.Struct):
+    n_ctx: int | None = None
+
+
+class Model(msgspec.Struct):
+    id: str
+    max_model_len: int | None = None
+    """The context length, as vLLM and SGLang state it."""
+    meta: ModelMetadata | None = None
+    """Holds the context length of llama.cpp."""
+
+    def get_context_tokens(self) -> int | None:
+        return self.max_model_len or (self.meta.n_ctx if self.meta else None)
+
+
+class ModelList(msgspec.Struct):
+    data: list[Model]
+
+
+class ServerClient:
+    def __init__(self, base_url: str, api_key: str | None) -> None:
+        self._base_url = base_url.rstrip("/").removesuffix("/v1") + "/v1"
+        # A new connection per request cannot race with the server's keep-alive timeout.
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0, force_close=True),
+            headers={"Authorization": f"Bearer {api_key}"} if api_key else None,
+            timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S),
+            read_bufsize=MAX_EVENT_BYTES,
+        )
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def fetch_model(self, model_id: str | None) -> Model:
+        """Return the model `model_id`, or the server's first. Raises `ServerError`."""
+        try:
+            async with (
+                asyncio.timeout(PROBE_TIMEOUT_S),
+                self._session.get(f"{self._base_url}/models", allow_redirects=False) as response,
+            ):
+                if response.status != 200:
+                    raise ServerError(await _describe_response(response))
+                models = msgspec.json.decode(await response.read(), type=ModelList).data
+        except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+            raise ServerError(f"{type(error).__name__}: {error}") from error
+        for model in models:
+            if model_id in (None, model.id):
+                return model
+        raise ServerError(f"model {model_id!r} is not among {[model.id for model in models]}")
+
+    async def stream_completion(
+        self, body: dict[str, Any], on_chunk: Callable[[Chunk], None]
+    ) -> None:
+        """Return at the end of the stream. Raises `InvalidRequestError` or `ServerError`."""
+        try:
+            while not await self._try_completion(msgspec.json.encode(body), on_chunk):
+                await asyncio.sleep(BUSY_RETRY_INTERVAL_S)
+        except (aiohttp.ClientError, aiohttp.http.HttpProcessingError, ValueError) as error:
+            raise ServerError(f"{type(error).__name__}: {error}") from error
+
+    async def _try_completion(self, body: bytes, on_chunk: Callable[[Chunk], None]) -> bool:
+        """Return False if the server was busy, and so did no work."""
+        async with self._session.post(
+            f"{self._base_url}/chat/completions",
+            data=aiohttp.BytesIOPayload(io.BytesIO(body), content_type="application/json"),
+            allow_redirects=False,
+        ) as response:
+            if response.status in BUSY_STATUSES:
+                return False
+            if response.status in INVALID_REQUEST_STATUSES:
+                raise InvalidRequestError(await _describe_response(response))
+            if response.status != 200:
+                raise ServerError(await _describe_response(response))
+            is_finished = False
+            async for line in response.content:
+                field, _, value = line.partition(b":")
+                if field != b"data":
+                    continue
+                if value.strip() == b"[DONE]":
+                    break
+                chunk = _chunk_decoder.decode(value)
+                if chunk.error is not None:
+                    raise _convert_error_event(chunk.error)
+                is_finished |= any(choice.finish_reason for choice in chunk.choices)
+                on_chunk(chunk)
+        if not is_finished:
+            raise ServerError("the stream ended without a finish_reason")
+        return True
+
+
+def _convert_error_event(error: Any) -> Exception:
+    """A server can validate a request after it has started the stream."""
+    message = f"error event: {error}"[:MAX_ERROR_CHARACTERS]
+    if isinstance(error, dict) and error.get("code") in INVALID_REQUEST_STATUSES:
+        return InvalidRequestError(message)
+    return ServerError(message)
+
+
+async def _describe_response(response: aiohttp.ClientResponse) -> str:
+    body = await response.content.read(MAX_ERROR_CHARACTERS)
+    return f"HTTP {response.status}: {body.decode(errors='replace')}"
