@@ -1,0 +1,88 @@
+"""What a program would cost alone, and what happened to it in a run."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+
+from plas.bench.files import open_output_file
+from plas.bench.workload import WorkloadProgram
+from plas.engine.cost_model import compute_alone_s, compute_service_s
+
+
+class ProgramCost(msgspec.Struct, gc=False):
+    """A program's cost with the prefix and each parent's context cached."""
+
+    alone_s: float
+    """The critical path with each call alone on an engine, delays included."""
+    service_s: float
+    """Summed over all calls."""
+
+
+def compute_program_cost(program: WorkloadProgram) -> ProgramCost:
+    context_tokens: dict[str | None, int] = {None: sum(part.tokens for part in program.prefix)}
+    finish_s: dict[str, float] = {}
+    total_service_s = 0.0
+    for call in program.calls:
+        cached_tokens = context_tokens[call.parent]
+        prompt_tokens = cached_tokens + call.new_tokens
+        context_tokens[call.call_id] = prompt_tokens + call.output_tokens
+        token_counts = (prompt_tokens, cached_tokens, call.output_tokens)
+        total_service_s += compute_service_s(*token_counts)
+        ready_s = max(map(finish_s.__getitem__, call.depends_on), default=0.0)
+        finish_s[call.call_id] = ready_s + call.delay_s + compute_alone_s(*token_counts)
+    return ProgramCost(max(finish_s.values()), total_service_s)
+
+
+class ProgramOutcome(msgspec.Struct, gc=False):
+    """Times are unscaled seconds on the workload's clock."""
+
+    program_id: str
+    tenant: str
+    arrival_s: float
+    alone_s: float
+    service_s: float
+    call_count: int
+    finish_s: float | None = None
+    refusal_count: int = 0
+    max_wait_s: float = 0.0
+    """The longest time for which one of its calls was runnable without a new output token."""
+    completed_call_count: int = 0
+    promoted_call_count: int = 0
+    prefill_tokens: int = 0
+    minimum_prefill_tokens: int = 0
+
+    def record_call(
+        self, new_tokens: int, prefill_tokens: int, max_wait_s: float, was_promoted: bool
+    ) -> None:
+        """Add a completed call. `prefill_tokens` is its prefill work, recomputes included."""
+        self.completed_call_count += 1
+        self.promoted_call_count += was_promoted
+        self.minimum_prefill_tokens += new_tokens
+        self.prefill_tokens += prefill_tokens
+        if max_wait_s > self.max_wait_s:
+            self.max_wait_s = max_wait_s
+
+
+def create_outcome(program: WorkloadProgram) -> ProgramOutcome:
+    """Return the outcome of a program that has not started."""
+    cost = compute_program_cost(program)
+    return ProgramOutcome(
+        program.program_id,
+        program.tenant,
+        program.arrival_s,
+        cost.alone_s,
+        cost.service_s,
+        len(program.calls),
+    )
+
+
+_EXPORTED_FIELDS = ("program_id", "arrival_s", "finish_s", "alone_s", "refusal_count", "max_wait_s")
+
+
+def write_outcomes(path: Path, outcomes: Iterable[ProgramOutcome]) -> None:
+    """Write the file of `--programs-out`, in arrival order."""
+    with open_output_file(path) as file:
+        for outcome in sorted(outcomes, key=lambda outcome: outcome.arrival_s):
+            row = {field: getattr(outcome, field) for field in _EXPORTED_FIELDS}
+            file.write(msgspec.json.encode(row) + b"\n")

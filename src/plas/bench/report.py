@@ -1,0 +1,163 @@
+"""Scores a run from its programs' outcomes."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+import numpy as np
+
+from plas.bench.files import open_output_file
+from plas.bench.outcomes import ProgramOutcome
+from plas.bench.workload import ScoringWindow
+
+SHORT_PROGRAM_MAX_CALLS = 20
+LONG_PROGRAM_MIN_CALLS = 100
+ARRIVAL_INTERVAL_S = 60
+LARGE_TENANT_MIN_SHARE = 0.01
+LARGE_TENANT_MIN_PROGRAMS = 100
+
+Key = TypeVar("Key", bound=Hashable)
+
+
+class Percentiles(msgspec.Struct):
+    """An unfinished program counts as infinite. The values are None if `count` is 0."""
+
+    count: int
+    p50: float | None
+    p99: float | None
+    p999: float | None
+
+
+class WorkDecile(msgspec.Struct):
+    max_service_s: float
+    slowdown: Percentiles
+
+
+class ArrivalInterval(msgspec.Struct):
+    start_s: float
+    short_slowdown: Percentiles
+
+
+class TenantScore(msgspec.Struct):
+    tenant: str
+    short_slowdown: Percentiles
+
+
+class Report(msgspec.Struct):
+    """Counts the programs that arrive in `scoring`. JSON has null for an infinite value."""
+
+    scoring: ScoringWindow
+    program_count: int
+    unfinished_count: int
+    completed_call_count: int
+    short_p99_slowdown: float | None
+    short_slowdown: Percentiles
+    short_added_s: Percentiles
+    slowdown: Percentiles
+    worst_interval: ArrivalInterval | None
+    worst_large_tenant: TenantScore | None
+    work_deciles: list[WorkDecile]
+    mean_completion_s: float
+    long_completion_s: Percentiles
+    programs_per_hour: float
+    refused_share: float
+    promoted_call_share: float
+    max_wait_s: float
+    prefill_over_minimum: float
+    intervals: list[ArrivalInterval]
+
+
+def compute_percentiles(values: Sequence[float]) -> Percentiles:
+    """Use the nearest rank, which is defined for infinite values too."""
+    ordered = sorted(values)
+    if not ordered:
+        return Percentiles(0, None, None, None)
+    p50, p99, p999 = (ordered[-(-len(ordered) * rank // 1000) - 1] for rank in (500, 990, 999))
+    return Percentiles(len(ordered), p50, p99, p999)
+
+
+def _get_completion_s(outcome: ProgramOutcome) -> float:
+    return math.inf if outcome.finish_s is None else outcome.finish_s - outcome.arrival_s
+
+
+def _compute_slowdown(outcomes: Sequence[ProgramOutcome]) -> Percentiles:
+    return compute_percentiles([_get_completion_s(item) / item.alone_s for item in outcomes])
+
+
+def _compute_slowdown_by_key(
+    outcomes: Sequence[ProgramOutcome], get_key: Callable[[ProgramOutcome], Key]
+) -> dict[Key, Percentiles]:
+    groups: dict[Key, list[ProgramOutcome]] = defaultdict(list)
+    for outcome in outcomes:
+        groups[get_key(outcome)].append(outcome)
+    return {key: _compute_slowdown(group) for key, group in groups.items()}
+
+
+def _compute_work_deciles(outcomes: Sequence[ProgramOutcome]) -> list[WorkDecile]:
+    ordered = sorted(outcomes, key=lambda outcome: outcome.service_s)
+    count = len(ordered)
+    groups = (ordered[count * index // 10 : count * (index + 1) // 10] for index in range(10))
+    return [WorkDecile(group[-1].service_s, _compute_slowdown(group)) for group in groups if group]
+
+
+def _find_worst_large_tenant(short_outcomes: Sequence[ProgramOutcome]) -> TenantScore | None:
+    min_count = max(LARGE_TENANT_MIN_PROGRAMS, LARGE_TENANT_MIN_SHARE * len(short_outcomes))
+    slowdowns = _compute_slowdown_by_key(short_outcomes, lambda outcome: outcome.tenant)
+    scores = [TenantScore(*item) for item in slowdowns.items() if item[1].count >= min_count]
+    return max(scores, key=lambda score: score.short_slowdown.p99 or 0, default=None)
+
+
+def _compute_programs_per_hour(outcomes: Sequence[ProgramOutcome], scoring: ScoringWindow) -> float:
+    """Count the completions inside the window, whenever those programs arrived."""
+    finish_times = [outcome.finish_s for outcome in outcomes if outcome.finish_s is not None]
+    end_s = max(finish_times, default=0.0) if scoring.end_s is None else scoring.end_s
+    if end_s <= scoring.start_s:
+        return 0.0
+    return 3600 * sum(map(scoring.contains, finish_times)) / (end_s - scoring.start_s)
+
+
+def build_report(outcomes: Sequence[ProgramOutcome], scoring: ScoringWindow) -> Report:
+    """If no program arrives in `scoring`, as in the first lines of a file, score all of them."""
+    scored = [outcome for outcome in outcomes if scoring.contains(outcome.arrival_s)]
+    if not scored:
+        scored, scoring = list(outcomes), ScoringWindow(stop_s=scoring.stop_s)
+    short = [outcome for outcome in scored if outcome.call_count <= SHORT_PROGRAM_MAX_CALLS]
+    long = [outcome for outcome in scored if outcome.call_count >= LONG_PROGRAM_MIN_CALLS]
+    interval_slowdowns = _compute_slowdown_by_key(
+        short, lambda outcome: outcome.arrival_s // ARRIVAL_INTERVAL_S * ARRIVAL_INTERVAL_S
+    )
+    intervals = [ArrivalInterval(*item) for item in sorted(interval_slowdowns.items())]
+    short_slowdown = _compute_slowdown(short)
+    call_count = sum(outcome.completed_call_count for outcome in scored)
+    minimum_prefill_tokens = sum(outcome.minimum_prefill_tokens for outcome in scored)
+    return Report(
+        scoring=scoring,
+        program_count=len(scored),
+        unfinished_count=sum(outcome.finish_s is None for outcome in scored),
+        completed_call_count=call_count,
+        short_p99_slowdown=short_slowdown.p99,
+        short_slowdown=short_slowdown,
+        short_added_s=compute_percentiles([_get_completion_s(o) - o.alone_s for o in short]),
+        slowdown=_compute_slowdown(scored),
+        worst_interval=max(intervals, key=lambda item: item.short_slowdown.p99 or 0, default=None),
+        worst_large_tenant=_find_worst_large_tenant(short),
+        work_deciles=_compute_work_deciles(scored),
+        mean_completion_s=float(np.mean([_get_completion_s(o) for o in scored] or [math.inf])),
+        long_completion_s=compute_percentiles([_get_completion_s(outcome) for outcome in long]),
+        programs_per_hour=_compute_programs_per_hour(outcomes, scoring),
+        refused_share=sum(outcome.refusal_count > 0 for outcome in scored) / max(len(scored), 1),
+        promoted_call_share=sum(o.promoted_call_count for o in scored) / max(call_count, 1),
+        max_wait_s=max((outcome.max_wait_s for outcome in scored), default=0.0),
+        prefill_over_minimum=sum(o.prefill_tokens for o in scored) / max(minimum_prefill_tokens, 1),
+        intervals=intervals,
+    )
+
+
+def write_report(path: Path, report: Report, details: dict[str, Any]) -> None:
+    """Write the file of `--report`: the report's fields, and those of `details` beside them."""
+    document = msgspec.json.encode(msgspec.structs.asdict(report) | details)
+    with open_output_file(path) as file:
+        file.write(msgspec.json.format(document) + b"\n")

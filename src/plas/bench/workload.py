@@ -1,0 +1,198 @@
+"""The workload file: JSON Lines, one program per line, sorted by `arrival_s`."""
+
+import codecs
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+from plas.bench.files import open_output_file
+from plas.cluster.config import ConfigError
+from plas.protocol.settings import PositiveFloat, PositiveInt
+
+# Control characters are excluded because they separate the parts of a program's key.
+Identifier = Annotated[str, msgspec.Meta(min_length=1, pattern=r"\A[^\x00-\x1f\x7f]*\Z")]
+Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+TokenCount = Annotated[int, msgspec.Meta(ge=0, le=100_000_000)]
+
+
+class WorkloadError(ConfigError):
+    """A workload or trace file cannot be read or is invalid."""
+
+
+class ScoringWindow(msgspec.Struct, frozen=True):
+    """Programs with `start_s <= arrival_s < end_s` are scored. None means no limit."""
+
+    start_s: Seconds = 0.0
+    end_s: Seconds | None = None
+    stop_s: Seconds | None = None
+    """When the run stops. A program that has not finished by then counts as infinitely slow."""
+
+    def contains(self, arrival_s: float) -> bool:
+        return self.start_s <= arrival_s and (self.end_s is None or arrival_s < self.end_s)
+
+
+class WorkloadMetadata(msgspec.Struct, frozen=True, omit_defaults=True):
+    """How a file was generated. It supplies the defaults of `simulate` and `replay`."""
+
+    scenario: str = ""
+    seed: int | None = None
+    load: PositiveFloat | None = None
+    engine_count: PositiveInt | None = None
+    engine_speeds: tuple[PositiveFloat, ...] = ()
+    scoring: ScoringWindow = ScoringWindow()
+
+
+class PrefixPart(msgspec.Struct, frozen=True, gc=False):
+    id: str
+    """Equal IDs mean equal text."""
+    tokens: TokenCount
+
+
+class WorkloadCall(msgspec.Struct, gc=False):
+    call_id: str
+    depends_on: tuple[str, ...]
+    parent: str | None
+    """The prompt extends this call's prompt and output, or the program's prefix if None."""
+    delay_s: Seconds
+    """Counted from the last result in `depends_on`, or from the arrival if there is none."""
+    new_tokens: TokenCount
+    output_tokens: Annotated[int, msgspec.Meta(ge=1, le=100_000_000)]
+
+
+class WorkloadProgram(msgspec.Struct, gc=False, omit_defaults=True):
+    program_id: Identifier
+    tenant: Identifier
+    arrival_s: Seconds
+    prefix: tuple[PrefixPart, ...]
+    calls: Annotated[list[WorkloadCall], msgspec.Meta(min_length=1)]
+    """In topological order."""
+    metadata: WorkloadMetadata | None = None
+    """Optional, and read from the first program of a file only."""
+
+
+_decoder = msgspec.json.Decoder(WorkloadProgram)
+
+
+def _is_ancestor(call_id: str, call: WorkloadCall, earlier_calls: dict[str, WorkloadCall]) -> bool:
+    visited = set(call.depends_on)
+    stack = list(visited)
+    while stack and call_id not in visited:
+        dependencies = set(earlier_calls[stack.pop()].depends_on) - visited
+        visited |= dependencies
+        stack.extend(dependencies)
+    return call_id in visited
+
+
+def validate_calls(program: WorkloadProgram) -> None:
+    """Raise `WorkloadError` unless the calls form a dependency graph in topological order."""
+    earlier_calls: dict[str, WorkloadCall] = {}
+    for call in program.calls:
+        if not call.call_id or not call.call_id.isprintable():
+            raise WorkloadError(f"call_id {call.call_id!r} is empty or has a control character")
+        if call.call_id in earlier_calls:
+            raise WorkloadError(f"call_id {call.call_id!r} is repeated")
+        for dependency in call.depends_on:
+            if dependency not in earlier_calls:
+                raise WorkloadError(
+                    f"call {call.call_id!r} depends on {dependency!r}, which is not an earlier call"
+                )
+        parent = call.parent
+        if not (
+            parent is None or parent in call.depends_on or _is_ancestor(parent, call, earlier_calls)
+        ):
+            raise WorkloadError(
+                f"parent {parent!r} of call {call.call_id!r} is not a direct or indirect dependency"
+            )
+        earlier_calls[call.call_id] = call
+
+
+class _FileValidator:
+    """Checks the rules that span lines."""
+
+    def __init__(self) -> None:
+        self._last_arrival_s = 0.0
+        self._program_ids: set[tuple[str, str]] = set()
+        self._prefix_tokens: dict[str, int] = {}
+
+    def validate_program(self, program: WorkloadProgram) -> None:
+        if program.arrival_s < self._last_arrival_s:
+            raise WorkloadError(
+                f"arrival_s {program.arrival_s} is below the previous program's "
+                f"{self._last_arrival_s}; sort the file by arrival_s"
+            )
+        self._last_arrival_s = program.arrival_s
+        key = (program.tenant, program.program_id)
+        if key in self._program_ids:
+            raise WorkloadError(f"program_id {key[1]!r} is repeated for tenant {key[0]!r}")
+        self._program_ids.add(key)
+        for part in program.prefix:
+            earlier_tokens = self._prefix_tokens.setdefault(part.id, part.tokens)
+            if earlier_tokens != part.tokens:
+                raise WorkloadError(
+                    f"prefix {part.id!r} has {part.tokens} tokens here and {earlier_tokens} earlier"
+                )
+        validate_calls(program)
+
+
+def read_workload(path: Path) -> Iterator[WorkloadProgram]:
+    """Yield the file's programs as a stream. A `WorkloadError` names the line and the cause."""
+    validator = _FileValidator()
+    is_empty = True
+    try:
+        with path.open("rb") as file:
+            for line_number, line in enumerate(file, 1):
+                line = line.removeprefix(codecs.BOM_UTF8)
+                if not line or line.isspace():
+                    continue
+                try:
+                    program = _decoder.decode(line)
+                    validator.validate_program(program)
+                except (msgspec.DecodeError, UnicodeError, WorkloadError) as error:
+                    raise WorkloadError(f"{path}, line {line_number}: {error}") from error
+                is_empty = False
+                yield program
+    except OSError as error:
+        raise WorkloadError(f"cannot read workload file {path}: {error.strerror}") from error
+    if is_empty:
+        raise WorkloadError(f"workload file {path} has no programs")
+
+
+class WorkloadSummary(msgspec.Struct):
+    metadata: WorkloadMetadata
+    program_count: int = 0
+    call_count: int = 0
+    last_arrival_s: float = 0.0
+
+    def add_program(self, program: WorkloadProgram) -> None:
+        self.program_count += 1
+        self.call_count += len(program.calls)
+        self.last_arrival_s = program.arrival_s
+
+
+def scan_workload(path: Path) -> WorkloadSummary:
+    """Validate the whole file, so that a broken line is reported before a run starts."""
+    summary = WorkloadSummary(WorkloadMetadata())
+    for program in read_workload(path):
+        if summary.program_count == 0 and program.metadata is not None:
+            summary.metadata = program.metadata
+        summary.add_program(program)
+    return summary
+
+
+def write_workload(
+    path: Path, programs: Iterable[WorkloadProgram], metadata: WorkloadMetadata | None = None
+) -> WorkloadSummary:
+    """Write `programs`, which must be sorted by `arrival_s`, with `metadata` in the first one."""
+    summary = WorkloadSummary(metadata or WorkloadMetadata())
+    encoder = msgspec.json.Encoder()
+    with open_output_file(path) as file:
+        for program in programs:
+            if summary.program_count == 0 and metadata is not None:
+                program = msgspec.structs.replace(program, metadata=metadata)
+            file.write(encoder.encode(program) + b"\n")
+            summary.add_program(program)
+        if summary.program_count == 0:
+            raise WorkloadError(f"there are no programs to write to {path}")
+    return summary
