@@ -1,0 +1,1 @@
+"""Injects faults into a local cluster under load."""

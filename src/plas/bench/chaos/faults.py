@@ -1,0 +1,183 @@
+"""The catalogue of faults. Each is a context manager that undoes the fault on exit."""
+
+import fnmatch
+import random
+import shutil
+import signal
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+import psutil
+
+from plas.bench.chaos.nodes import Node, Nodes
+from plas.bench.chaos.sandbox import FROM_NODE, TO_NODE, Sandbox, clear_directory, copy_directory
+from plas.cluster.config import ConfigError
+
+
+class Injector:
+    """`sandbox` is None unless a selected fault needs it."""
+
+    def __init__(self, nodes: Nodes, sandbox: Sandbox | None) -> None:
+        self._nodes = nodes
+        self._sandbox = sandbox
+
+    @contextmanager
+    def restart(self, node: Node) -> Iterator[None]:
+        """Kill the node, which the supervisor restarts at once."""
+        node.kill()
+        yield
+
+    @contextmanager
+    def kill(self, node: Node) -> Iterator[None]:
+        with self._nodes.suspend_restarts():
+            node.kill()
+            yield
+
+    @contextmanager
+    def pause(self, node: Node) -> Iterator[None]:
+        node.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            node.send_signal(signal.SIGCONT)
+
+    def partition(
+        self,
+        node: Node,
+        directions: tuple[int, ...] = (FROM_NODE, TO_NODE),
+        peers: list[Node] | None = None,
+    ) -> AbstractContextManager[None]:
+        assert self._sandbox is not None
+        listen_ports, links = node.list_sockets()
+        # Gateways also share one port, which no client of a chaos run uses.
+        listen_ports.discard(int(self._nodes.cluster.url.rpartition(":")[2]))
+        peer_ports = [port for peer in peers or () for port in peer.list_sockets()[0]]
+        group_id = psutil.Process(node.pid).gids().effective
+        return self._sandbox.drop_packets(group_id, listen_ports, links, directions, peer_ports)
+
+    def partition_from_store(self, node: Node) -> AbstractContextManager[None]:
+        return self.partition(node, peers=self._nodes.list_nodes("store"))
+
+    @contextmanager
+    def lose_machine(self, node: Node) -> Iterator[None]:
+        """Kill the node without letting its peers see their connections close."""
+        with self._nodes.suspend_restarts(), self.partition(node):
+            node.kill()
+            yield
+
+    @contextmanager
+    def empty_disk(self, node: Node) -> Iterator[None]:
+        with self.kill(node):
+            clear_directory(_get_data_dir(node))
+            yield
+
+    @contextmanager
+    def restore_old_disk(self, node: Node) -> Iterator[None]:
+        """Restore the node's disk from `save_disk`, and let it return while the primary is down.
+
+        This is when a member with old data could win an election and lose acknowledged commits.
+        """
+        primaries = self._nodes.list_targets("primary")
+        with self.kill(node):
+            clear_directory(_get_data_dir(node))
+            copy_directory(_get_backup_dir(node), _get_data_dir(node))
+            shutil.rmtree(_get_backup_dir(node))
+            for primary in primaries:
+                primary.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for primary in primaries:
+                primary.kill()
+
+    def save_disk(self, node: Node) -> None:
+        with self.pause(node):
+            copy_directory(_get_data_dir(node), _get_backup_dir(node))
+
+    def fill_disk(self, node: Node) -> AbstractContextManager[None]:
+        assert self._sandbox is not None
+        return self._sandbox.fill_disk(_get_data_dir(node))
+
+    @contextmanager
+    def restart_everything(self, node: Node) -> Iterator[None]:
+        self._nodes.kill_everything()
+        self._nodes.cluster.start()
+        yield
+
+
+def _get_data_dir(node: Node) -> Path:
+    assert node.data_dir is not None
+    return node.data_dir
+
+
+def _get_backup_dir(node: Node) -> Path:
+    return _get_data_dir(node).with_name(f"{node.name}.old")
+
+
+@dataclass(frozen=True)
+class Fault:
+    target: str
+    """`gateway`, `scheduler`, `engine`, `primary` (or the only store), `replica` or `cluster`."""
+    action: str
+    inject: Callable[[Injector, Node], AbstractContextManager[None]]
+    duration_s: float
+    """Longer than failure detection, so that the stall shows the failover and not the repair."""
+    needs_sandbox: bool = False
+    needs_replicas: bool = False
+    prepare: Callable[[Injector, Node], None] | None = None
+    """Runs some time before the fault."""
+
+    @property
+    def kind(self) -> str:
+        return f"{self.target}-{self.action}"
+
+
+_DURATIONS_S = {"gateway": 3.0, "scheduler": 8.0, "engine": 8.0, "replica": 5.0, "primary": 30.0}
+
+
+def _list_faults() -> Iterator[Fault]:
+    for target, duration_s in _DURATIONS_S.items():
+        build = partial(Fault, target, needs_replicas=target == "replica")
+        yield build("restart", Injector.restart, 0.0)
+        yield build("kill", Injector.kill, duration_s)
+        yield build("pause", Injector.pause, duration_s)
+        build = partial(build, duration_s=duration_s, needs_sandbox=True)
+        yield build("partition", Injector.partition)
+        yield build("partition-in", partial(Injector.partition, directions=(TO_NODE,)))
+        yield build("partition-out", partial(Injector.partition, directions=(FROM_NODE,)))
+        if target == "scheduler":
+            yield build("partition-store", Injector.partition_from_store)
+        if target in ("primary", "replica"):
+            yield build("machine-loss", Injector.lose_machine)
+            yield build("full-disk", Injector.fill_disk, duration_s=10.0)
+            yield Fault(target, "empty-disk", Injector.empty_disk, 0.0, needs_replicas=True)
+    build = partial(Fault, needs_replicas=True, prepare=Injector.save_disk)
+    yield build("primary", "old-disk", Injector.restore_old_disk, 0.0)
+    yield build("replica", "old-disk", Injector.restore_old_disk, _DURATIONS_S["primary"])
+    yield Fault("cluster", "restart", Injector.restart_everything, 0.0)
+
+
+FAULTS = {fault.kind: fault for fault in _list_faults()}
+
+
+def select_faults(patterns: list[str], is_replicated: bool) -> list[Fault]:
+    """Return the faults that apply to the store and whose kind matches one of the `patterns`."""
+    faults = {
+        kind: fault for kind, fault in FAULTS.items() if is_replicated or not fault.needs_replicas
+    }
+    selected_kinds: dict[str, None] = {}
+    for pattern in patterns:
+        kinds = fnmatch.filter(faults, pattern)
+        if not kinds:
+            raise ConfigError(f"no fault matches {pattern!r}; this store has {', '.join(faults)}")
+        selected_kinds |= dict.fromkeys(kinds)
+    return [faults[kind] for kind in selected_kinds]
+
+
+def plan_faults(faults: list[Fault], count: int, rng: random.Random) -> list[Fault]:
+    """Return `count` faults in shuffled rounds, so that each kind occurs about equally often."""
+    rounds = [rng.sample(faults, len(faults)) for _ in range(-(-count // len(faults)))]
+    return [fault for shuffled in rounds for fault in shuffled][:count]

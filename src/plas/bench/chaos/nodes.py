@@ -1,0 +1,151 @@
+"""The processes of a local cluster as the targets of faults."""
+
+import contextlib
+import os
+import signal
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import httpx
+import psutil
+
+from plas.cluster.data_directory import ProcessEntry, Role, read_process_list
+from plas.cluster.local import LocalCluster
+from plas.cluster.status_client import create_status_client, fetch_cluster_status
+
+POLL_INTERVAL_S = 0.1
+
+
+class RecoveryError(Exception):
+    """The cluster did not return to full service."""
+
+
+def wait_until(condition: Callable[[], bool], timeout_s: float, description: str) -> None:
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        if time.monotonic() > deadline:
+            raise RecoveryError(f"timed out after {timeout_s:g} s waiting until {description}")
+        time.sleep(POLL_INTERVAL_S)
+
+
+class ProcessTree:
+    """A process and its descendants."""
+
+    def __init__(self, name: str, pid: int) -> None:
+        self.name = name
+        self.pid = pid
+
+    def list_processes(self) -> list[psutil.Process]:
+        try:
+            process = psutil.Process(self.pid)
+            return [process, *process.children(recursive=True)]
+        except psutil.NoSuchProcess:
+            return []
+
+    def _inspect_processes(self, inspect: Callable[[psutil.Process], Any]) -> Iterator[Any]:
+        for process in self.list_processes():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                yield inspect(process)
+
+    def send_signal(self, signal_number: signal.Signals) -> None:
+        # A second pass reaches the children that were forked during the first.
+        for _ in range(2):
+            list(self._inspect_processes(lambda process: process.send_signal(signal_number)))
+
+    def kill(self) -> None:
+        """Kill all processes at once, so that none can react to the end of another."""
+        self.send_signal(signal.SIGSTOP)
+        processes = self.list_processes()
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.kill()
+        wait_until(lambda: not any(map(_is_running, processes)), 30.0, f"{self.name} has ended")
+
+
+class Node(ProcessTree):
+    def __init__(self, entry: ProcessEntry) -> None:
+        super().__init__(entry.name, entry.pid)
+        self.address = entry.address
+        self.data_dir = Path(entry.data_dir) if entry.data_dir else None
+
+    def list_sockets(self) -> tuple[set[int], set[tuple[int, int]]]:
+        """Return the listening ports, and the local and remote port of each connection."""
+        sockets = [
+            socket
+            for sockets in self._inspect_processes(lambda process: process.net_connections("tcp"))
+            for socket in sockets
+        ]
+        return (
+            {socket.laddr.port for socket in sockets if socket.status == psutil.CONN_LISTEN},
+            {(socket.laddr.port, socket.raddr.port) for socket in sockets if socket.raddr},
+        )
+
+    def count_replicas(self) -> int:
+        """Return how many replicas stream from this node, by PostgreSQL's process titles."""
+        titles = self._inspect_processes(lambda process: " ".join(process.cmdline()))
+        return sum("walsender" in title and "streaming" in title for title in titles)
+
+
+def _is_running(process: psutil.Process) -> bool:
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+class Nodes:
+    """Finds the nodes of a running cluster of one cell, and tells whether all of them serve."""
+
+    def __init__(self, cluster: LocalCluster) -> None:
+        self.cluster = cluster
+        self.gateway_urls = [f"http://{node.address}" for node in self.list_nodes("gateway")]
+        self.is_replicated = len(self.list_nodes("store")) > 1
+        self._engine_count = self.fetch_status()["engine_count"]
+
+    def list_nodes(self, role: Role | None = None) -> list[Node]:
+        entries = read_process_list(self.cluster.data_dir).processes
+        return [Node(entry) for entry in entries if role in (None, entry.role)]
+
+    def list_targets(self, target: str) -> list[Node]:
+        """Return the candidates for `Fault.target`. Schedulers without a shard are left out."""
+        if target == "gateway":
+            return self.list_nodes("gateway")
+        if target in ("engine", "cluster"):
+            return self.list_nodes("engine")
+        if target == "scheduler":
+            owners = {shard["owner"] for shard in self.fetch_status()["shards"]}
+            return [node for node in self.list_nodes("scheduler") if node.name in owners]
+        stores = self.list_nodes("store")
+        primaries = [node for node in stores if not self.is_replicated or node.count_replicas()]
+        return primaries if target == "primary" else [n for n in stores if n not in primaries]
+
+    def fetch_status(self, url: str | None = None) -> dict[str, Any]:
+        with create_status_client(None, None) as client:
+            return fetch_cluster_status(client, url or self.cluster.url)
+
+    def is_healthy(self) -> bool:
+        try:
+            statuses = [self.fetch_status(url) for url in self.gateway_urls]
+        except httpx.HTTPError:
+            return False
+        stores = self.list_nodes("store")
+        return (
+            all(status["engine_count"] == self._engine_count for status in statuses)
+            and not any(status["unavailable_shard_count"] for status in statuses)
+            and all(node.list_sockets()[0] for node in self.list_nodes("scheduler"))
+            and max(node.count_replicas() for node in stores) == len(stores) - 1
+        )
+
+    @contextlib.contextmanager
+    def suspend_restarts(self) -> Iterator[None]:
+        os.kill(self.cluster.pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(self.cluster.pid, signal.SIGCONT)
+
+    def kill_everything(self) -> None:
+        """Kill every process, `plas up` included. `LocalCluster.start` restarts them."""
+        ProcessTree("plas up", self.cluster.pid).kill()

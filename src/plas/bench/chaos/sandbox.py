@@ -1,0 +1,139 @@
+"""Private network and mount namespaces, in which packets are dropped and disks fill up."""
+
+import ctypes
+import os
+import shutil
+import subprocess
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from plas.cluster.config import ConfigError
+
+CLONE_NEWNS = 0x00020000
+CLONE_NEWNET = 0x40000000
+REQUIRED_PROGRAMS = ("ip", "nft", "mount", "mkfs.ext4")
+DISK_BYTES = 32 << 30
+"""The image is sparse, so only written blocks take space."""
+FROM_NODE, TO_NODE = 1, 2
+
+
+def _run_program(*command: object, stdin: str = "") -> None:
+    arguments = [str(argument) for argument in command]
+    result = subprocess.run(arguments, input=stdin, capture_output=True, text=True, check=False)
+    if result.returncode:
+        raise ConfigError(f"`{' '.join(arguments)}` failed: {result.stderr.strip()}")
+
+
+def copy_directory(source: Path, destination: Path) -> None:
+    """`shutil.copytree` would not keep the files' owners."""
+    _run_program("cp", "--archive", "--no-target-directory", source, destination)
+
+
+def clear_directory(directory: Path) -> None:
+    """The directory itself can be a mount point, so it stays."""
+    _run_program("find", directory, "-mindepth", "1", "-delete")
+
+
+class Sandbox:
+    """Moves the calling thread, and whatever it starts later, into new namespaces for good.
+
+    Firewall rules and mounts exist only as methods of this class, so they cannot reach the
+    machine's own namespaces. They vanish with the last process.
+    """
+
+    def __init__(self) -> None:
+        if missing := [name for name in REQUIRED_PROGRAMS if shutil.which(name) is None]:
+            raise ConfigError(
+                f"partitions and full disks require the programs {', '.join(missing)} "
+                "(Debian: iproute2, nftables, e2fsprogs); --faults can select other faults"
+            )
+        if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET | CLONE_NEWNS):
+            raise ConfigError(
+                "partitions and full disks require root, to create namespaces "
+                f"({os.strerror(ctypes.get_errno())}); --faults can select other faults"
+            )
+        _run_program("mount", "--make-rprivate", "/")
+        _run_program("ip", "link", "set", "lo", "up")
+
+    @contextmanager
+    def drop_packets(
+        self,
+        group_id: int,
+        listen_ports: Collection[int],
+        links: Collection[tuple[int, int]],
+        directions: Collection[int],
+        peer_ports: Collection[int] = (),
+    ) -> Iterator[None]:
+        """Silently drop TCP packets between one node and the others, or only its `peer_ports`.
+
+        All nodes share the loopback address, so a node is identified by its `listen_ports`, the
+        local and remote ports of its open `links`, and for later connections by its `group_id`.
+        Traffic among the node's own processes gets both marks, and passes.
+        """
+        link_elements = ", ".join(f"{local} . {remote}" for local, remote in [(0, 0), *links])
+        port_elements = ", ".join(map(str, [0, *listen_ports]))
+        peers = ", ".join(map(str, peer_ports))
+        conditions = [f"tcp {side} {{ {peers} }}" for side in ("sport", "dport")] if peers else [""]
+        drop_rules = "\n".join(
+            f"meta mark {direction} {condition} drop"
+            for direction in directions
+            for condition in conditions
+        )
+        rules = f"""table inet chaos {{
+            set links {{
+                type inet_service . inet_service; flags dynamic; elements = {{ {link_elements} }}
+            }}
+            set ports {{ type inet_service; elements = {{ {port_elements} }} }}
+            chain output {{
+                type filter hook output priority 0
+                meta skgid {group_id} add @links {{ tcp sport . tcp dport }}
+            }}
+            chain input {{
+                type filter hook input priority 0
+                tcp sport . tcp dport @links meta mark set meta mark | {FROM_NODE}
+                tcp sport @ports meta mark set meta mark | {FROM_NODE}
+                tcp dport . tcp sport @links meta mark set meta mark | {TO_NODE}
+                tcp dport @ports meta mark set meta mark | {TO_NODE}
+                {drop_rules}
+            }}
+        }}
+        """
+        _run_program("nft", "-f", "-", stdin=rules)
+        try:
+            yield
+        finally:
+            _run_program("nft", "delete", "table", "inet", "chaos")
+
+    def move_to_disk(self, directory: Path) -> None:
+        """Move `directory` to a file system of its own, in the image file `directory`.img."""
+        image_path = directory.with_name(f"{directory.name}.img")
+        content_dir = directory.rename(directory.with_name(f"{directory.name}.moved"))
+        directory.mkdir()
+        with image_path.open("xb") as image:
+            image.truncate(DISK_BYTES)
+        options = "lazy_itable_init=1,lazy_journal_init=1"
+        _run_program("mkfs.ext4", "-q", "-m", "0", "-N", "20000", "-E", options, image_path)
+        _run_program("mount", "-o", "loop,noinit_itable", image_path, directory)
+        (directory / "lost+found").rmdir()
+        copy_directory(content_dir, directory)
+        shutil.rmtree(content_dir)
+
+    @contextmanager
+    def fill_disk(self, directory: Path) -> Iterator[None]:
+        """Allocate every free block of a disk from `move_to_disk`."""
+        if not directory.is_mount():
+            raise ConfigError(f"{directory} has no disk of its own, so it is not filled")
+        path = directory / "filler"
+        try:
+            with path.open("xb") as file:
+                size_bytes, step_bytes = 0, DISK_BYTES
+                while step_bytes >= 4096:
+                    try:
+                        os.posix_fallocate(file.fileno(), size_bytes, step_bytes)
+                        size_bytes += step_bytes
+                    except OSError:
+                        step_bytes //= 2
+            yield
+        finally:
+            path.unlink()

@@ -1,0 +1,1 @@
+"""Checks the promises from outside, on client histories and the engines' ledgers."""

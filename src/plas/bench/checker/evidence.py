@@ -1,0 +1,216 @@
+"""Histories and ledgers, grouped by program, call and attempt."""
+
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import msgspec
+
+from plas.bench.history import (
+    AnyEvent,
+    AnyRecord,
+    Bounds,
+    Failure,
+    Outage,
+    Pending,
+    Result,
+    Stall,
+    Streamed,
+    Submitted,
+    Total,
+    read_history,
+    read_json_lines,
+)
+from plas.cluster.config import ConfigError
+
+LEDGER_INTERVAL_S = 1.0
+"""A ledger line can be written this many wall seconds after the work that it records."""
+
+
+class LedgerLine(msgspec.Struct, gc=False):
+    """The documented ledger format, declared apart from its writer so that a change is noticed."""
+
+    tenant: str
+    program_id: str
+    call_id: str
+    attempt: int
+    engine: str
+    time_unix_s: float
+    decode_tokens: int
+    service_us: int
+
+
+class WorkSample(msgspec.Struct, gc=False):
+    at: float
+    service_us: int
+    decode_tokens: int
+
+
+class AttemptLog(msgspec.Struct, gc=False):
+    """The work of one attempt on one engine, in the order in which it was written."""
+
+    number: int
+    engine: str
+    samples: list[WorkSample] = []
+
+    def get_service_us(self, until: float = float("inf")) -> int:
+        return max((sample.service_us for sample in self.samples if sample.at <= until), default=0)
+
+
+class CallLog(msgspec.Struct, gc=False):
+    """Each list of events is in time order."""
+
+    call_id: str
+    submission: Submitted | None = None
+    pendings: list[Pending] = []
+    results: list[Result] = []
+    streams: list[Streamed] = []
+    failures: list[Failure] = []
+    attempts: list[AttemptLog] = []
+
+    def get_acknowledged_at(self) -> float | None:
+        """Return when a client first received the result."""
+        times = [result.at for result in self.results[:1]]
+        times += [stream.at for stream in self.streams if stream.is_complete]
+        return min(times, default=None)
+
+    def get_sequence(self) -> int:
+        return max((result.sequence for result in self.results), default=0)
+
+    def get_dependencies(self) -> tuple[str, ...]:
+        return self.submission.depends_on if self.submission else ()
+
+
+class ProgramLog(msgspec.Struct, gc=False):
+    tenant: str
+    program_id: str
+    calls: dict[str, CallLog] = {}
+    totals: list[Total] = []
+
+    def get_call(self, call_id: str) -> CallLog:
+        call = self.calls.get(call_id)
+        if call is None:
+            call = self.calls[call_id] = CallLog(call_id)
+        return call
+
+
+class Violation(msgspec.Struct):
+    check: str
+    tenant: str
+    program_id: str
+    call_id: str
+    message: str
+
+
+def build_violation(check: str, program: ProgramLog, call_id: str, message: str) -> Violation:
+    return Violation(check, program.tenant, program.program_id, call_id, message)
+
+
+class Evidence:
+    """Everything that was observed in one run of one cluster.
+
+    `max_clock_skew_s` bounds the difference between the clocks of clients and engine hosts.
+    """
+
+    def __init__(
+        self,
+        records: Iterable[AnyRecord],
+        ledger_lines: Iterable[LedgerLine] | None = None,
+        max_clock_skew_s: float = 0.0,
+    ) -> None:
+        self.programs: dict[tuple[str, str], ProgramLog] = {}
+        self.outages: list[Outage] = []
+        self.stalls: list[Stall] = []
+        self.has_ledger = ledger_lines is not None
+        self.max_clock_skew_s = max_clock_skew_s
+        bounds = None
+        for record in records:
+            if isinstance(record, Bounds):
+                bounds = record
+            elif isinstance(record, Outage):
+                self.outages.append(record)
+            elif isinstance(record, Stall):
+                self.stalls.append(record)
+            else:
+                self._add_event(record)
+        if bounds is None:
+            raise ConfigError("the history has no Bounds record; it must come from `plas replay`")
+        self.bounds = bounds
+        self.outages.sort(key=lambda outage: outage.started_at)
+        for line in ledger_lines or ():
+            self._add_ledger_line(line)
+        for program in self.programs.values():
+            program.totals.sort(key=lambda total: total.sent_at)
+            for call in program.calls.values():
+                call.pendings.sort(key=lambda pending: pending.at)
+                call.results.sort(key=lambda result: result.at)
+                call.failures.sort(key=lambda failure: failure.at)
+                call.attempts.sort(key=lambda attempt: attempt.number)
+
+    def find_outages(self, start: float, end: float) -> list[Outage]:
+        return [
+            outage
+            for outage in self.outages
+            if outage.started_at <= end and outage.ended_at >= start
+        ]
+
+    def measure_outage_s(self, start: float, end: float) -> float:
+        """Return how much of the interval is covered by at least one outage."""
+        covered_s = 0.0
+        for outage in self.find_outages(start, end):
+            outage_end = min(outage.ended_at, end)
+            covered_s += max(0.0, outage_end - max(outage.started_at, start))
+            start = max(start, outage_end)
+        return covered_s
+
+    def _add_event(self, event: AnyEvent) -> None:
+        key = (event.tenant, event.program_id)
+        program = self.programs.get(key)
+        if program is None:
+            program = self.programs[key] = ProgramLog(*key)
+        # Events share the program's strings, which halves the memory of a large history.
+        event.tenant, event.program_id = program.tenant, program.program_id
+        if isinstance(event, Total):
+            program.totals.append(event)
+            return
+        call = program.get_call(event.call_id)
+        if isinstance(event, Result):
+            call.results.append(event)
+        elif isinstance(event, Pending):
+            call.pendings.append(event)
+        elif isinstance(event, Streamed):
+            call.streams.append(event)
+        elif isinstance(event, Failure):
+            call.failures.append(event)
+        elif call.submission is None or event.at < call.submission.at:
+            call.submission = event
+
+    def _add_ledger_line(self, line: LedgerLine) -> None:
+        program = self.programs.get((line.tenant, line.program_id))
+        if program is None:
+            return  # The program's client kept no history.
+        attempts = program.get_call(line.call_id).attempts
+        for attempt in attempts:
+            if attempt.number == line.attempt and attempt.engine == line.engine:
+                break
+        else:
+            attempt = AttemptLog(line.attempt, line.engine)
+            attempts.append(attempt)
+        attempt.samples.append(WorkSample(line.time_unix_s, line.service_us, line.decode_tokens))
+
+
+def read_ledgers(directories: Iterable[Path]) -> Iterator[LedgerLine]:
+    decode = msgspec.json.Decoder(LedgerLine).decode
+    for directory in directories:
+        paths = sorted(directory.rglob("*.jsonl"))
+        if not paths:
+            raise ConfigError(f"ledger directory {directory} has no *.jsonl file")
+        for path in paths:
+            yield from read_json_lines(path, decode)
+
+
+def load_evidence(
+    history_paths: Iterable[Path], ledger_directories: list[Path], max_clock_skew_s: float = 0.0
+) -> Evidence:
+    records = (record for path in history_paths for record in read_history(path))
+    ledger_lines = read_ledgers(ledger_directories) if ledger_directories else None
+    return Evidence(records, ledger_lines, max_clock_skew_s)

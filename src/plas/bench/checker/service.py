@@ -1,0 +1,125 @@
+"""Checks of program totals and attempts against the work in the engines' ledgers."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+from plas.bench.checker.evidence import (
+    LEDGER_INTERVAL_S,
+    AttemptLog,
+    CallLog,
+    Evidence,
+    ProgramLog,
+    Violation,
+    build_violation,
+)
+from plas.bench.history import Total
+from plas.engine.cost_model import compute_prefill_us
+
+
+def check_service_floor(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:
+    """P3: a total covers all work that was done before it was requested."""
+    for total in program.totals:
+        work_us = 0
+        for call in program.calls.values():
+            # The work of an acknowledged call precedes the request, whatever the engine's clock.
+            is_final = bool(call.results) and call.results[0].at <= total.sent_at
+            until = float("inf") if is_final else total.sent_at - evidence.max_clock_skew_s
+            work_us += sum(attempt.get_service_us(until) for attempt in call.attempts)
+        if total.service_us < work_us:
+            message = (
+                f"service_us {total.service_us}, requested at {total.sent_at:.3f}, "
+                f"is below the {work_us} in the ledgers"
+            )
+            yield build_violation("P3", program, "", message)
+
+
+def find_settled_total(evidence: Evidence, program: ProgramLog) -> Total | None:
+    """Return the last total, if every call was over before it and the ledgers hold all work."""
+    if not program.totals or not evidence.has_ledger:
+        return None
+    total = program.totals[-1]
+    for call in program.calls.values():
+        replies = call.results[:1] or call.failures[-1:]
+        if not replies or replies[0].at > total.sent_at:
+            return None
+        submitted_at = call.submission.at if call.submission else 0.0
+        if any(
+            outage.truncates_ledger and submitted_at <= outage.ended_at
+            for outage in evidence.outages
+        ):
+            return None
+    return total
+
+
+def count_lost_attempts(call: CallLog) -> int:
+    """An attempt that was lost before any work is visible only as a gap in the numbers."""
+    return call.attempts[-1].number - 1 if call.attempts else 0
+
+
+def measure_work_us(program: ProgramLog) -> int:
+    return sum(
+        attempt.get_service_us() for call in program.calls.values() for attempt in call.attempts
+    )
+
+
+def check_service_ceiling(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:
+    """A settled total is the program's work, plus at most one unused grant per lost attempt."""
+    total = find_settled_total(evidence, program)
+    if total is None:
+        return
+    allowance_us = 0
+    for call in program.calls.values():
+        if lost_count := count_lost_attempts(call):
+            context_tokens = max(
+                (result.prompt_tokens + result.output_tokens for result in call.results), default=0
+            )
+            grant_us = evidence.bounds.grant_us + compute_prefill_us(0, context_tokens)
+            allowance_us += lost_count * grant_us
+    work_us = measure_work_us(program)
+    if total.service_us > work_us + allowance_us:
+        message = (
+            f"service_us {total.service_us} exceeds the {work_us} in the ledgers "
+            f"plus {allowance_us} for lost attempts"
+        )
+        yield build_violation("overcharge", program, "", message)
+
+
+def check_reruns(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:
+    """An attempt runs once, and another follows only after a fault has stopped its engine."""
+    for call in program.calls.values():
+        messages = [
+            f"the totals of attempt {attempt.number} fell, so engine {attempt.engine} ran it again"
+            for attempt in call.attempts
+            if any(
+                after.service_us < before.service_us for before, after in pairwise(attempt.samples)
+            )
+        ]
+        if call.attempts and call.attempts[0].number > 1:
+            submitted_at = call.submission.at if call.submission else 0.0
+            started_at = call.attempts[0].samples[0].at + evidence.max_clock_skew_s
+            if not evidence.find_outages(submitted_at, started_at):
+                messages.append("attempt 1 was lost without a fault")
+        for earlier, later in pairwise(call.attempts):
+            if message := _explain_illegal_rerun(evidence, earlier, later):
+                messages.append(message)
+        for message in messages:
+            yield build_violation("rerun", program, call.call_id, message)
+
+
+def _explain_illegal_rerun(
+    evidence: Evidence, earlier: AttemptLog, later: AttemptLog
+) -> str | None:
+    if earlier.number == later.number:
+        return f"attempt {earlier.number} ran on both {earlier.engine} and {later.engine}"
+    skew_s = evidence.max_clock_skew_s
+    retried_at = later.samples[0].at + skew_s
+    outages = evidence.find_outages(earlier.samples[0].at - LEDGER_INTERVAL_S - skew_s, retried_at)
+    if not any(earlier.engine.startswith(outage.lost_engine_prefixes) for outage in outages):
+        return (
+            f"attempt {later.number} started at {later.samples[0].at:.3f}, but no fault hit engine "
+            f"{earlier.engine} of attempt {earlier.number}"
+        )
+    # One late line can record work from before a pause. Growth between two late lines cannot.
+    if len({sample.service_us for sample in earlier.samples if sample.at > retried_at}) > 1:
+        return f"attempt {earlier.number} kept running after attempt {later.number} had started"
+    return None
