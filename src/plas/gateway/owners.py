@@ -12,7 +12,7 @@ from plas.cluster.config import ClusterConfig, ConfigError
 from plas.cluster.directory import Directory
 from plas.gateway.errors import convert_error
 from plas.gateway.pending import FutureOperation, Operation, ShardQueue
-from plas.http.exchange import HttpError
+from plas.http.exchange import HttpError, build_internal_error
 from plas.protocol import calls
 from plas.protocol.calls import AnyReply, GetStats, Request, Submit, Wait
 from plas.protocol.engines import CommandFrame
@@ -37,7 +37,7 @@ class Owners:
         self._other_cell_tasks: list[asyncio.Task[None]] = []
         self._operations_by_id: dict[int, Operation] = {}
         self._last_request_id = 0
-        self._buffered_bytes = 0
+        self.buffered_bytes = 0
         self._cell = cell
         self._add_cell(cell)
         self.pending_count = 0
@@ -75,7 +75,7 @@ class Owners:
         settings = self._settings
         if (
             self.pending_count >= settings.pending_request_count
-            or self._buffered_bytes + operation.buffered_bytes > settings.buffered_bytes
+            or self.buffered_bytes + operation.buffered_bytes > settings.buffered_bytes
         ):
             raise _build_unavailable_error(
                 "gateway_overloaded",
@@ -88,7 +88,7 @@ class Owners:
         operation.queue = self._queues[cell][request.shard]
         operation.queue.operations[operation] = None
         self.pending_count += 1
-        self._buffered_bytes += operation.buffered_bytes
+        self.buffered_bytes += operation.buffered_bytes
         operation.unconfirmed_since = now = self._loop.time()
         operation.wait_deadline = now + wait_s
         delay_s = min(wait_s, settings.outcome_timeout_s)
@@ -198,7 +198,7 @@ class Owners:
         operation.timer.cancel()
 
     def _release_buffer(self, operation: Operation) -> None:
-        self._buffered_bytes -= operation.buffered_bytes
+        self.buffered_bytes -= operation.buffered_bytes
         operation.buffered_bytes = 0
         operation.build_full_request = None
 
@@ -219,6 +219,14 @@ class Owners:
         operation = self._operations_by_id.get(reply.request_id)
         if operation is None:
             return
+        try:
+            self._apply_reply(operation, reply)
+        except Exception:
+            # Raising would close the connection, and with it fail every request on it.
+            logger.exception("cannot deliver a %s", type(reply).__name__)
+            self.fail(operation, build_internal_error())
+
+    def _apply_reply(self, operation: Operation, reply: AnyReply) -> None:
         if type(reply) is calls.TextDelta:
             operation.handle_progress(reply)
         elif type(reply) is calls.Error:

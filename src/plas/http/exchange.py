@@ -112,3 +112,7 @@ def send_error(exchange: Exchange, error: HttpError) -> None:
 
 def build_body_size_error(limit_bytes: int) -> HttpError:
     return HttpError(413, "body_too_large", f"the body exceeds the limit of {limit_bytes} bytes")
+
+
+def build_internal_error() -> HttpError:
+    return HttpError(500, "internal_error", "the request failed; see the server's log")

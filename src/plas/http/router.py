@@ -7,7 +7,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any
 from urllib.parse import unquote
 
-from plas.http.exchange import Exchange, HttpError, send_error
+from plas.http.exchange import Exchange, HttpError, build_internal_error, send_error
 
 Handler = Callable[..., Coroutine[Any, Any, None] | None]
 ErrorSender = Callable[[Exchange, HttpError], None]
@@ -75,7 +75,7 @@ class Router:
     def _report_exception(self, exchange: Exchange, error: BaseException) -> None:
         if not isinstance(error, HttpError):
             logger.error("the handler of %s failed", exchange.route, exc_info=error)
-            error = HttpError(500, "internal_error", "the request failed; see the server's log")
+            error = build_internal_error()
         self._send_error(exchange, error)
 
 

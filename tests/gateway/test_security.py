@@ -1,0 +1,106 @@
+"""Authentication, tenant isolation, TLS and safe listening addresses."""
+
+import socket
+import ssl
+import subprocess
+import sys
+
+import httpx
+import pytest
+
+from plas.cluster.local import LocalCluster
+
+BODY = {"messages": [{"role": "user", "content": "x" * 4000}], "simulation": {"output_tokens": 1}}
+CONFIG = """
+[auth]
+api_keys = {{ key-a = "a", key-b = "b" }}
+operator_keys = ["key-operator"]
+
+[tls]
+certificate_file = "{0}/certificate.pem"
+key_file = "{0}/key.pem"
+ca_file = "{0}/certificate.pem"
+"""
+CERTIFICATE_COMMAND = (
+    "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem "
+    "-out certificate.pem -subj /CN=plas -addext subjectAltName=IP:127.0.0.1"
+)
+
+
+@pytest.fixture(scope="module")
+def https(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("secure")
+    subprocess.run(CERTIFICATE_COMMAND.split(), cwd=directory, check=True, capture_output=True)
+    (directory / "config.toml").write_text(CONFIG.format(directory))
+    arguments = ("--engines", 1, "--time-scale", 20, "--config", directory / "config.toml")
+    context = ssl.create_default_context(cafile=directory / "certificate.pem")
+    with (
+        LocalCluster(directory / "cluster", *arguments) as cluster,
+        httpx.Client(base_url=cluster.url, verify=context, timeout=60, trust_env=False) as client,
+    ):
+        assert cluster.url.startswith("https://")
+        yield client
+
+
+def authorize(key):
+    return {"Authorization": f"Bearer {key}"}
+
+
+@pytest.mark.parametrize(
+    "headers", [{}, authorize("key-"), authorize("key-operator"), {"X-Tenant-Id": "a"}]
+)
+def test_every_tenant_route_requires_an_api_key(https, headers):
+    paths = https.get("/openapi.json").json()["paths"]
+    routes = [(method, path) for path in paths for method in paths[path] if "/v1/" in path]
+    routes.remove(("get", "/v1/cluster"))  # Operators can read it too.
+    for method, path in [*routes, ("get", "/v1/multiplex")]:
+        assert https.request(method, path, json=BODY, headers=headers).status_code == 401, path
+
+
+def test_metrics_require_an_operator_key_and_health_requires_none(https):
+    statuses = [
+        https.get("/metrics", headers=authorize(key)).status_code
+        for key in ("unknown", "key-a", "key-operator")
+    ]
+    assert statuses == [401, 403, 200]
+    assert https.get("/metrics", auth=("anyone", "key-operator")).status_code == 200
+    assert https.get("/health").status_code == 200
+
+
+def test_tenant_cannot_reach_the_programs_of_another(https):
+    call = https.put("/v1/programs/p/calls/c?wait_s=60", json=BODY, headers=authorize("key-a"))
+    other_headers = {**authorize("key-b"), "X-Tenant-Id": "a"}
+    assert https.get("/v1/programs/p/calls/c", headers=other_headers).status_code == 404
+    assert https.delete("/v1/programs/p", headers=other_headers).status_code == 404
+    assert https.get("/v1/programs/p/calls/c", headers={"x-api-key": "key-a"}).json() == call.json()
+
+
+def test_cached_prompts_are_shared_only_within_a_tenant(https):
+    messages = [{"role": "system", "content": "secret" * 1000}, {"role": "user", "content": "hi"}]
+
+    def count_cached_tokens(key, program_id):
+        headers = {**authorize(key), "X-Program-Id": program_id}
+        body = {**BODY, "messages": messages}
+        usage = https.post("/v1/chat/completions", json=body, headers=headers).json()["usage"]
+        return usage["prompt_tokens_details"]["cached_tokens"]
+
+    assert count_cached_tokens("key-a", "first") == 0
+    assert count_cached_tokens("key-a", "second") >= 1500
+    assert count_cached_tokens("key-b", "first") == 0
+
+
+@pytest.mark.parametrize(
+    ("host", "cause"), [("0.0.0.0", "requires `secret`"), ("127.0.0.1", "already in use")]
+)
+def test_unusable_address_is_refused_in_one_line(tmp_path, host, cause):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+        config_path = tmp_path / "config.toml"
+        config_path.write_text(f'[[cells]]\nstore = ""\nschedulers = ["127.0.0.1:{port}"]\n')
+        command = [sys.executable, "-m", "plas", "gateway", "--config", config_path]
+        result = subprocess.run(
+            [*command, "--listen", f"{host}:{port}"], capture_output=True, text=True, timeout=60
+        )
+    assert result.returncode == 2
+    assert cause in result.stderr
+    assert result.stderr.count("\n") == 1
