@@ -3,17 +3,24 @@
 import argparse
 import asyncio
 import logging
+import os
 import signal
+from contextlib import suppress
+from importlib.util import find_spec
 from pathlib import Path
 
 import uvloop
 
 from plas.cluster.config import ClusterConfig, ConfigError, load_config
+from plas.cluster.data_directory import lock_cluster, sync_directory
+from plas.cluster.ports import join_address
 from plas.cluster.security import build_credentials, check_listen_address
 from plas.store.connect import get_sqlite_address
-from plas.store.data_directory import lock_data_directory
 from plas.store.interface import Layout, StoreRefusedError, StoreUnavailableError
+from plas.store.replication import REPLICATED_STORE
 from plas.store.sqlite_server import serve_sqlite
+
+MEMBER_PACKAGES = ("cryptography", "patroni", "psycopg")
 
 logger = logging.getLogger(__name__)
 
@@ -22,10 +29,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--config", type=Path, required=True, help="the fleet's TOML file")
     parser.add_argument("--cell", type=int, default=0, help="index of the cell (default: 0)")
     parser.add_argument("--data-dir", type=Path, required=True, help="directory for the data")
-    parser.add_argument(
+    back_end = parser.add_mutually_exclusive_group()
+    back_end.add_argument(
         "--listen",
         metavar="HOST:PORT",
         help="address of the SQLite server (default: the one in the cell's `store` URL)",
+    )
+    back_end.add_argument(
+        "--member", metavar="NAME", help="run this one of the cell's `store_members`"
     )
 
 
@@ -35,16 +46,20 @@ def run(arguments: argparse.Namespace) -> int:
         raise ConfigError(
             f"--cell is {arguments.cell}, but {arguments.config} has {len(config.cells)} cells"
         )
-    with lock_data_directory(arguments.data_dir):
-        uvloop.run(_run_sqlite(config, arguments))
+    if config.cells[arguments.cell].store == REPLICATED_STORE and not arguments.member:
+        raise ConfigError(f"cell {arguments.cell} has a replicated store, so --member is required")
+    os.umask(0o077)
+    with lock_cluster(arguments.data_dir) as lock_fd:
+        try:
+            arguments.data_dir.chmod(0o700)
+            sync_directory(arguments.data_dir.resolve().parent)
+            if arguments.member:
+                uvloop.run(_run_member(config, arguments, lock_fd))
+            else:
+                uvloop.run(_run_sqlite(config, arguments))
+        except (OSError, StoreRefusedError, StoreUnavailableError) as error:
+            raise ConfigError(f"cannot run the store in {arguments.data_dir}: {error}") from error
     return 0
-
-
-def _create_stop_event() -> asyncio.Event:
-    stop_event = asyncio.Event()
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
-        asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
-    return stop_event
 
 
 async def _run_sqlite(config: ClusterConfig, arguments: argparse.Namespace) -> None:
@@ -52,10 +67,34 @@ async def _run_sqlite(config: ClusterConfig, arguments: argparse.Namespace) -> N
     check_listen_address(config, address)
     layout = Layout(arguments.cell, len(config.cells), config.shard_count)
     credentials = build_credentials(config, arguments.cell)
-    stop_event = _create_stop_event()
-    try:
-        async with serve_sqlite(arguments.data_dir, address, credentials, layout):
-            logger.info("serving the SQLite store in %s on %s", arguments.data_dir, address)
-            await stop_event.wait()
-    except (OSError, StoreRefusedError, StoreUnavailableError) as error:
-        raise ConfigError(f"cannot serve {arguments.data_dir} on {address}: {error}") from error
+    stop_event = asyncio.Event()
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
+    async with serve_sqlite(arguments.data_dir, address, credentials, layout):
+        logger.info("serving the SQLite store in %s on %s", arguments.data_dir, address)
+        await stop_event.wait()
+
+
+async def _run_member(config: ClusterConfig, arguments: argparse.Namespace, lock_fd: int) -> None:
+    if missing := [name for name in MEMBER_PACKAGES if find_spec(name) is None]:
+        raise ConfigError(f"--member requires {missing}; install plas with the extra [postgres]")
+    from plas.store.member.context import MemberContext
+    from plas.store.member.supervisor import MemberSupervisor
+
+    context = MemberContext(config, arguments.cell, arguments.member, arguments.data_dir, lock_fd)
+    check_listen_address(config, join_address(context.member.host, context.member.status_port))
+    supervisor = MemberSupervisor(context)
+    running = asyncio.create_task(supervisor.run())
+
+    def stop() -> None:
+        if not running.cancelling():
+            running.cancel()
+
+    loop = asyncio.get_running_loop()
+    loop.add_signal_handler(signal.SIGINT, stop)
+    loop.add_signal_handler(
+        signal.SIGTERM,
+        lambda: loop.create_task(supervisor.drain()).add_done_callback(lambda _: stop()),
+    )
+    with suppress(asyncio.CancelledError):
+        await running

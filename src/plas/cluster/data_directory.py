@@ -110,7 +110,7 @@ def lock_cluster(data_dir: Path) -> Iterator[int]:
             except BlockingIOError:
                 if time.monotonic() > deadline:
                     raise ConfigError(
-                        f"data directory {data_dir} is in use by another `plas up`"
+                        f"data directory {data_dir} is in use by another `plas` process"
                     ) from None
                 time.sleep(0.05)
         yield lock_file.fileno()

@@ -4,9 +4,17 @@ from plas.cluster.config import ClusterConfig, ConfigError
 from plas.cluster.security import build_credentials
 from plas.protocol.rpc import split_address
 from plas.store.interface import Store
+from plas.store.postgres import PostgresStore
+from plas.store.replication import (
+    CLIENT_ROLE,
+    REPLICATED_STORE,
+    build_client_url,
+    derive_credential,
+)
 from plas.store.sqlite_client import SqliteClient
 
 SQLITE_SCHEME = "sqlite://"
+POSTGRES_SCHEMES = ("postgresql://", "postgres://")
 
 
 def get_sqlite_address(config: ClusterConfig, cell: int) -> str:
@@ -27,4 +35,10 @@ def get_sqlite_address(config: ClusterConfig, cell: int) -> str:
 
 def create_store(config: ClusterConfig, cell: int) -> Store:
     """Return the cell's store. It connects on first use."""
+    url = config.cells[cell].store
+    if url == REPLICATED_STORE:
+        password = derive_credential(config, cell, CLIENT_ROLE)
+        return PostgresStore(build_client_url(config, cell), cell, password)
+    if url.startswith(POSTGRES_SCHEMES):
+        return PostgresStore(url, cell)
     return SqliteClient(get_sqlite_address(config, cell), build_credentials(config, cell))

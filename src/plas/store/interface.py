@@ -150,7 +150,4 @@ class Store(Protocol):
     async def acquire_shard(self, shard: int, epoch: int, incarnation: int) -> Acquisition | None:
         """If the stored epoch is `epoch`, commit `epoch + 1` and the owner, then load the shard."""
 
-    async def release_shard(self, shard: int, epoch: int) -> None:
-        """Clear the shard's owner if the stored epoch is `epoch`."""
-
     async def close(self) -> None: ...

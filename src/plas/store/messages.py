@@ -30,12 +30,7 @@ class AcquireShard(Message):
     incarnation: int
 
 
-class ReleaseShard(Message):
-    shard: int
-    epoch: int
-
-
-Operation = Open | Commit | SendHeartbeat | RemoveScheduler | AcquireShard | ReleaseShard
+Operation = Open | Commit | SendHeartbeat | RemoveScheduler | AcquireShard
 
 
 class Request(Message):

@@ -176,13 +176,6 @@ class SqliteDatabase:
             programs = self._load_programs("shard = ? AND status = ?", shard, ProgramStatus.LIVE)
             return Acquisition(epoch, commit_number, programs)
 
-    def release_shard(self, shard: int, epoch: int) -> None:
-        with self.transaction():
-            self._execute(
-                "UPDATE shards SET owner_incarnation = 0 WHERE shard = ? AND epoch = ?",
-                (shard, epoch),
-            )
-
     def close(self) -> None:
         self._connection.close()
 

@@ -23,7 +23,6 @@ from plas.store.messages import (
     FromStore,
     Open,
     Operation,
-    ReleaseShard,
     RemoveScheduler,
     Request,
     SendHeartbeat,
@@ -66,9 +65,6 @@ class SqliteClient:
 
     async def acquire_shard(self, shard: int, epoch: int, incarnation: int) -> Acquisition | None:
         return (await self._call(AcquireShard(shard, epoch, incarnation))).acquisition
-
-    async def release_shard(self, shard: int, epoch: int) -> None:
-        await self._call(ReleaseShard(shard, epoch))
 
     async def close(self) -> None:
         if self._connection is not None:

@@ -16,7 +16,6 @@ from plas.store.messages import (
     Commit,
     Failure,
     Open,
-    ReleaseShard,
     RemoveScheduler,
     Request,
     SendHeartbeat,
@@ -106,8 +105,6 @@ class SqliteServer:
                     return lambda reader: Success(
                         request_id, acquisition=reader.load_shard(shard, epoch + 1)
                     )
-            case ReleaseShard(shard, epoch):
-                writer.release_shard(shard, epoch)
             case RemoveScheduler(name, incarnation):
                 writer.remove_scheduler(name, incarnation)
             case Open(layout):

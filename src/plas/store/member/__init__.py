@@ -1,0 +1,1 @@
+"""One member of the replicated store: PostgreSQL, Patroni and etcd under a supervisor."""

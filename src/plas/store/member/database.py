@@ -1,0 +1,185 @@
+"""Creates, inspects and discards the member's PostgreSQL data."""
+
+import asyncio
+import shutil
+import sys
+from contextlib import suppress
+
+import msgspec
+import psutil
+import psycopg
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
+
+from plas.cluster.config import StoreMemberSettings
+from plas.cluster.data_directory import sync_directory, write_json
+from plas.store.member.context import SUPERUSER, MemberContext
+from plas.store.member.patroni import REPLICATION_ROLE
+from plas.store.member.processes import run_to_completion
+from plas.store.member.reaper import end_processes
+from plas.store.member.status import DatabaseStatus, Position
+from plas.store.replication import CLIENT_ROLE, DATABASE
+
+PROBE_TIMEOUT_S = 1.0
+
+_STANDBY_QUERY = """
+SELECT pg_is_in_recovery(), current_setting('primary_conninfo'),
+    (SELECT conninfo FROM pg_stat_wal_receiver),
+    EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming'),
+    EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
+            AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'))
+"""
+
+
+class Promotion(msgspec.Struct):
+    """Stored from the start of a promotion until another member has the new timeline."""
+
+    position: Position
+
+
+class Database:
+    def __init__(self, context: MemberContext) -> None:
+        self._context = context
+        self._directory = context.postgres_directory
+        self._promotion_path = context.state_directory / "promotion.json"
+        self._connection: psycopg.AsyncConnection | None = None
+        self._probe: asyncio.Task[DatabaseStatus] | None = None
+        self._promoted_at: Position | None = None
+        with suppress(FileNotFoundError):
+            content = self._promotion_path.read_bytes()
+            self._promoted_at = msgspec.json.decode(content, type=Promotion).position
+
+    async def create(self) -> None:
+        """Create a new database under another name first, so that a crash leaves no partial one."""
+        context = self._context
+        directory = context.run_directory / "initdb"
+        shutil.rmtree(directory, ignore_errors=True)
+        statements = [
+            f"ALTER ROLE {SUPERUSER} PASSWORD '{context.get_password(SUPERUSER)}'",
+            f"CREATE ROLE {REPLICATION_ROLE} LOGIN REPLICATION "
+            f"PASSWORD '{context.get_password(REPLICATION_ROLE)}'",
+            f"CREATE ROLE {CLIENT_ROLE} LOGIN PASSWORD '{context.get_password(CLIENT_ROLE)}'",
+            f"CREATE DATABASE {DATABASE} OWNER {CLIENT_ROLE}\n",
+        ]
+        script_path = context.run_directory / "roles.sql"
+        context.write_private_file(script_path, "\n".join(statements).encode())
+        initdb = [f"{context.postgres_bin_directory}/initdb", f"-D{directory}", "-U", SUPERUSER]
+        options = ["--auth=reject", "--encoding=UTF8", "--locale=C", "--data-checksums"]
+        await run_to_completion(context, "initdb", [*initdb, *options])
+        postgres = [f"{context.postgres_bin_directory}/postgres", "--single", f"-D{directory}"]
+        options = ["-c", "exit_on_error=on", "-c", "log_min_error_statement=panic"]
+        options += ["-c", "wal_log_hints=on", "postgres"]
+        await run_to_completion(context, "initdb", [*postgres, *options], script_path)
+        directory.rename(self._directory)
+        sync_directory(context.state_directory)
+
+    async def discard(self) -> None:
+        # The rename is atomic, so a crash cannot leave a part of the files that looks intact.
+        discarded_directory = self._context.run_directory / "discarded"
+        with suppress(FileNotFoundError):
+            self._directory.rename(discarded_directory)
+        sync_directory(self._context.state_directory)
+        self.confirm_promotion()
+        await asyncio.to_thread(shutil.rmtree, discarded_directory, ignore_errors=True)
+
+    def end_orphaned_server(self) -> None:
+        """End a server whose reaper was killed, and remove the lock file of an earlier one."""
+        pid_path = self._directory / "postmaster.pid"
+        with suppress(OSError, ValueError, psutil.Error):
+            process = psutil.Process(int(pid_path.read_text().partition("\n")[0]))
+            if process.name() == "postgres" and process.cwd() == str(self._directory):
+                end_processes([process, *process.children()])
+        pid_path.unlink(missing_ok=True)
+
+    def record_promotion(self, position: Position) -> None:
+        if self._promoted_at is None:
+            write_json(self._promotion_path, Promotion(position), sync=True)
+            self._promoted_at = position
+
+    def confirm_promotion(self) -> None:
+        self._promotion_path.unlink(missing_ok=True)
+        sync_directory(self._context.state_directory)
+        self._promoted_at = None
+
+    async def read_status(self) -> DatabaseStatus:
+        """Return a status that was read entirely after this call began."""
+        # A query is never cancelled, because psycopg would wait for a stopped server to confirm.
+        if self._probe is None or self._probe.done():
+            self._probe = asyncio.create_task(self._query_status())
+            await asyncio.wait([self._probe], timeout=PROBE_TIMEOUT_S)
+            if self._probe.done():
+                return self._probe.result()
+        return self.read_file_status()
+
+    def read_file_status(self) -> DatabaseStatus:
+        """Return what the files alone tell."""
+        try:
+            with (self._directory / "global" / "pg_control").open("rb") as control_file:
+                system_id = int.from_bytes(control_file.read(8), sys.byteorder)
+        except FileNotFoundError:
+            return DatabaseStatus("copying" if any(self._directory.glob("*")) else "empty")
+        is_copying = (self._directory / "backup_label").exists()
+        return DatabaseStatus(
+            "copying" if is_copying else "unavailable", system_id, promoted_at=self._promoted_at
+        )
+
+    async def can_connect(self, member: StoreMemberSettings) -> bool:
+        try:
+            await (await self._connect(member)).close()
+        except psycopg.Error:
+            return False
+        return True
+
+    async def close(self) -> None:
+        if self._connection is not None:
+            await self._connection.close()
+            self._connection = None
+
+    async def _connect(self, member: StoreMemberSettings) -> psycopg.AsyncConnection:
+        # Only the replication protocol tells a standby's timeline. This mode runs SQL as well.
+        parameters = make_conninfo(
+            host=member.host,
+            port=member.postgres_port,
+            user=SUPERUSER,
+            dbname="postgres",
+            replication="database",
+            application_name="plas_supervisor",
+            connect_timeout=2,
+            **self._context.get_login(SUPERUSER),
+        )
+        return await psycopg.AsyncConnection.connect(
+            parameters, autocommit=True, prepare_threshold=None
+        )
+
+    async def _query_status(self) -> DatabaseStatus:
+        try:
+            if self._connection is None:
+                self._connection = await self._connect(self._context.member)
+            # In this order: the position is final only after the upstream is known.
+            [standby_row] = await (await self._connection.execute(_STANDBY_QUERY)).fetchall()
+            [system_row] = await (await self._connection.execute("IDENTIFY_SYSTEM")).fetchall()
+        except psycopg.Error:
+            await self.close()
+            return self.read_file_status()
+        is_standby, configured_source, current_source, is_streaming, is_replay_idle = standby_row
+        system_id, timeline, lsn, _ = system_row
+        upstream = self._find_member_name(configured_source)
+        if current_source is not None and self._find_member_name(current_source) != upstream:
+            upstream = None
+        high_bits, low_bits = lsn.split("/")
+        return DatabaseStatus(
+            state="standby" if is_standby else "primary",
+            system_id=int(system_id),
+            position=(int(timeline), int(high_bits, 16) << 32 | int(low_bits, 16)),
+            is_replay_idle=is_replay_idle,
+            upstream=upstream if is_standby else None,
+            is_streaming=is_streaming,
+            promoted_at=self._promoted_at,
+        )
+
+    def _find_member_name(self, connection_string: str) -> str | None:
+        parameters = conninfo_to_dict(connection_string)
+        address = parameters.get("host"), parameters.get("port")
+        for member in self._context.members.values():
+            if (member.host, str(member.postgres_port)) == address:
+                return member.name
+        return None

@@ -1,0 +1,160 @@
+"""Publishes the member's status, and acts on the decisions of election.py."""
+
+import asyncio
+import logging
+
+from plas.store.member.context import TICK_S, MemberContext
+from plas.store.member.database import Database
+from plas.store.member.election import can_promote, choose_candidate
+from plas.store.member.etcd import EtcdMember
+from plas.store.member.etcd_client import EtcdClient
+from plas.store.member.patroni import LEADER_KEY
+from plas.store.member.peers import Peers
+from plas.store.member.processes import MemberError
+from plas.store.member.status import DatabaseStatus, MemberStatus, Position
+
+# Counted in ticks, so that a pause of this process does not look like the primary's silence.
+FAILOVER_TICKS = 20
+CANDIDACY_TICKS = 30
+"""For this long after taking the leader key, a member keeps the others from taking it."""
+PROMOTION_TICKS = 100
+
+logger = logging.getLogger(__name__)
+
+
+class Failover:
+    def __init__(
+        self,
+        context: MemberContext,
+        peers: Peers,
+        database: Database,
+        etcd: EtcdMember,
+        etcd_client: EtcdClient,
+    ) -> None:
+        self._name = context.member.name
+        self._peers = peers
+        self._database = database
+        self._etcd = etcd
+        self._etcd_client = etcd_client
+        self._silent_ticks = FAILOVER_TICKS
+        self._primary_status_count = 0
+        self._promoting_ticks = 0
+        self._is_caught_up = False
+        self._catch_up_position: Position | None = None
+        self.status = self._build_status(database.read_file_status(), [])
+
+    def distrust_disk(self) -> None:
+        """Stay out of two-member elections until the database has caught up with a primary."""
+        self._is_caught_up = False
+        self._catch_up_position = None
+
+    def find_primary(self) -> MemberStatus | None:
+        peers = self._peers.get_statuses()
+        return next((peer for peer in peers if peer.database.is_confirmed_primary()), None)
+
+    async def publish_statuses(self) -> None:
+        while True:
+            echoed_nonces = self._peers.get_nonces()
+            database = await self._database.read_status()
+            self._count_ticks(database)
+            if not database.has_data():
+                self.distrust_disk()
+            if database.state != self.status.database.state:
+                logger.info("the database's state is %s", database.state)
+            self._etcd.is_beside_primary = database.state == "primary"
+            self.status = self._build_status(database, echoed_nonces)
+            self._peers.publish_status(self.status)
+            await asyncio.sleep(TICK_S)
+
+    async def run_elections(self) -> None:
+        while True:
+            try:
+                if choose_candidate([self.status, *self._peers.get_statuses()]) == self._name:
+                    await self._take_leader_key()
+                self._confirm_promotion()
+                if not self._is_caught_up:
+                    await self._check_catch_up()
+            except (MemberError, OSError) as error:
+                logger.debug("repeating a step of the election: %s", error)
+            await asyncio.sleep(TICK_S)
+
+    async def answer_promotion_hook(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        """Let Patroni promote once that is safe. It ends the hook if it loses the leader key."""
+        self._peers.renew_nonce()
+        try:
+            while not reader.at_eof():
+                status = self.status
+                if can_promote(status, self._peers.get_statuses()):
+                    logger.info("promoting at timeline and LSN %s", status.database.position)
+                    self._promoting_ticks = PROMOTION_TICKS
+                    self._database.record_promotion(status.database.position)
+                    writer.write(b"y")
+                    return
+                await asyncio.sleep(TICK_S / 4)
+        except OSError as error:
+            logger.error("cannot record the promotion: %s", error)
+        finally:
+            writer.close()
+
+    def _build_status(self, database: DatabaseStatus, echoed_nonces: list[str]) -> MemberStatus:
+        return MemberStatus(
+            name=self._name,
+            nonce=self._peers.nonce,
+            echoed_nonces=echoed_nonces,
+            database=database,
+            etcd=self._etcd.status,
+            is_caught_up=self._is_caught_up,
+            is_promoting=self._promoting_ticks > 0,
+            lacks_primary=self._silent_ticks >= FAILOVER_TICKS,
+        )
+
+    def _count_ticks(self, database: DatabaseStatus) -> None:
+        # Arriving WAL shows a primary that works, even if its supervisor is slow or stopped.
+        has_new_wal = database.is_streaming and database.position != self.status.database.position
+        has_new_status = self._primary_status_count != self._peers.primary_status_count
+        self._primary_status_count = self._peers.primary_status_count
+        self._silent_ticks = 0 if has_new_wal or has_new_status else self._silent_ticks + 1
+        self._promoting_ticks = 0 if database.state != "standby" else self._promoting_ticks - 1
+
+    async def _take_leader_key(self) -> None:
+        leader, revision = await self._etcd_client.read_key(LEADER_KEY)
+        if leader == self._name:
+            return
+        if await self._etcd_client.replace_key(LEADER_KEY, revision, self._name):
+            logger.warning("took the leader key from %s", leader)
+            self._promoting_ticks = CANDIDACY_TICKS
+
+    def _confirm_promotion(self) -> None:
+        database = self.status.database
+        if database.state != "primary" or database.promoted_at is None:
+            return
+        for peer in self._peers.get_statuses():
+            if _has_timeline(peer.database, self._name, database.position):
+                return self._database.confirm_promotion()
+
+    async def _check_catch_up(self) -> None:
+        database, primary = self.status.database, self.find_primary()
+        if database.is_confirmed_primary():
+            self._is_caught_up = True
+        elif primary is None or not _has_timeline(
+            database, primary.name, primary.database.position
+        ):
+            return
+        elif self._catch_up_position is None:
+            # A deposed primary can still run, but it does not hold the leader key.
+            if (await self._etcd_client.read_key(LEADER_KEY))[0] == primary.name:
+                self._catch_up_position = primary.database.position
+        elif database.position >= self._catch_up_position:
+            logger.info("caught up with the primary %s", primary.name)
+            self._is_caught_up = True
+
+
+def _has_timeline(standby: DatabaseStatus, primary_name: str, primary_position: Position) -> bool:
+    return (
+        standby.is_streaming
+        and standby.upstream == primary_name
+        and standby.promoted_at is None
+        and standby.position[0] == primary_position[0]
+    )

@@ -1,0 +1,76 @@
+"""Starts the member's servers, without privileges and bound to the supervisor's lifetime."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+from plas.store.member.context import UNPRIVILEGED_ID, MemberContext, wait_until
+
+# PostgreSQL refuses to run as root. The one capability that remains lets `nobody` reach the
+# interpreter and a data directory below one of root's private directories.
+_DROP_PRIVILEGES = (
+    f"--reuid={UNPRIVILEGED_ID}",
+    f"--regid={os.getgid() or UNPRIVILEGED_ID}",  # Firewall rules can match on a chosen group.
+    "--clear-groups",
+    "--securebits=+no_setuid_fixup",
+    "--inh-caps=-all,+dac_read_search",
+    "--ambient-caps=-all,+dac_read_search",
+    "--no-new-privs",
+)
+_OVERRIDING_VARIABLE_PREFIXES = ("PG", "PATRONI_", "ETCD_")
+
+
+class MemberError(Exception):
+    """A step failed that the supervisor will repeat."""
+
+
+@asynccontextmanager
+async def run_process(
+    context: MemberContext, name: str, command: Sequence[str | Path], input_path: Path | None = None
+) -> AsyncIterator[subprocess.Popen[bytes]]:
+    """Run `command` with its output in the log `name`. On exit, all its descendants have ended."""
+    environment = {
+        variable: value
+        for variable, value in os.environ.items()
+        if not variable.upper().startswith(_OVERRIDING_VARIABLE_PREFIXES)
+        and not variable.upper().endswith("_PROXY")
+    }
+    reaper = [sys.executable, "-P", "-m", "plas.store.member.reaper", str(os.getpid())]
+    setpriv = ["setpriv", "--pdeathsig=KILL", *(_DROP_PRIVILEGES if context.is_root else ())]
+    with (
+        (context.log_directory / f"{name}.log").open("ab") as log_file,
+        open(input_path or os.devnull, "rb") as input_file,
+    ):
+        process = subprocess.Popen(
+            [*reaper, *setpriv, *command],
+            stdin=input_file,
+            stdout=log_file,
+            stderr=log_file,
+            env={**environment, "HOME": str(context.run_directory), "LC_ALL": "C.UTF-8"},
+            pass_fds=[context.lock_fd],
+            start_new_session=True,
+            umask=0o077,
+        )
+    try:
+        yield process
+    finally:
+        process.send_signal(signal.SIGINT)
+        process.send_signal(signal.SIGCONT)
+        await asyncio.to_thread(process.wait)
+
+
+async def run_to_completion(
+    context: MemberContext, name: str, command: Sequence[str | Path], input_path: Path | None = None
+) -> None:
+    async with run_process(context, name, command, input_path) as process:
+        await wait_until(lambda: process.poll() is not None)
+    if process.returncode != 0:
+        raise MemberError(
+            f"{command[0]} exited with code {process.returncode}; "
+            f"see {context.log_directory / name}.log"
+        )

@@ -1,0 +1,59 @@
+"""What the members tell each other."""
+
+from typing import Literal
+
+import msgspec
+
+Position = tuple[int, int]
+"""The timeline and the LSN of the end of a member's WAL."""
+
+NO_POSITION: Position = (0, 0)
+
+
+class DatabaseStatus(msgspec.Struct, frozen=True):
+    state: Literal["empty", "copying", "unavailable", "standby", "primary"]
+    """`copying` is a base backup or a rewind that PostgreSQL has not started on yet."""
+    system_id: int = 0
+    position: Position = NO_POSITION
+    is_replay_idle: bool = False
+    """A standby's `position` can be below the end of its WAL unless this is set."""
+    upstream: str | None = None
+    """The only member from which a standby can receive WAL."""
+    is_streaming: bool = False
+    promoted_at: Position | None = None
+    """Where a promotion began whose timeline no other member is known to have.
+
+    Another member can create a different timeline with the same number.
+    """
+
+    def has_data(self) -> bool:
+        return self.state not in ("empty", "copying")
+
+    def is_confirmed_primary(self) -> bool:
+        return self.state == "primary" and self.promoted_at is None
+
+
+class EtcdStatus(msgspec.Struct):
+    session_id: str
+    """Random for each start of the member's etcd, which never reuses its data."""
+    is_running: bool = False
+    has_quorum: bool = False
+    founding_token: str | None = None
+    """Set if this etcd was started as one of the first members of a new etcd cluster."""
+    sponsor: str | None = None
+    """The member that is asked to add this one to its etcd cluster."""
+    admitted_session_ids: dict[str, str] = {}
+    """By member name, the last session that this member has added as a sponsor."""
+
+
+class MemberStatus(msgspec.Struct, frozen=True):
+    name: str
+    nonce: str
+    echoed_nonces: list[str]
+    """The peers' nonces as of before `database` was read. They prove that it is recent."""
+    database: DatabaseStatus
+    etcd: EtcdStatus
+    is_caught_up: bool
+    """Since it started, the member has caught up with a primary, so its disk is not an old one."""
+    is_promoting: bool
+    lacks_primary: bool

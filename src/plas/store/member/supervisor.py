@@ -1,0 +1,168 @@
+"""Keeps one member's etcd and Patroni running, and replaces data that cannot catch up."""
+
+import asyncio
+import logging
+import re
+import secrets
+import subprocess
+import sys
+from collections.abc import Awaitable, Callable
+from contextlib import AsyncExitStack, suppress
+
+import msgspec
+import psutil
+
+from plas.store.member.certificates import write_certificates
+from plas.store.member.context import TICK_S, MemberContext, wait_until
+from plas.store.member.database import Database
+from plas.store.member.etcd import EtcdMember
+from plas.store.member.etcd_client import EtcdClient
+from plas.store.member.failover import Failover
+from plas.store.member.patroni import CONFIG_KEY, build_cluster_settings, write_patroni_config
+from plas.store.member.peers import Peers
+from plas.store.member.processes import MemberError, run_process
+
+RESTART_DELAY_S = 0.5
+DRAIN_TIMEOUT_S = 30.0
+STALL_CHECK_INTERVAL_S = 0.5
+STALL_CHECK_COUNT = 30
+"""After this many checks without progress, the data is replaced by a copy of the primary's."""
+
+logger = logging.getLogger(__name__)
+
+
+class MemberSupervisor:
+    def __init__(self, context: MemberContext) -> None:
+        self._context = context
+        self._cluster_settings = msgspec.json.encode(build_cluster_settings(context)).decode()
+        self._hook_socket_name = f"plas-promotion-{secrets.token_hex(8)}"
+        self._peers = Peers(context)
+        self._database = Database(context)
+        context.prepare_directories()
+        write_certificates(context)
+        self._patroni_config_path = write_patroni_config(context, self._hook_socket_name)
+        self._etcd_client = EtcdClient(context)
+        self._etcd = EtcdMember(context, self._peers, self._etcd_client)
+        self._failover = Failover(
+            context, self._peers, self._database, self._etcd, self._etcd_client
+        )
+        self._patroni: subprocess.Popen[bytes] | None = None
+        self._is_draining = False
+
+    async def run(self) -> None:
+        """Run until cancelled. Raises `OSError` if the status port is taken."""
+        async with AsyncExitStack() as stack:
+            stack.push_async_callback(self._etcd_client.close)
+            stack.push_async_callback(self._database.close)
+            stack.callback((await self._peers.start_server()).close)
+            hook_server = await asyncio.start_unix_server(
+                self._failover.answer_promotion_hook, f"\0{self._hook_socket_name}"
+            )
+            stack.callback(hook_server.close)
+            async with asyncio.TaskGroup() as tasks:
+                for peer in self._context.peers:
+                    tasks.create_task(self._peers.follow_peer(peer))
+                tasks.create_task(self._failover.publish_statuses())
+                tasks.create_task(self._failover.run_elections())
+                tasks.create_task(self._repeat(self._etcd.run_session))
+                tasks.create_task(self._repeat(self._run_patroni))
+
+    async def drain(self) -> None:
+        """Shut PostgreSQL down cleanly, so that its next start needs no crash recovery."""
+        self._is_draining = True
+        if (patroni := self._patroni) is not None:
+            patroni.terminate()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(DRAIN_TIMEOUT_S):
+                    await wait_until(lambda: patroni.poll() is not None)
+
+    async def _repeat(self, step: Callable[[], Awaitable[None]]) -> None:
+        while not self._is_draining:
+            try:
+                await step()
+            except (MemberError, OSError) as error:
+                if not self._is_draining:
+                    logger.warning("%s", error)
+                await asyncio.sleep(RESTART_DELAY_S)
+
+    async def _run_patroni(self) -> None:
+        self._database.end_orphaned_server()
+        self._failover.distrust_disk()
+        await self._prepare_data()
+        await wait_until(lambda: self._etcd.status.has_quorum)
+        etcd_status = self._etcd.status
+        settings, revision = await self._etcd_client.read_key(CONFIG_KEY)
+        if settings != self._cluster_settings:
+            await self._etcd_client.replace_key(CONFIG_KEY, revision, self._cluster_settings)
+        command = [sys.executable, "-P", "-m", "patroni", str(self._patroni_config_path)]
+        async with run_process(self._context, "patroni", command) as patroni:
+            self._patroni = patroni
+            stall = asyncio.create_task(self._wait_for_stall(patroni.pid))
+            try:
+                # Patroni must not carry its view of one etcd cluster over to the next.
+                await wait_until(
+                    lambda: (
+                        stall.done()
+                        or patroni.poll() is not None
+                        or self._etcd.status is not etcd_status
+                    )
+                )
+            finally:
+                is_stalled = not stall.cancel()
+        if not is_stalled:
+            raise MemberError(f"Patroni ended; see {self._context.log_directory / 'patroni.log'}")
+        logger.warning("replacing the data by a copy of the primary's: %s", stall.result())
+        await self._database.discard()
+
+    async def _prepare_data(self) -> None:
+        """Return once the directory holds a database, or is empty and a primary can fill it."""
+        while not (local := self._database.read_file_status()).has_data():
+            peers = self._peers.get_statuses()
+            if any(peer.database.state == "primary" for peer in peers):
+                return await self._database.discard()
+            if sum(peer.database.state == "empty" for peer in peers) == len(self._context.peers):
+                if local.system_id:
+                    return  # A base backup that an operator has restored.
+                if local.state == "empty" and self._context.member.name == min(
+                    self._context.members
+                ):
+                    logger.info("all members are empty; creating the database")
+                    await self._database.create()
+            await asyncio.sleep(TICK_S)
+
+    async def _wait_for_stall(self, patroni_pid: int) -> str:
+        """Return the reason once the data cannot follow a primary that holds all commits."""
+        progress, stalled_count = None, 0
+        while True:
+            await asyncio.sleep(STALL_CHECK_INTERVAL_S)
+            local, primary = self._failover.status.database, self._failover.find_primary()
+            if primary is None or local.system_id not in (0, primary.database.system_id):
+                stalled_count = 0
+                continue
+            if local.promoted_at is not None:
+                reason = "no other member has the timeline of its last promotion"
+            elif local.is_streaming and local.position[0] == primary.database.position[0]:
+                stalled_count = 0
+                continue
+            else:
+                previous_progress = progress
+                progress = local.position, _get_recovery_progress(patroni_pid)
+                stalled_count = stalled_count + 1 if progress == previous_progress else 0
+                if stalled_count < STALL_CHECK_COUNT:
+                    continue
+                reason = "recovery makes no progress"
+            if await self._database.can_connect(self._context.members[primary.name]):
+                return reason
+
+
+def _get_recovery_progress(patroni_pid: int) -> str:
+    """Return a value that changes while PostgreSQL or one of its tools works on the data."""
+    segment = ""
+    with suppress(psutil.NoSuchProcess):
+        for process in psutil.Process(patroni_pid).children(recursive=True):
+            title = " ".join(process.cmdline())
+            if process.name() in ("pg_basebackup", "pg_rewind") or " --single " in title:
+                return secrets.token_hex(8)
+            if match := re.search(r"startup .*([0-9A-F]{24})", title):
+                segment = match[1]
+    return segment

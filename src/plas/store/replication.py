@@ -1,0 +1,45 @@
+"""What schedulers and members must agree on about the replicated store."""
+
+import hmac
+from urllib.parse import urlencode
+
+from plas.cluster.config import ClusterConfig, ConfigError, StoreMemberSettings
+from plas.cluster.ports import join_address
+
+REPLICATED_STORE = "postgres"
+"""The value of `store` in a cell whose store consists of its `store_members`."""
+MEMBER_COUNT = 3
+CLIENT_ROLE = "plas"
+DATABASE = "plas"
+
+
+def get_members(config: ClusterConfig, cell: int) -> list[StoreMemberSettings]:
+    settings = config.cells[cell]
+    names = [member.name for member in settings.store_members]
+    if settings.store != REPLICATED_STORE or not len(names) == len(set(names)) == MEMBER_COUNT:
+        raise ConfigError(
+            f'the replicated store of cell {cell} requires `store = "{REPLICATED_STORE}"` and '
+            f"{MEMBER_COUNT} `store_members` with different names; found {names}"
+        )
+    if not config.secret:
+        raise ConfigError("the replicated store requires `secret`, from which its passwords derive")
+    return settings.store_members
+
+
+def derive_credential(config: ClusterConfig, cell: int, purpose: str) -> str:
+    return hmac.digest(config.secret.encode(), f"store {cell} {purpose}".encode(), "sha256").hex()
+
+
+def get_tls_parameters(config: ClusterConfig) -> dict[str, str]:
+    """Return the libpq parameters for a connection to a member."""
+    if config.tls is None:
+        return {"sslmode": "disable"}
+    return {"sslmode": "verify-full", "sslrootcert": config.tls.ca_file}
+
+
+def build_client_url(config: ClusterConfig, cell: int) -> str:
+    """Return the members' multi-host URL. Its password is the credential for `CLIENT_ROLE`."""
+    hosts = ",".join(
+        join_address(member.host, member.postgres_port) for member in get_members(config, cell)
+    )
+    return f"postgresql://{CLIENT_ROLE}@{hosts}/{DATABASE}?{urlencode(get_tls_parameters(config))}"
