@@ -8,7 +8,7 @@ from operator import attrgetter
 from plas.engine.batch import Batch
 from plas.engine.cost_model import compute_decode_ps, compute_prefill_ps, count_decode_steps
 from plas.engine.policies.fcfs import FcfsPolicy
-from plas.engine.prefix_cache import Owner, PrefixCache
+from plas.engine.prefix_cache import Node, Owner, PrefixCache
 from plas.engine.sequence import Sequence
 from plas.protocol.engines import EngineSpec
 
@@ -213,7 +213,7 @@ class BatchScheduler:
         self.evicted_owners += cache.evict(GROWTH_STEPS * len(running) - free_tokens)
         return self.capacity_tokens - cache.used_tokens - self.held_output_tokens
 
-    def _update_position(self, sequence: Sequence) -> object:
+    def _update_position(self, sequence: Sequence) -> Node:
         """Skip the tokens that are cached by now, and return the node that is computed next."""
         assert sequence.node is not None
         frontier = self.cache.find_frontier(sequence.node)
@@ -235,17 +235,16 @@ class BatchScheduler:
             if budget_tokens <= 0:
                 break
             frontier = self._update_position(sequence)
-            if frontier in frontiers:
+            if frontier in frontiers and frontier.cached_end < frontier.end_tokens:
                 continue  # Another sequence computes their shared prefix in this step.
             frontiers.append(frontier)
             remaining_tokens = sequence.get_context_tokens() - sequence.position
             if remaining_tokens > budget_tokens and not batch.chunks:
+                batch.chunks.append((sequence, budget_tokens))
                 if len(candidates) > 1:
-                    batch.chunks.append((sequence, budget_tokens))
+                    # The step with the last chunk has room for the next candidate.
                     return remaining_tokens // budget_tokens
-                step_count = -(-remaining_tokens // budget_tokens)
-                batch.chunks.append((sequence, -(-remaining_tokens // step_count)))
-                return step_count
+                return -(-remaining_tokens // budget_tokens)
             batch.chunks.append((sequence, min(remaining_tokens, budget_tokens)))
             budget_tokens -= remaining_tokens
         return 1 if batch.chunks else 0

@@ -134,11 +134,12 @@ class PrefixCache:
     @staticmethod
     def find_frontier(node: Node) -> Node:
         """Return the node at whose `cached_end` the computed part of a pinned path ends."""
-        while node.cached_end == node.start_tokens and (parent := node.parent) is not None:
-            if parent.cached_end == parent.end_tokens > parent.start_tokens:
-                break
-            node = parent
-        return node
+        frontier = node
+        while node.cached_end == node.start_tokens and node.parent is not None:
+            node = node.parent
+            if node.cached_end < node.end_tokens:
+                frontier = node
+        return frontier
 
     @staticmethod
     def fill(node: Node, position: int) -> None:
