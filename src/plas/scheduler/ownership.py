@@ -12,7 +12,7 @@ from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.scheduler.server import SchedulerServer
 from plas.store.interface import SchedulerRow, ShardRow, Store, StoreUnavailableError
 
-# How long a starting scheduler waits for the configured others, so that it does not take all shards.
+# How long a new scheduler waits for the configured others, so that it does not take all shards.
 STARTUP_GRACE_S = 2.0
 # A scheduler that reaches the store but hears no gateway or engine host gives its shards away.
 MAX_ISOLATED_TICKS = 10

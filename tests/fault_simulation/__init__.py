@@ -1,0 +1,1 @@
+"""Seeded fault simulation of the real shard, engine, lease and store code."""

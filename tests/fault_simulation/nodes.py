@@ -1,0 +1,213 @@
+"""Drivers of the real cores, in place of the servers."""
+
+import random
+
+from plas.cluster.leases import LeaseTable
+from plas.engine.group import EngineGroup
+from plas.engine.simulated import SimulatedEngine
+from plas.protocol.engines import EngineSpec, Hello, ReportFrame, Work
+from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.protocol.wire import Announcement
+from plas.scheduler.shard import Shard
+from plas.store.interface import CommitStatus, Layout, SchedulerRow
+from plas.store.sqlite import SqliteDatabase
+from tests.fault_simulation.network import Node
+
+COMMIT_TIMEOUT_S = 0.2
+
+
+class StoreNode(Node):
+    def __init__(self, network):
+        super().__init__("store", network)
+        self.database = SqliteDatabase(":memory:", clock=self.read_clock)
+        self.database.open(Layout(0, 1, 1))
+        self.states = {}
+        """The committed state of each program, for the check of P3."""
+
+    def call(self, caller, on_reply, method, *arguments):
+        """The request and the reply can each be lost, so the caller may not learn the outcome."""
+
+        def execute():
+            self.network.transmit(self, caller, on_reply, method(*arguments))
+
+        self.network.transmit(caller, self, execute)
+
+    def commit(self, batch):
+        [outcome] = self.database.commit([batch])
+        assert outcome.status != CommitStatus.COMMIT_MISSING
+        if outcome.status == CommitStatus.COMMITTED:
+            for key, _, state in batch.programs:
+                self.states[key] = max(self.states.get(key, (0, b"")), (batch.number, state))
+        return outcome
+
+
+class SchedulerNode(Node):
+    def __init__(self, name, cluster):
+        super().__init__(name, cluster.network, cluster.max_clock_drift)
+        self.cluster = cluster
+        self.boot()
+
+    def boot(self):
+        self.boot_count += 1
+        self.incarnation = self.network.rng.getrandbits(60) + 1
+        self.shard = self.batch = None
+        self.leases = LeaseTable()
+        self.call_later(self.network.rng.uniform(0, 1), self.tick)
+
+    def tick(self):
+        self.call_later(HEARTBEAT_INTERVAL_S, self.tick)
+        store = self.cluster.store
+        row = SchedulerRow(self.name, self.incarnation, "", False)
+        store.call(self, self.observe_membership, store.database.send_heartbeat, row)
+        if self.shard is not None:
+            self.shard.tick(self.read_clock())
+            for peer in self.cluster.peers:
+                self.network.send(self, peer, Announcement([(0, self.shard.epoch, 0)], []))
+            self.flush()
+
+    def observe_membership(self, membership):
+        self.leases.observe(membership, HEARTBEAT_INTERVAL_S)
+        if self.shard is None and self.leases.plan_owners().get(0) == self.incarnation:
+            self.acquire_shard(membership.shards[0].epoch)
+
+    def acquire_shard(self, epoch):
+        store = self.cluster.store
+        store.call(self, self.start_shard, store.database.acquire_shard, 0, epoch, self.incarnation)
+
+    def start_shard(self, acquisition):
+        cluster = self.cluster
+        if acquisition is not None and acquisition.epoch not in cluster.shards:
+            self.shard = Shard(
+                0, cluster.settings, cluster.limits, 1.0, self.read_clock(), acquisition
+            )
+            self.batch = None
+            cluster.shards[acquisition.epoch] = self.shard
+
+    def receive(self, source, message):
+        if self.shard is None:
+            return
+        peer = self.cluster.peers.index(source)
+        if isinstance(message, Hello):
+            self.shard.handle_hello(peer, message)
+        elif isinstance(message, ReportFrame):
+            self.shard.handle_frame(message, self.read_clock())
+        else:
+            self.shard.handle_request(peer, message, self.read_clock())
+        self.flush()
+
+    def disconnect(self, source):
+        if self.shard is not None:
+            self.shard.handle_disconnect(self.cluster.peers.index(source))
+
+    def flush(self):
+        batch = self.shard.take_batch(self.read_clock())
+        if batch is not None:
+            self.batch = batch
+            self.send_batch(batch)
+        for peer, message in self.shard.outbox:
+            self.network.send(self, self.cluster.peers[peer], message)
+        self.shard.outbox.clear()
+
+    def send_batch(self, batch):
+        def apply_outcome(outcome):
+            if self.batch is not batch:
+                return
+            self.batch = None
+            if outcome.status == CommitStatus.FENCED:
+                self.shard = None
+            else:
+                self.shard.complete_batch(outcome.reads, self.read_clock())
+                self.flush()
+
+        if self.batch is batch:
+            self.cluster.store.call(self, apply_outcome, self.cluster.store.commit, batch)
+            self.call_later(COMMIT_TIMEOUT_S, self.send_batch, batch)
+
+
+class PeerNode(Node):
+    """Follows the announcements of schedulers, as `Directory` does."""
+
+    owner = None
+    epoch = 0
+
+    def receive(self, source, message):
+        if not isinstance(message, Announcement):
+            self.handle_message(source, message)
+        elif message.shards[0][1] > self.epoch:
+            self.owner, self.epoch = source, message.shards[0][1]
+            self.handle_owner_change()
+
+    def send(self, message):
+        if self.owner is not None:
+            self.network.send(self, self.owner, message)
+
+
+class HostNode(PeerNode):
+    def __init__(self, name, cluster):
+        super().__init__(name, cluster.network, cluster.max_clock_drift)
+        self.cluster = cluster
+        self.group = None
+        self.boot()
+
+    def boot(self):
+        if self.group is not None:
+            self.record_work()
+        self.boot_count += 1
+        self.owner, self.epoch = None, 0
+        incarnation = self.network.rng.getrandbits(60)
+        self.group = EngineGroup(0, self.name, incarnation, 1.0, self.send)
+        self.advanced_at = self.read_clock()
+        for index in range(2):
+            self.add_engine(index)
+        self.call_later(self.network.rng.uniform(0, 3), self.tick)
+        self.call_later(0.0, self.poll)
+
+    def add_engine(self, index):
+        spec = EngineSpec(index, f"{self.name}/{index}", self.cluster.cache_tokens)
+        rng = random.Random(self.network.rng.getrandbits(64))
+        self.group.add_engine(SimulatedEngine(spec, self.cluster.settings, rng), self.read_clock())
+        self.flush()
+
+    def drain_engine(self, index):
+        if index in self.group.engines:
+            self.group.drain_engine(index)
+
+    def fail_engine(self, index):
+        if index in self.group.engines:
+            self.flush()
+            self.group.fail_engine(index, "injected failure")
+            self.call_later(self.network.rng.uniform(0, 3), self.add_engine, index)
+
+    def tick(self):
+        self.call_later(HEARTBEAT_INTERVAL_S, self.tick)
+        self.group.tick(self.read_clock())
+        self.flush()
+
+    def poll(self):
+        self.call_later(0.1, self.poll)
+        self.group.report_streams(self.read_clock())
+        self.flush()
+
+    def handle_owner_change(self):
+        self.group.handle_owner_change(True, self.read_clock())
+
+    def handle_message(self, source, frame):
+        self.group.handle_frame(frame, self.read_clock())
+        self.flush()
+
+    def flush(self):
+        self.advanced_at = self.read_clock()
+        self.group.advance(self.advanced_at)
+        self.record_work()
+        self.group.flush(self.advanced_at)
+        while self.group.drained:
+            index = self.group.drained.pop().spec.engine
+            self.call_later(self.network.rng.uniform(0, 1), self.add_engine, index)
+
+    def record_work(self):
+        work: list[Work] = list(self.group.results.values())
+        for engine in self.group.engines.values():
+            work += engine.get_work(self.advanced_at)
+        for totals in work:
+            dispatch = self.group.dispatches[totals.attempt_id]
+            self.cluster.record_work(self.group, dispatch, totals.service_us)

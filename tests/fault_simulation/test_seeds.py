@@ -1,0 +1,82 @@
+import pytest
+
+from plas.engine.group import EngineGroup
+from plas.scheduler.attempts import Attempts
+from plas.scheduler.shard import Shard
+from plas.store.sqlite import SqliteDatabase
+from tests.fault_simulation.cluster import Cluster
+
+SEEDS_PER_TEST = 25
+
+
+@pytest.mark.parametrize("first_seed", range(0, 400, SEEDS_PER_TEST))
+def test_promises_hold_under_seeded_faults(first_seed):
+    for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
+        print(f"seed {seed}")
+        assert Cluster(seed).run().total() > 0
+
+
+def test_seed_replays_exactly():
+    first, second = Cluster(7), Cluster(7)
+    assert first.run() == second.run()
+    assert first.client.programs == second.client.programs
+
+
+def send_before_commit(monkeypatch):
+    take_batch = Shard.take_batch
+
+    def take_batch_and_send(shard, now):
+        batch = take_batch(shard, now)
+        if batch is not None:
+            shard._send_messages(shard._committing)
+            shard._committing.replies, shard._committing.commands = [], {}
+        return batch
+
+    monkeypatch.setattr(Shard, "take_batch", take_batch_and_send)
+
+
+def charge_only_reported_work(monkeypatch):
+    settle = Attempts.settle
+    monkeypatch.setattr(
+        Attempts,
+        "settle",
+        lambda self, attempt, _: settle(self, attempt, attempt.record.service_us),
+    )
+
+
+def ignore_epochs(monkeypatch):
+    write_batch = SqliteDatabase._write_batch
+
+    def write_unfenced(database, batch):
+        database._apply_batch(batch) if not batch.results and not batch.prompts else None
+        return write_batch(database, batch)
+
+    monkeypatch.setattr(SqliteDatabase, "_write_batch", write_unfenced)
+
+
+def forget_results_on_attachment(monkeypatch):
+    attach = EngineGroup._attach
+
+    def attach_without_results(group, generation, now):
+        for attempt_id in group.results:
+            del group.dispatches[attempt_id]
+        group.results.clear()
+        attach(group, generation, now)
+
+    monkeypatch.setattr(EngineGroup, "_attach", attach_without_results)
+
+
+@pytest.mark.parametrize(
+    "break_build",
+    [send_before_commit, charge_only_reported_work, ignore_epochs, forget_results_on_attachment],
+)
+def test_simulation_catches_broken_build(break_build, monkeypatch):
+    break_build(monkeypatch)
+    for seed in range(200):
+        cluster = Cluster(seed)
+        try:
+            cluster.run()
+        except AssertionError:
+            cluster.store.database.close()
+            return
+    pytest.fail(f"no seed caught {break_build.__name__}")

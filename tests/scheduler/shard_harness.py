@@ -1,0 +1,127 @@
+"""Drives one shard against the real store, with the test in the role of the engine host."""
+
+from itertools import count
+
+from plas.protocol import calls
+from plas.protocol.engines import (
+    CommandFrame,
+    Dispatch,
+    EngineSpec,
+    Finished,
+    Hello,
+    ReportFrame,
+    Sampling,
+    Snapshot,
+)
+from plas.protocol.segments import build_segment, pack_segment
+from plas.protocol.settings import HEARTBEAT_INTERVAL_S, Limits, PolicySettings
+from plas.scheduler.shard import Shard
+from plas.store.interface import CommitStatus, Layout
+from plas.store.sqlite import SqliteDatabase
+
+GATEWAY_PEER = 0
+
+
+class Host:
+    def __init__(self, harness, peer):
+        self.harness, self.peer = harness, peer
+        self.generation = self.sent_count = 0
+        self.commands = []
+
+    def attach(self, *attempts):
+        self.harness.shard.handle_hello(self.peer, Hello(0, "host", self.peer, self.generation))
+        self.harness.commit()
+        self.sent_count = 0
+        self.report(Snapshot([EngineSpec(0, f"host{self.peer}/0", 1_200_000)], [], list(attempts)))
+
+    def report(self, *reports):
+        frame = ReportFrame(0, "host", self.generation, self.sent_count, 0.0, list(reports))
+        self.sent_count += 1
+        self.harness.shard.handle_frame(frame, self.harness.now)
+        self.harness.commit()
+
+    def take_commands(self, command_type):
+        taken = [command for command in self.commands if isinstance(command, command_type)]
+        self.commands = [command for command in self.commands if command not in taken]
+        return taken
+
+    def complete_next(self, **fields):
+        [dispatch] = self.take_commands(Dispatch)
+        self.report(build_finished(dispatch, **fields))
+        return dispatch
+
+
+def build_finished(dispatch, outcome="completed", service_us=1000, text="done"):
+    segment = build_segment("assistant", text.encode())
+    work = (0, dispatch.attempt_id, service_us, dispatch.prompt_tokens, len(text) // 4)
+    return Finished(*work, outcome, text, segment, "stop", 0, 0.1, 0.0, 0.1)
+
+
+class Harness:
+    def __init__(self, limits=None, **settings):
+        self.now = 1000.0
+        self.settings, self.limits = PolicySettings(**settings), limits or Limits()
+        self.database = SqliteDatabase(":memory:", clock=lambda: self.now)
+        self.database.open(Layout(0, 1, 1))
+        self.replies = {}
+        self.hosts = {}
+        self._request_ids = count()
+        self.shard = self.acquire_shard(0)
+        self.host = self.add_host()
+
+    def acquire_shard(self, epoch):
+        acquisition = self.database.acquire_shard(0, epoch, epoch + 1)
+        return Shard(0, self.settings, self.limits, 1.0, self.now, acquisition)
+
+    def fail_over(self):
+        self.shard = self.acquire_shard(self.shard.epoch)
+
+    def add_host(self):
+        host = self.hosts[len(self.hosts) + 1] = Host(self, len(self.hosts) + 1)
+        host.attach()
+        return host
+
+    def commit(self):
+        while (batch := self.shard.take_batch(self.now)) is not None:
+            [outcome] = self.database.commit([batch])
+            if outcome.status == CommitStatus.COMMITTED:
+                self.shard.complete_batch(outcome.reads, self.now)
+        for peer, message in self.shard.outbox:
+            if isinstance(message, CommandFrame):
+                self.hosts[peer].generation = message.generation
+                self.hosts[peer].commands += message.commands
+            else:
+                self.replies.setdefault(message.request_id, []).append(message)
+        self.shard.outbox.clear()
+
+    def advance(self, duration_s, *responsive_hosts):
+        for _ in range(round(duration_s / HEARTBEAT_INTERVAL_S)):
+            self.now += HEARTBEAT_INTERVAL_S
+            for host in responsive_hosts:
+                host.report()
+            self.shard.tick(self.now)
+            self.commit()
+
+    def send(self, request_type, *fields, **named_fields):
+        """Return the request's list of replies, which keeps growing."""
+        request = request_type(next(self._request_ids), 0, "t", "p", *fields, **named_fields)
+        replies = self.replies[request.request_id] = []
+        self.shard.handle_request(GATEWAY_PEER, request, self.now)
+        self.commit()
+        return replies
+
+    def submit(self, call_id, token_count=100, body_hash=1, **fields):
+        segments = pack_segment(body_hash, token_count)
+        content = call_id.encode()
+        return self.send(
+            calls.Submit, call_id, body_hash, segments, content, Sampling(64), **fields
+        )
+
+    def get_call(self, call_id):
+        return self.send(calls.GetCall, call_id)[0].call
+
+    def get_service_us(self):
+        return self.send(calls.GetProgram)[0].service_us
+
+    def get_stats(self):
+        return self.shard.build_stats(calls.GetStats(0, 0), "owner")
