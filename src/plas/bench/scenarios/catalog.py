@@ -1,0 +1,98 @@
+"""The scenarios of `plas workload generate`. `swing` is frozen; the others each vary one thing."""
+
+import msgspec
+
+from plas.bench.scenarios.programs import LogNormal, Mixture, Population, ProgramDistribution
+
+RateProfile = tuple[tuple[float, float], ...]
+"""Points (share of the period, rate as a multiple of the load), joined by straight lines."""
+
+# The mean of the base rate for 60% of the period, two ramps of 10% and a threefold peak for 20%.
+_SWING_MEAN = 1.6
+SWING_RATE: RateProfile = tuple(
+    (phase, rate / _SWING_MEAN) for phase, rate in ((0, 1), (0.6, 1), (0.7, 3), (0.9, 3), (1, 1))
+)
+STEADY_RATE: RateProfile = ((0, 1), (1, 1))
+
+
+class Stream(msgspec.Struct, frozen=True):
+    """A Poisson process of programs."""
+
+    programs: ProgramDistribution = ProgramDistribution()
+    load_share: float = 1.0
+    rate: RateProfile = SWING_RATE
+
+
+class Scenario(msgspec.Struct, frozen=True):
+    description: str
+    streams: tuple[Stream, ...] = (Stream(),)
+    period_s: float = 2400.0
+    period_count: int = 4
+    engine_speeds: tuple[float, ...] = ()
+
+
+_FLASH_CROWD = Stream(
+    ProgramDistribution(prefix=(Population("crowd", 1, 40_000),)),
+    load_share=1.0,
+    # The crowd comes once per period, for 60 s. The prefix is long evicted by the next one.
+    rate=((0, 0), (0.3, 0), (0.3, 4), (0.325, 4), (0.325, 0), (1, 0)),
+)
+_HOUR_LONG_PROGRAMS = ProgramDistribution(
+    call_count=LogNormal(270, 0.1, 200, 300), delay_s=LogNormal(8, 1.0, 0.02, 900)
+)
+
+SCENARIOS: dict[str, Scenario] = {
+    "swing": Scenario("demand swings threefold in each period"),
+    "steady": Scenario("the programs of swing at a constant rate", (Stream(rate=STEADY_RATE),)),
+    "flash-crowd": Scenario(
+        "a steady rate, and once per period a 60 s crowd on one cold 40,000-token prefix",
+        (Stream(load_share=0.9, rate=STEADY_RATE), _FLASH_CROWD),
+    ),
+    "wide-fan-out": Scenario(
+        "20% of main-chain calls start 8 to 32 branches of 1 or 2 calls",
+        (
+            Stream(
+                ProgramDistribution(
+                    fan_out_share=0.2, branch_count=(8, 32), branch_call_count=(1, 2)
+                )
+            ),
+        ),
+    ),
+    "long-pauses": Scenario(
+        "5% of the delays last 2 to 15 minutes",
+        (
+            Stream(
+                ProgramDistribution(
+                    delay_s=Mixture(
+                        LogNormal(0.6, 1.2, 0.02, 900), LogNormal(240, 0.5, 120, 900), 0.05
+                    )
+                )
+            ),
+        ),
+    ),
+    "hour-long": Scenario(
+        "3% of the programs make about 270 calls over an hour",
+        (Stream(load_share=0.62), Stream(_HOUR_LONG_PROGRAMS, load_share=0.38)),
+    ),
+    "equal-length": Scenario(
+        "every program makes 20 calls",
+        (Stream(ProgramDistribution(call_count=LogNormal(20.5, 0, 20, 20))),),
+    ),
+    "greedy-tenant": Scenario(
+        "one tenant offers half of all work",
+        (
+            Stream(load_share=0.5),
+            Stream(ProgramDistribution(tenants=Population("greedy", 1)), load_share=0.5),
+        ),
+    ),
+    "mixed-speed": Scenario(
+        "swing on engines that alternate between 0.6 and 1.4 times the standard speed",
+        engine_speeds=(0.6, 1.4),
+    ),
+    "overload-burst": Scenario(
+        "the steady load for 1,800 s, twice that for 600 s, then half of it for 1,200 s",
+        (Stream(rate=((0, 1), (1 / 2, 1), (1 / 2, 2), (2 / 3, 2), (2 / 3, 0.5), (1, 0.5))),),
+        period_s=3600.0,
+        period_count=1,
+    ),
+}
