@@ -110,12 +110,10 @@ class Attempts:
         self._hosts.add_command(link, dispatch)
 
     def send_command(self, engine: EngineHandle, command: EngineCommand) -> None:
-        link = self._hosts.by_incarnation.get(engine.incarnation)
-        if link is not None:
-            self._hosts.add_command(link, command)
+        self._command_host(engine.incarnation, command)
 
     def command_attempt(self, attempt: Attempt, command: HostCommand) -> None:
-        self._hosts.add_command(self._hosts.by_incarnation[attempt.record.incarnation], command)
+        self._command_host(attempt.record.incarnation, command)
 
     def start_streaming(self, call: OpenCall) -> None:
         call.is_streaming = True
@@ -165,6 +163,11 @@ class Attempts:
         if attempt.call is not None:
             attempt.call.attempt = None
         self._commits.mark_changed(program)
+
+    def _command_host(self, incarnation: int, command: HostCommand) -> None:
+        link = self._hosts.by_incarnation.get(incarnation)
+        if link is not None:
+            self._hosts.add_command(link, command)
 
     def _update_siblings(self, program: Program) -> None:
         for sibling in program.attempts.values():

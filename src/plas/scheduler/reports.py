@@ -59,11 +59,15 @@ class ReportHandler:
         elif isinstance(report, EngineFailed) and report.engine in link.engines:
             self._stop_using(link.engines.pop(report.engine), now)
 
-    def handle_lost_host(self, link: HostLink, now: float) -> None:
-        for engine in link.engines.values():
-            self._stop_using(engine, now)
+    def handle_lost_hosts(self, links: list[HostLink], now: float) -> None:
+        """Remove all of their engines before the first retry, which could otherwise go to one."""
+        attempts: list[Attempt] = []
+        for link in links:
+            attempts += link.attempts.values()
+            for engine in link.engines.values():
+                self._stop_using(engine, now)
         # Short programs get the first choice of the remaining engines.
-        for attempt in sorted(link.attempts.values(), key=lambda a: a.program.attained_service_us):
+        for attempt in sorted(attempts, key=lambda attempt: attempt.program.attained_service_us):
             self._counters.attempts_lost += 1
             self._lifecycle.end_attempt(attempt, attempt.record.ceiling_us, None, now)
 

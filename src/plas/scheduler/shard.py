@@ -105,8 +105,7 @@ class Shard:
     def tick(self, now: float) -> None:
         elapsed_wall_s = (now - self._ticked_at) / self._time_scale
         self._ticked_at = now
-        for link in self.hosts.tick(elapsed_wall_s):
-            self._reports.handle_lost_host(link, now)
+        self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)
         self._reports.release_drained_engines()
         self.programs.evict_idle(now)
 
