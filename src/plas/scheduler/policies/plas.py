@@ -30,7 +30,8 @@ class PlasPolicy:
         self._engines[engine.spec.name] = _EngineLoad(engine)
 
     def remove_engine(self, engine: EngineHandle, now: float) -> None:
-        self._engines.pop(engine.spec.name, None)
+        if (load := self._engines.get(engine.spec.name)) and load.handle is engine:
+            del self._engines[engine.spec.name]
 
     def update_engine(self, engine: EngineHandle, status: EngineStatus, now: float) -> None:
         pass
