@@ -78,7 +78,7 @@ def run_replay(
     is_terminal = sys.stderr.isatty()
     with WorkerPool(run_replay_job, jobs) as pool:
         started_at = pool.start(started_at)
-        interval_s = 0.25 if is_terminal else 30.0
+        interval_s = 0.25 if is_terminal else 10.0
         with tqdm(total=call_count, unit="call", mininterval=interval_s, miniters=0) as bar:
             for index, update in pool.receive_updates():
                 for error in update.errors[: max(MAX_PRINTED_ERRORS - result.error_count, 0)]:

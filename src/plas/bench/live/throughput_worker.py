@@ -1,0 +1,103 @@
+"""Keeps a fixed number of `swing` programs live, and paces their calls to a fixed rate."""
+
+import asyncio
+import random
+import time
+from array import array
+
+import msgspec
+
+from plas.bench.live.session import Session
+from plas.bench.live.target import Driver, Target
+from plas.bench.live.workers import WorkerLink
+from plas.bench.scenarios.programs import sample_programs
+from plas.bench.workload import WorkloadCall
+from plas.client import PlasError, ProgramRejectedError
+from plas.cluster.config import ConfigError
+
+
+class ThroughputJob(msgspec.Struct, frozen=True):
+    target: Target
+    worker_index: int
+    seed: int
+    program_count: int
+    call_interval_s: float
+    """The mean wall time from one call of a program to its next."""
+    ramp_s: float
+    end_s: float
+    time_scale: float
+
+
+class ThroughputUpdate(msgspec.Struct):
+    """The calls that completed since the previous update."""
+
+    completed_s: "array[float]" = msgspec.field(default_factory=lambda: array("d"))
+    """Wall time since the start."""
+    added_latency_s: "array[float]" = msgspec.field(default_factory=lambda: array("d"))
+    refusal_count: int = 0
+
+
+class ThroughputWorker:
+    def __init__(self, job: ThroughputJob, driver: Driver, started_at: float) -> None:
+        self._job = job
+        self._driver = driver
+        self._started_at = started_at
+        self._rng = random.Random(f"{job.seed}/{job.worker_index}")
+        self._programs = sample_programs(self._rng.getrandbits(32), f"w{job.worker_index}-p")
+        self._update = ThroughputUpdate()
+
+    def take_update(self) -> ThroughputUpdate:
+        update, self._update = self._update, ThroughputUpdate()
+        return update
+
+    async def run_slots(self) -> None:
+        timeout_s = self._started_at + self._job.end_s - time.monotonic()
+        try:
+            async with asyncio.timeout(timeout_s), asyncio.TaskGroup() as tasks:
+                for _ in range(self._job.program_count):
+                    tasks.create_task(self._run_slot())
+        except* TimeoutError:
+            pass
+        except* PlasError as group:
+            raise ConfigError(f"the benchmark failed: {group.exceptions[0]}") from None
+
+    async def _run_slot(self) -> None:
+        """Run programs back to back, one call at a time, on a schedule that ignores latency."""
+        job, uniform = self._job, self._rng.uniform
+        due_at = self._started_at + uniform(0, job.ramp_s)
+        await asyncio.sleep(due_at - time.monotonic())
+        for program in self._programs:
+            session = self._driver.open_session(program, program.program_id)
+            for call in program.calls:
+                now = await self._run_call(session, call)
+                due_at += job.call_interval_s * uniform(0.5, 1.5)
+                due_at = max(due_at, now - job.call_interval_s)
+                await asyncio.sleep(due_at - now)
+            await session.finish()
+
+    async def _run_call(self, session: Session, call: WorkloadCall) -> float:
+        """Return the time at which the answer was checked."""
+        while True:
+            sent_at = time.monotonic()
+            try:
+                timing = (await session.run_call(call)).timing
+                break
+            except ProgramRejectedError as error:
+                self._update.refusal_count += 1
+                await asyncio.sleep(error.retry_after_s)
+        now = time.monotonic()
+        assert timing is not None, "a plas gateway reports the timing of each call"
+        modelled_s = (timing.shard_queue_s + timing.engine_s) / self._job.time_scale
+        self._update.completed_s.append(now - self._started_at)
+        self._update.added_latency_s.append(now - sent_at - modelled_s)
+        return now
+
+
+async def run_throughput_job(job: ThroughputJob, link: WorkerLink[ThroughputUpdate]) -> None:
+    started_at = link.wait_for_start()
+    driver = Driver(job.target, job.worker_index, history=None)
+    worker = ThroughputWorker(job, driver, started_at)
+    try:
+        await link.run_until_stopped(worker.run_slots(), worker.take_update)
+    finally:
+        await driver.close()

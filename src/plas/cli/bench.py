@@ -1,0 +1,104 @@
+"""Measure throughput, added latency, CPU per call and memory on a local cluster.
+
+Programs with the sizes and skew of `swing` run on accelerated engines at a fixed call rate, and
+every answer is checked. Added latency is the client's latency less the call's time on its engine
+and in the policy's queue. To find the ceiling, offer more than the cluster can carry.
+"""
+
+import argparse
+import math
+import tempfile
+from pathlib import Path
+
+import msgspec
+
+from plas.bench.files import open_output_file
+from plas.bench.live.target import probe_target
+from plas.bench.live.throughput import Load, format_throughput, run_throughput
+from plas.cli.options import (
+    parse_non_negative_int,
+    parse_output_path,
+    parse_positive_float,
+    parse_positive_int,
+)
+from plas.cli.replay import add_api_arguments, build_target
+from plas.cluster.config import ConfigError
+from plas.cluster.local import LocalCluster
+
+LIVE_PROGRAMS_PER_ENGINE = 100
+DEFAULT_CALL_INTERVAL_S = 2
+TIME_SCALE = 40
+"""Leaves the engines idle capacity at the default of 50 calls/s each."""
+
+# Options that go to `plas up` unchanged.
+UP_OPTIONS = {"--gateways": 2, "--schedulers": 2, "--engine-hosts": 2}
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    for option, parse, default, description in (
+        ("--rate", parse_positive_float, 4000, "offered calls per second"),
+        ("--programs", parse_positive_int, None, "live programs (default: twice --rate)"),
+        ("--engines", parse_positive_int, None, "engines (default: one per 100 programs)"),
+        ("--duration-s", parse_positive_float, 25, "length of the measurement"),
+        ("--warmup-s", parse_positive_float, 10, "time before the measurement"),
+        ("--time-scale", parse_positive_float, TIME_SCALE, "acceleration of the engines"),
+        ("--workers", parse_positive_int, 2, "client processes"),
+        *((option, parse_positive_int, count, "processes") for option, count in UP_OPTIONS.items()),
+        ("--shards", parse_positive_int, None, "shards (default: one per scheduler)"),
+        ("--seed", parse_non_negative_int, 1, "seed of the programs"),
+    ):
+        suffix = "" if default is None else " (default: %(default)s)"
+        parser.add_argument(
+            option, type=parse, default=default, metavar="N", help=description + suffix
+        )
+    parser.add_argument(
+        "--store", default="sqlite", metavar="sqlite|postgres|URL", help="default: %(default)s"
+    )
+    add_api_arguments(parser)
+    parser.add_argument(
+        "--data-dir",
+        type=Path,
+        metavar="DIR",
+        help="keep the cluster's data and logs in a new directory (default: a temporary one)",
+    )
+    parser.add_argument(
+        "--report", type=parse_output_path, metavar="FILE", help="write the figures as JSON"
+    )
+
+
+def run(arguments: argparse.Namespace) -> int:
+    target = build_target(arguments)
+    if arguments.data_dir and arguments.data_dir.exists():
+        raise ConfigError(f"--data-dir {arguments.data_dir} exists; the benchmark needs a new one")
+    program_count = arguments.programs or math.ceil(arguments.rate * DEFAULT_CALL_INTERVAL_S)
+    load = Load(
+        arguments.rate,
+        program_count,
+        arguments.warmup_s,
+        arguments.duration_s,
+        min(arguments.workers, program_count),
+        arguments.seed,
+    )
+    shard_count = arguments.shards or arguments.schedulers
+    engine_count = max(
+        program_count // LIVE_PROGRAMS_PER_ENGINE, shard_count, arguments.engine_hosts
+    )
+    up_options = {
+        "--engines": arguments.engines or engine_count,
+        "--engine-preset": "large-cache",
+        "--time-scale": arguments.time_scale,
+        "--store": arguments.store,
+        "--shards": shard_count,
+        **{option: getattr(arguments, option[2:].replace("-", "_")) for option in UP_OPTIONS},
+    }
+    with tempfile.TemporaryDirectory(prefix="plas-bench-") as temporary_dir:
+        up_arguments = [f"{option}={value}" for option, value in up_options.items()]
+        with LocalCluster(arguments.data_dir or temporary_dir, *up_arguments) as cluster:
+            urls = [f"http://{entry['address']}" for entry in cluster.read_processes("gateway")]
+            target = probe_target(msgspec.structs.replace(target, urls=urls))
+            result = run_throughput(cluster, target, load)
+    if arguments.report:
+        with open_output_file(arguments.report) as file:
+            file.write(msgspec.json.format(msgspec.json.encode(result)) + b"\n")
+    print(format_throughput(result))
+    return 0
