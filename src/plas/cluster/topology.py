@@ -134,14 +134,11 @@ class ClusterPlan:
 
     def _add_store_member(self, cell: int, index: int) -> StoreMemberSettings:
         name = f"store-{cell}-{index}"
-        ports = {}
-        for field in StoreMemberSettings.__struct_fields__:
-            if field.endswith("_port"):
-                # Members keep each other's addresses in their data, so these ports cannot change.
-                port_name = f"{name}.{field}"
-                if port := self._identity.ports.get(port_name):
-                    self._ports.reserve_port(LOOPBACK, port)
-                ports[field] = port or self._allocate_port(port_name)
+        ports = {
+            field: self._allocate_port(f"{name}.{field}")
+            for field in StoreMemberSettings.__struct_fields__
+            if field.endswith("_port")
+        }
         member = StoreMemberSettings(name=name, host=LOOPBACK, **ports)
         data_dir = self._topology.data_dir / name
         arguments = ["--data-dir", str(data_dir), "--member", name]
