@@ -125,7 +125,8 @@ def _summarize_run(
     latencies_ms = np.asarray(total.added_latency_s)[order] * 1000
 
     def select_latencies(first: _Sample, last: _Sample) -> np.ndarray:
-        return latencies_ms[slice(*np.searchsorted(completed_s, [first.elapsed_s, last.elapsed_s]))]
+        start, stop = np.searchsorted(completed_s, [first.elapsed_s, last.elapsed_s]).tolist()
+        return latencies_ms[int(start) : int(stop)]
 
     if len(samples) < 2 or not len(measured_ms := select_latencies(samples[0], samples[-1])):
         raise ConfigError(f"no call completed in the {load.duration_s:g} s of --duration-s")
