@@ -76,6 +76,10 @@ class EngineGroup:
         """Can be early, because superseded events stay in the heap."""
         return self._events[0][0] if self._events and not self.is_suspended else math.inf
 
+    def measure_suspension_s(self, now: float) -> float:
+        """Return the wall seconds since the lease ended, or 0 while the engines work."""
+        return max(0.0, now - self._lease_expires_at) / self._time_scale
+
     def add_engine(self, engine: Engine, now: float) -> None:
         """Add an engine that is not suspended."""
         self.advance(now)

@@ -154,7 +154,7 @@ class EngineHost:
 
     def _send(self, shard: int, message: Hello | ReportFrame) -> None:
         if self._ledger is not None and isinstance(message, ReportFrame):
-            self._ledger.record_reports(self._groups[shard], message.reports)
+            self._ledger.record_reports(self._groups[shard], message.reports, message.sent_at)
         if (connection := self._directory.owners[shard].connection) is not None:
             connection.send(message)
 

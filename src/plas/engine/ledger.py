@@ -52,14 +52,17 @@ class Ledger:
     def close(self) -> None:
         self._file.close()
 
-    def record_reports(self, group: EngineGroup, reports: Iterable[HostReport | Work]) -> None:
+    def record_reports(
+        self, group: EngineGroup, reports: Iterable[HostReport | Work], now: float
+    ) -> None:
         """Call this before `reports` are sent."""
         recorded_service_us = self._recorded_service_us.setdefault(group.shard, {})
-        time_unix_s = time.time()
+        # After a pause of this process, the engines catch up only to the end of their lease.
+        time_unix_s = time.time() - group.measure_suspension_s(now)
         entries = []
         for report in reports:
             if isinstance(report, Snapshot):
-                self.record_reports(group, report.attempts)
+                self.record_reports(group, report.attempts, now)
             elif isinstance(report, Work):
                 if report.service_us <= recorded_service_us.get(report.attempt_id, 0):
                     continue
@@ -89,7 +92,7 @@ class Ledger:
         for engine in group.engines.values():
             work += engine.get_work(now)
             group.collect_reports(engine)
-        self.record_reports(group, [*work, *group.results.values()])
+        self.record_reports(group, [*work, *group.results.values()], now)
         recorded_service_us = self._recorded_service_us[group.shard]
         for attempt_id in recorded_service_us.keys() - group.dispatches.keys():
             del recorded_service_us[attempt_id]
