@@ -257,17 +257,19 @@ def test_wait_for_a_dependency_is_not_a_lack_of_progress():
 
 def test_stalls_are_attributed_to_the_faults_that_they_overlap():
     run = Run()
+    run.retry_call_b()
     run.records += [
-        Outage("kill", "a", 10.0, 15.0, live_programs_per_engine=20.0),
-        Outage("kill", "b", 20.0, 25.0, live_programs_per_engine=90.0),
+        Outage("pause", "a", 10.0, 15.0, live_programs_per_engine=20.0),
+        Outage("pause", "b", 20.0, 25.0, live_programs_per_engine=90.0),
         Stall(9.9, 12.9),
         Stall(20.0, 21.0),
         Stall(21.0, 23.0),
         Stall(30.0, 30.5),
     ]
     assert [msgspec.structs.astuple(summary) for summary in run.check().stalls] == [
-        ("no fault", 0, 0.0, 0.5, 0, 0.0),
-        ("kill", 2, 2.5, 3.0, 1, 2.0),
+        ("no fault", 0, 0.0, 0.5, 0, 0.0, 0.0, 0.0),
+        ("kill", 1, 0.0, 0.0, 0, 0.0, 0.9, 0.9),
+        ("pause", 2, 2.5, 3.0, 1, 2.0, 0.0, 0.0),
     ]
 
 

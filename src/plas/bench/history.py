@@ -29,7 +29,7 @@ class Bounds(Record):
     grant_us: int
 
 
-class Outage(Record):
+class Outage(Record, frozen=True):
     """An injected fault, from its start until the cluster served again."""
 
     kind: str

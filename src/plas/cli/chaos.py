@@ -16,7 +16,8 @@ from plas.bench.chaos.faults import FAULTS, select_faults
 from plas.bench.chaos.load import run_probes
 from plas.bench.chaos.run import ChaosSettings, run_chaos
 from plas.bench.checker.verdict import publish_verdict
-from plas.bench.workload import scan_workload
+from plas.bench.scenarios.generator import GeneratedWorkload
+from plas.bench.workload import scan_workload, write_workload
 from plas.cli.options import (
     parse_non_negative_float,
     parse_non_negative_int,
@@ -117,7 +118,10 @@ def _create_directory(requested: Path | None) -> Path:
 
 
 def _generate_swing(arguments: argparse.Namespace, directory: Path) -> Path:
-    raise ConfigError("--workload is required")
+    workload = GeneratedWorkload("swing", arguments.engines, seed=arguments.seed)
+    path = directory / "workload.jsonl"
+    write_workload(path, workload.generate_programs(), workload.metadata)
+    return path
 
 
 def run(arguments: argparse.Namespace) -> int:

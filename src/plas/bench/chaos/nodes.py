@@ -11,11 +11,13 @@ from typing import Any
 import httpx
 import psutil
 
+from plas.bench.chaos.probes import PROGRAM_ID_PREFIX
 from plas.cluster.data_directory import ProcessEntry, Role, read_process_list
 from plas.cluster.local import LocalCluster
 from plas.cluster.status_client import create_status_client, fetch_cluster_status
 
 POLL_INTERVAL_S = 0.1
+LEDGER_TAIL_BYTES = 32 * 1024
 
 
 class RecoveryError(Exception):
@@ -120,6 +122,13 @@ class Nodes:
         stores = self.list_nodes("store")
         primaries = [node for node in stores if not self.is_replicated or node.count_replicas()]
         return primaries if target == "primary" else [n for n in stores if n not in primaries]
+
+    def count_probe_lines(self, host: Node) -> int:
+        """Return how often probes occur in the last lines of an engine host's current ledger."""
+        paths = (self.cluster.data_dir / "ledger").glob(f"{host.name}-*.jsonl")
+        with max(paths, key=lambda path: path.stat().st_mtime).open("rb") as file:
+            file.seek(max(0, os.fstat(file.fileno()).st_size - LEDGER_TAIL_BYTES))
+            return file.read().count(f'"{PROGRAM_ID_PREFIX}'.encode())
 
     def fetch_status(self, url: str | None = None) -> dict[str, Any]:
         with create_status_client(None, None) as client:

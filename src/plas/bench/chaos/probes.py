@@ -15,6 +15,7 @@ from plas.bench.checker.recording import ProgramRecorder
 from plas.bench.history import Bounds, HistoryWriter, Stall, Submitted
 from plas.client import AsyncClient, CallRequest, Simulation
 
+PROGRAM_ID_PREFIX = "probe-"
 PROBE_COUNT = 24
 CALLS_PER_PROBE_PROGRAM = 4
 TOKENS_PER_CALL_AT_REAL_SPEED = 60
@@ -65,7 +66,7 @@ class Probes:
         first_index = index % len(self._urls)
         urls = self._urls[first_index:] + self._urls[:first_index]
         while True:
-            program_id = f"probe-{self._run_id}-{next(self._program_numbers)}"
+            program_id = f"{PROGRAM_ID_PREFIX}{self._run_id}-{next(self._program_numbers)}"
             # A client stays on the gateway that it failed over to, so each program gets a new one.
             async with AsyncClient(urls, retry_timeout_s=RETRY_TIMEOUT_S) as client:
                 recorder = ProgramRecorder(client, self._history, tenant, program_id)

@@ -47,13 +47,15 @@ class FaultDriver:
 
     def inject_fault(self, fault: Fault, rng: random.Random, gap_s: float) -> str:
         """Inject `fault` after `gap_s`, wait for the recovery, and return a line of progress."""
+        gap_s *= rng.uniform(0.5, 1.5)
+        time.sleep(gap_s)
         node = self._choose_node(fault, rng)
         if fault.prepare is not None:
             started_at = time.time()
             fault.prepare(self._injector, node)
             self._history.write(Outage(f"{fault.kind}-copy", node.name, started_at, time.time()))
             self._wait_for_health()
-        time.sleep(gap_s * rng.uniform(0.5, 1.5))
+            time.sleep(gap_s)
         status = self._nodes.fetch_status()
         load = round(status["live_program_count"] / status["engine_count"], 1)
         target = "everything" if fault.target == "cluster" else node.name
@@ -89,7 +91,11 @@ class FaultDriver:
         if not candidates:
             raise RecoveryError(f"the cluster has no {fault.target} although no fault is active")
         # One draw whatever the number of candidates, so that a seed repeats its later draws.
-        return candidates[int(rng.random() * len(candidates))]
+        draw = rng.random()
+        if fault.target == "engine":
+            # Placement can keep all probes off a host, whose loss would then show no stall.
+            return max(candidates, key=self._nodes.count_probe_lines)
+        return candidates[int(draw * len(candidates))]
 
     def _wait_for_health(self) -> None:
         wait_until(self._nodes.is_healthy, RECOVERY_TIMEOUT_S, "every node serves again")

@@ -153,6 +153,16 @@ class Evidence:
             if outage.started_at <= end and outage.ended_at >= start
         ]
 
+    def find_engine_outages(self, earlier: AttemptLog, later: AttemptLog) -> list[Outage]:
+        """Return the faults that can have cost `earlier` its engine before `later` started."""
+        start = earlier.samples[-1].at - LEDGER_INTERVAL_S - self.max_clock_skew_s
+        end = later.samples[0].at + self.max_clock_skew_s
+        return [
+            outage
+            for outage in self.find_outages(min(start, end), end)
+            if earlier.engine.startswith(outage.lost_engine_prefixes)
+        ]
+
     def measure_outage_s(self, start: float, end: float) -> float:
         """Return how much of the interval is covered by at least one outage."""
         covered_s = 0.0

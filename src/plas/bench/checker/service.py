@@ -4,7 +4,6 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from plas.bench.checker.evidence import (
-    LEDGER_INTERVAL_S,
     AttemptLog,
     CallLog,
     Evidence,
@@ -111,14 +110,12 @@ def _explain_illegal_rerun(
 ) -> str | None:
     if earlier.number == later.number:
         return f"attempt {earlier.number} ran on both {earlier.engine} and {later.engine}"
-    skew_s = evidence.max_clock_skew_s
-    retried_at = later.samples[0].at + skew_s
-    outages = evidence.find_outages(earlier.samples[0].at - LEDGER_INTERVAL_S - skew_s, retried_at)
-    if not any(earlier.engine.startswith(outage.lost_engine_prefixes) for outage in outages):
+    if not evidence.find_engine_outages(earlier, later):
         return (
             f"attempt {later.number} started at {later.samples[0].at:.3f}, but no fault hit engine "
             f"{earlier.engine} of attempt {earlier.number}"
         )
+    retried_at = later.samples[0].at + evidence.max_clock_skew_s
     # One late line can record work from before a pause. Growth between two late lines cannot.
     if len({sample.service_us for sample in earlier.samples if sample.at > retried_at}) > 1:
         return f"attempt {earlier.number} kept running after attempt {later.number} had started"

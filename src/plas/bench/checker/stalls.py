@@ -1,11 +1,14 @@
-"""The longest stall that probe programs saw, for each kind of fault."""
+"""How long programs stalled, for each kind of fault."""
 
 from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
 from statistics import median
 
 import msgspec
 
 from plas.bench.checker.evidence import Evidence
+from plas.bench.history import Outage
 
 NO_FAULT = "no fault"
 PEAK_LIVE_PROGRAMS_PER_ENGINE = 50.0
@@ -13,7 +16,7 @@ PEAK_LIVE_PROGRAMS_PER_ENGINE = 50.0
 
 
 class StallSummary(msgspec.Struct):
-    """In wall seconds. Each fault counts with the longest stall that overlaps its outage."""
+    """In wall seconds. Each fault counts with the longest probe stall that overlaps its outage."""
 
     kind: str
     fault_count: int
@@ -21,32 +24,49 @@ class StallSummary(msgspec.Struct):
     longest_s: float
     peak_fault_count: int
     peak_longest_s: float
+    retry_median_s: float
+    retry_longest_s: float
+    """From the fault to the first work on any lost call, the time in the shard queue included."""
+
+
+def _find_retry_delays(evidence: Evidence) -> Iterator[tuple[Outage, float]]:
+    for program in evidence.programs.values():
+        for call in program.calls.values():
+            for earlier, later in pairwise(call.attempts):
+                if outages := evidence.find_engine_outages(earlier, later):
+                    yield outages[0], round(later.samples[0].at - outages[0].started_at, 2)
 
 
 def summarize_stalls(evidence: Evidence) -> list[StallSummary]:
     if not evidence.stalls:
         return []
-    longest_by_start = dict.fromkeys((outage.started_at for outage in evidence.outages), 0.0)
-    baseline_s = 0.0
+    stall_s_by_outage: dict[Outage | None, float] = defaultdict(float)
     for stall in evidence.stalls:
         duration_s = round(stall.ended_at - stall.started_at, 2)
-        outages = evidence.find_outages(stall.started_at, stall.ended_at)
-        for outage in outages:
-            longest_by_start[outage.started_at] = max(
-                longest_by_start[outage.started_at], duration_s
-            )
-        if not outages:
-            baseline_s = max(baseline_s, duration_s)
-    samples: dict[str, list[tuple[float, float]]] = defaultdict(list)
-    for outage in evidence.outages:
-        load = outage.live_programs_per_engine
-        samples[outage.kind].append((longest_by_start[outage.started_at], load))
-    summaries = [StallSummary(NO_FAULT, 0, 0.0, baseline_s, 0, 0.0)]
-    for kind, pairs in sorted(samples.items()):
-        stalls_s = [stall_s for stall_s, _ in pairs]
-        peak_s = [stall_s for stall_s, load in pairs if load >= PEAK_LIVE_PROGRAMS_PER_ENGINE]
+        for key in evidence.find_outages(stall.started_at, stall.ended_at) or (None,):
+            stall_s_by_outage[key] = max(stall_s_by_outage[key], duration_s)
+    delays_s_by_kind = defaultdict(list)
+    for outage, delay_s in _find_retry_delays(evidence):
+        delays_s_by_kind[outage.kind].append(delay_s)
+    summaries = [StallSummary(NO_FAULT, 0, 0.0, stall_s_by_outage[None], 0, 0.0, 0.0, 0.0)]
+    for kind in sorted({outage.kind for outage in evidence.outages}):
+        outages = [outage for outage in evidence.outages if outage.kind == kind]
+        stalls_s = [stall_s_by_outage[outage] for outage in outages]
+        peak_stalls_s = [
+            stall_s_by_outage[outage]
+            for outage in outages
+            if outage.live_programs_per_engine >= PEAK_LIVE_PROGRAMS_PER_ENGINE
+        ]
+        delays_s = delays_s_by_kind[kind] or [0.0]
         summary = StallSummary(
-            kind, len(pairs), median(stalls_s), max(stalls_s), len(peak_s), max(peak_s, default=0.0)
+            kind,
+            len(outages),
+            median(stalls_s),
+            max(stalls_s),
+            len(peak_stalls_s),
+            max(peak_stalls_s, default=0.0),
+            median(delays_s),
+            max(delays_s),
         )
         summaries.append(summary)
     return summaries
@@ -55,18 +75,9 @@ def summarize_stalls(evidence: Evidence) -> list[StallSummary]:
 def format_stalls(summaries: list[StallSummary]) -> list[str]:
     if not summaries:
         return []
-    row = "{:<32}{:>7}{:>8}{:>9}{:>16}{:>17}".format
-    header = row(
-        "stalls in wall seconds", "faults", "median", "longest", "faults at peak", "longest at peak"
+    header = (
+        f"{'stalls in wall seconds':<28}faults  median  longest  at peak  longest"
+        "  retry: median  longest"
     )
-    return [header] + [
-        row(
-            summary.kind,
-            summary.fault_count,
-            f"{summary.median_s:.2f}",
-            f"{summary.longest_s:.2f}",
-            summary.peak_fault_count,
-            f"{summary.peak_longest_s:.2f}",
-        )
-        for summary in summaries
-    ]
+    row = "{:<28}{:>6}{:>8.2f}{:>9.2f}{:>9}{:>9.2f}{:>15.2f}{:>9.2f}"
+    return [header, *(row.format(*msgspec.structs.astuple(summary)) for summary in summaries)]
