@@ -1,0 +1,1 @@
+"""Runs workloads through the scheduler and engine cores in virtual time."""

@@ -1,0 +1,191 @@
+"""The agent programs of one shard, as a sans-I/O source of requests."""
+
+import heapq
+import math
+from collections.abc import Callable, Iterator
+
+import msgspec
+from xxhash import xxh3_64_intdigest
+
+from plas.bench.outcomes import ProgramOutcome, create_outcome
+from plas.bench.simulator.settings import SimulationSettings
+from plas.bench.simulator.timeline import Sample
+from plas.bench.workload import WorkloadCall, WorkloadError, WorkloadProgram
+from plas.engine.cost_model import compute_service_s
+from plas.protocol.calls import CallState, Error, FinishProgram, ProgramRequest, Submit, Wait
+from plas.protocol.engines import Sampling
+from plas.protocol.segments import pack_segment
+
+CLIENT_PEER = 0
+MIN_RETRY_AFTER_S = 0.001
+MAX_RETRY_AFTER_S = 60.0
+
+
+class _ProgramRun(msgspec.Struct, gc=False):
+    program: WorkloadProgram
+    outcome: ProgramOutcome
+    prefix_segments: bytes
+    dependents: dict[str, list[WorkloadCall]]
+    blocker_counts: dict[str, int]
+    """Missing results of each call that has several dependencies."""
+    has_left: bool = False
+
+
+class SimulatedClients:
+    """The driver calls `advance` when `next_event_at` is due, and passes every reply in."""
+
+    def __init__(
+        self,
+        programs: Iterator[WorkloadProgram],
+        settings: SimulationSettings,
+        send_request: Callable[[int, ProgramRequest, float], None],
+    ) -> None:
+        self.outcomes: list[ProgramOutcome] = []
+        self.sample = Sample()
+        """The driver replaces this at the end of each interval."""
+        self.next_event_at = 0.0
+        self._programs = programs
+        self._settings = settings
+        self._send_request = send_request
+        self._next_program: WorkloadProgram | None = None
+        self._next_arrival_s = 0.0
+        self._awaited_count = 0
+        self._request_count = 0
+        self._timers: list[tuple[float, int, _ProgramRun, WorkloadCall]] = []
+        self._submitted: dict[int, tuple[_ProgramRun, WorkloadCall]] = {}
+        self._read_next_program()
+
+    def is_done(self) -> bool:
+        return not (
+            self._awaited_count or (self._next_program and self._is_awaited(self._next_arrival_s))
+        )
+
+    def advance(self, now: float) -> None:
+        """Handle one arrival or submission."""
+        timers = self._timers
+        if self._next_program is not None and self._next_arrival_s <= now:
+            self._start_program(self._next_program)
+            self._read_next_program()
+        if timers and timers[0][0] <= now:
+            _, request_id, run, call = heapq.heappop(timers)
+            if not run.has_left:
+                self._submit_call(request_id, run, call, now)
+        self.next_event_at = self._next_arrival_s
+        if timers and timers[0][0] < self._next_arrival_s:
+            self.next_event_at = timers[0][0]
+
+    def handle_result(self, reply: CallState, now: float) -> bool:
+        """Return whether a request was sent."""
+        run, call = self._submitted.pop(reply.request_id)
+        result, outcome, sample = reply.call, run.outcome, self.sample
+        if result.status != "completed":
+            raise _build_call_error(run, call, result.error)
+        timing, prompt_tokens = result.timing, result.prompt_tokens
+        outcome.record_call(
+            call.new_tokens, result.prefill_tokens, timing.max_wait_s, timing.was_promoted
+        )
+        sample.completed_call_count += 1
+        sample.useful_service_s += compute_service_s(
+            prompt_tokens, prompt_tokens - call.new_tokens, call.output_tokens
+        )
+        for dependent in run.dependents.get(call.call_id, ()):
+            if len(dependent.depends_on) > 1:
+                run.blocker_counts[dependent.call_id] -= 1
+                if run.blocker_counts[dependent.call_id]:
+                    continue
+            self._schedule_call(now + dependent.delay_s, run, dependent)
+        if outcome.completed_call_count < outcome.call_count:
+            return False
+        outcome.finish_s = now
+        self._awaited_count -= self._is_awaited(outcome.arrival_s)
+        request = FinishProgram(0, 0, outcome.tenant, outcome.program_id)
+        self._send_request(CLIENT_PEER, request, now)
+        return True
+
+    def handle_error(self, error: Error, now: float) -> None:
+        run, call = self._submitted.pop(error.request_id)
+        if error.code != "program_rejected":
+            raise _build_call_error(run, call, error.message)
+        run.outcome.refusal_count += 1
+        self.sample.refusal_count += 1
+        if self._settings.drops_refused:
+            run.has_left = True
+            self._awaited_count -= self._is_awaited(run.outcome.arrival_s)
+        else:
+            delay_s = min(max(error.retry_after_s, MIN_RETRY_AFTER_S), MAX_RETRY_AFTER_S)
+            self._schedule_call(now + delay_s, run, call)
+
+    def end_run(self, get_wait_s: Callable[[str, str, str], float]) -> None:
+        """Count the waits of open calls, by tenant, program and call, and the unread programs."""
+        for run, call in self._submitted.values():
+            outcome = run.outcome
+            wait_s = get_wait_s(outcome.tenant, outcome.program_id, call.call_id)
+            outcome.max_wait_s = max(outcome.max_wait_s, wait_s)
+        while self._next_program is not None and self._is_awaited(self._next_arrival_s):
+            self.outcomes.append(create_outcome(self._next_program))
+            self._read_next_program()
+
+    def _is_awaited(self, arrival_s: float) -> bool:
+        end_s = self._settings.scoring.end_s
+        return not self._settings.stops_when_scored or end_s is None or arrival_s < end_s
+
+    def _read_next_program(self) -> None:
+        self._next_program = program = next(self._programs, None)
+        self._next_arrival_s = math.inf if program is None else program.arrival_s
+
+    def _start_program(self, program: WorkloadProgram) -> None:
+        outcome = create_outcome(program)
+        self.outcomes.append(outcome)
+        self.sample.arrival_count += 1
+        self.sample.offered_service_s += outcome.service_s
+        self._awaited_count += self._is_awaited(program.arrival_s)
+        prefix_segments = b"".join(
+            pack_segment(xxh3_64_intdigest(part.id.encode()), part.tokens)
+            for part in program.prefix
+        )
+        run = _ProgramRun(program, outcome, prefix_segments, {}, {})
+        for call in program.calls:
+            for dependency_id in call.depends_on:
+                run.dependents.setdefault(dependency_id, []).append(call)
+            if len(call.depends_on) > 1:
+                run.blocker_counts[call.call_id] = len(call.depends_on)
+            elif not call.depends_on:
+                self._schedule_call(program.arrival_s + call.delay_s, run, call)
+
+    def _schedule_call(self, due_at: float, run: _ProgramRun, call: WorkloadCall) -> None:
+        self._request_count += 1
+        heapq.heappush(self._timers, (due_at, self._request_count, run, call))
+        if due_at < self.next_event_at:
+            self.next_event_at = due_at
+
+    def _submit_call(
+        self, request_id: int, run: _ProgramRun, call: WorkloadCall, now: float
+    ) -> None:
+        # Fresh text needs only a unique hash.
+        segments = pack_segment(request_id, call.new_tokens)
+        if call.parent is None:
+            segments = run.prefix_segments + segments
+        # Policies can read `max_tokens`, so it must not reveal the output length.
+        max_tokens = max(call.output_tokens, self._settings.limits.default_max_tokens)
+        program = run.program
+        request = Submit(
+            request_id,
+            0,
+            program.tenant,
+            program.program_id,
+            call.call_id,
+            request_id,
+            segments,
+            b"",
+            Sampling(max_tokens, call.output_tokens),
+            Wait.FINAL,
+            call.parent,
+            call.depends_on,
+        )
+        self._submitted[request_id] = (run, call)
+        self._send_request(CLIENT_PEER, request, now)
+
+
+def _build_call_error(run: _ProgramRun, call: WorkloadCall, cause: str | None) -> WorkloadError:
+    program_id = run.program.program_id
+    return WorkloadError(f"call {call.call_id!r} of program {program_id!r} failed: {cause}")

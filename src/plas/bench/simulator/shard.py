@@ -1,0 +1,148 @@
+"""One shard, its engines and its programs in virtual time. Commits and messages take no time."""
+
+import math
+import random
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from plas.bench.outcomes import ProgramOutcome
+from plas.bench.simulator.clients import SimulatedClients
+from plas.bench.simulator.settings import SimulationSettings, WorkloadSource, iterate_programs
+from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample
+from plas.engine.cost_model import ENGINE_PRESETS
+from plas.engine.group import EngineGroup
+from plas.engine.simulated import SimulatedEngine
+from plas.protocol.calls import CallState, Error
+from plas.protocol.engines import CommandFrame, EngineSpec, Hello, ReportFrame
+from plas.protocol.routing import build_program_key, locate_program
+from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.scheduler.shard import Shard
+
+HOST_PEER = 1
+# Nothing fails here, so the cores get a time scale at which heartbeats are rare. The policy still
+# runs once per real heartbeat interval.
+TIME_SCALE = SAMPLE_INTERVAL_S / HEARTBEAT_INTERVAL_S
+
+
+class SimulationResult(msgspec.Struct):
+    outcomes: list[ProgramOutcome]
+    timeline: list[Sample]
+    cpu_s: float
+
+
+class ShardSimulation:
+    def __init__(self, source: WorkloadSource, settings: SimulationSettings, index: int) -> None:
+        self._now = 0.0
+        self._stop_s = math.inf if settings.scoring.stop_s is None else settings.scoring.stop_s
+        self._timeline: list[Sample] = []
+        self._sampled_service_us = 0
+        self._needs_commit = False
+        self.shard = Shard(index, settings.policy, settings.limits, TIME_SCALE, 0.0)
+        self.group = EngineGroup(index, "host", 1, TIME_SCALE, self._receive_from_host)
+        speeds = settings.engine_speeds or (1.0,)
+        cache_tokens = ENGINE_PRESETS[settings.engine_preset]
+        for position, engine in enumerate(
+            range(index, settings.engine_count, settings.shard_count)
+        ):
+            speed = speeds[position % len(speeds)]
+            spec = EngineSpec(engine, f"engine-{engine}", cache_tokens, speed)
+            self.group.add_engine(SimulatedEngine(spec, settings.policy, random.Random(engine)), 0)
+        programs = (
+            program
+            for program in iterate_programs(source)
+            if locate_program(program.tenant, program.program_id, 1, settings.shard_count)[1]
+            == index
+        )
+        self._clients = SimulatedClients(programs, settings, self.shard.handle_request)
+
+    def run(self, on_sample: Callable[[Sample], None] | None = None) -> SimulationResult:
+        started_cpu_s = time.process_time()
+        self.group.handle_owner_change(True, 0.0)
+        self._exchange_messages()
+        while self._now < self._stop_s and not self._clients.is_done():
+            interval_end = min((len(self._timeline) + 1) * SAMPLE_INTERVAL_S, self._stop_s)
+            while self._now < interval_end:
+                self._run_until(min(self._now + HEARTBEAT_INTERVAL_S, interval_end))
+            self.group.tick(self._now)
+            self.shard.tick(self._now)
+            self._exchange_messages()
+            self._end_interval()
+            if on_sample is not None:
+                on_sample(self._timeline[-1])
+        self._end_run()
+        cpu_s = time.process_time() - started_cpu_s
+        return SimulationResult(self._clients.outcomes, self._timeline, cpu_s)
+
+    def _run_until(self, end: float) -> None:
+        group, clients = self.group, self._clients
+        while True:
+            now = group.next_event_at
+            if clients.next_event_at < now:
+                self._now = now = clients.next_event_at
+                if now > end:
+                    break
+                clients.advance(now)
+                self._exchange_messages()
+            elif now > end:
+                break
+            else:
+                self._now = now
+                self._needs_commit = False
+                group.advance(now)
+                group.flush(now)
+                if self._needs_commit:
+                    self._exchange_messages()
+        self._now = end
+        self._exchange_messages()
+
+    def _receive_from_host(self, message: Hello | ReportFrame) -> None:
+        self._needs_commit = True
+        if isinstance(message, ReportFrame):
+            self.shard.handle_frame(message, self._now)
+        else:
+            self.shard.handle_hello(HOST_PEER, message)
+
+    def _exchange_messages(self) -> None:
+        """Commit and deliver until neither side has anything more to send at this instant."""
+        shard, outbox, now = self.shard, self.shard.outbox, self._now
+        while True:
+            shard.commit_in_memory(now)
+            if not outbox:
+                return
+            messages = outbox.copy()
+            outbox.clear()
+            self._needs_commit = False
+            for _, message in messages:
+                if type(message) is CommandFrame:
+                    self.group.handle_frame(message, now)
+                elif type(message) is CallState:
+                    self._needs_commit |= self._clients.handle_result(message, now)
+                elif type(message) is Error:
+                    self._clients.handle_error(message, now)
+            self.group.flush(now)
+            if not self._needs_commit:
+                return
+
+    def _end_interval(self) -> None:
+        sample, self._clients.sample = self._clients.sample, Sample()
+        service_us = self.shard.counters.service_us
+        sample.spent_service_s = (service_us - self._sampled_service_us) / 1e6
+        sample.live_program_count = len(self.shard.programs.live)
+        self._sampled_service_us = service_us
+        self._timeline.append(sample)
+
+    def _end_run(self) -> None:
+        """Record how long each open call has been waiting, so that starvation is reported."""
+        for engine in self.group.engines.values():
+            engine.report_progress(self._now, 0.0, streaming_only=False)
+            self.group.collect_reports(engine)
+        self.group.flush(self._now)
+        self._exchange_messages()
+        self._clients.end_run(self._get_wait_s)
+        self.shard.close()
+
+    def _get_wait_s(self, tenant: str, program_id: str, call_id: str) -> float:
+        program = self.shard.programs.by_key[build_program_key(tenant, program_id)]
+        return self._now - program.open_calls[call_id].wait_started_at
