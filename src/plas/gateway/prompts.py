@@ -12,7 +12,7 @@ import zstandard
 from xxhash import xxh3_64, xxh3_64_intdigest
 
 from plas.gateway.errors import build_request_error, decode_json
-from plas.gateway.sampling import Parameters, Tool, build_sampling
+from plas.gateway.sampling import Parameters, Tool, build_sampling, decode_tools_message
 from plas.http.exchange import HttpError
 from plas.protocol.calls import Submit
 from plas.protocol.chat import TOOLS_ROLE, ChatMessage, build_message_segment
@@ -187,5 +187,9 @@ def _decode_message(
     encoded_messages: Sequence[EncodedMessage], index: int, call: CallInput
 ) -> ChatMessage:
     message_index = index - len(encoded_messages) + len(call.messages)
-    name = f"`messages[{message_index}]`" if message_index >= 0 else "`tools`"
-    return decode_json(_message_decoder, encoded_messages[index], name)
+    if message_index >= 0:
+        return decode_json(
+            _message_decoder, encoded_messages[index], f"`messages[{message_index}]`"
+        )
+    decode_tools_message(encoded_messages[index])
+    return _message_decoder.decode(encoded_messages[index])

@@ -121,6 +121,10 @@ def build_sampling(
     return sampling
 
 
+def decode_tools_message(tools_message: bytes | msgspec.Raw) -> list[Tool]:
+    return decode_json(_tools_message_decoder, tools_message, "`tools`").content
+
+
 def _simulate_required_call(
     tool_choice: ToolChoice | None, tools_message: bytes | None
 ) -> list[SimulatedToolCall]:
@@ -128,7 +132,7 @@ def _simulate_required_call(
     name = tool_choice.function.name if isinstance(tool_choice, NamedToolChoice) else None
     if tools_message is None:  # The tools can be those of the parent call.
         return [SimulatedToolCall(name)] if name else []
-    for tool in decode_json(_tools_message_decoder, tools_message, "`tools`").content:
+    for tool in decode_tools_message(tools_message):
         if name in (None, tool.function.name):
             arguments = _build_example_arguments(tool.function.parameters or {})
             return [SimulatedToolCall(tool.function.name, arguments)]
