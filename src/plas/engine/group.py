@@ -96,9 +96,10 @@ class EngineGroup:
 
     def fail_engine(self, index: int, reason: str) -> None:
         """Remove an engine that has stopped. Its unfinished attempts are lost."""
+        # This report goes first, or the owner would retry the attempts on the same engine.
+        self._reports.append(EngineFailed(index))
         self.collect_reports(self.engines[index])
         self._remove_engine(index)
-        self._reports.append(EngineFailed(index))
         for attempt_id, dispatch in self.dispatches.items():
             if dispatch.engine == index and attempt_id not in self.results:
                 self._end_without_engine(dispatch, reason, was_started=True)

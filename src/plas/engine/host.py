@@ -33,8 +33,8 @@ class EngineHost:
     ) -> None:
         incarnation = secrets.randbits(63)
         self.is_draining = False
-        self._clock = ModelClock(config.time_scale)
-        self._alarm = Alarm(self._clock, self._advance_groups)
+        self.clock = ModelClock(config.time_scale)
+        self._alarm = Alarm(self.clock, self._advance_groups)
         self._directory = Directory(config, cell, self._handle_message, self._handle_owner_change)
         self._groups = [
             EngineGroup(shard, name, incarnation, config.time_scale, partial(self._send, shard))
@@ -64,7 +64,7 @@ class EngineHost:
                 task.cancel()
             await asyncio.wait(tasks)
             self._alarm.cancel()
-            self._write_ledger(self._clock.get_time())
+            self._write_ledger(self.clock.get_time())
             self._groups.clear()
             if self._ledger is not None:
                 self._ledger.close()
@@ -88,7 +88,7 @@ class EngineHost:
         group = self._group_by_engine[engine.spec.engine] = self._groups[shard]
         if self._ledger is not None:
             self._ledger.engine_names[engine.spec.engine] = engine.spec.name
-        group.add_engine(engine, self._clock.get_time())
+        group.add_engine(engine, self.clock.get_time())
         self._schedule_flush()
 
     def remove_engine(self, engine: Engine, reason: str) -> int:
@@ -103,7 +103,7 @@ class EngineHost:
 
     def update_engine(self, engine: Engine, update: Callable[[float], None]) -> None:
         """Call `update(now)`, which changes `engine`, and send the reports that result."""
-        group, now = self._group_by_engine[engine.spec.engine], self._clock.get_time()
+        group, now = self._group_by_engine[engine.spec.engine], self.clock.get_time()
         group.advance(now)  # This suspends the engine if the lease has expired.
         update(now)
         group.collect_reports(engine)
@@ -132,12 +132,12 @@ class EngineHost:
     async def _repeat_job(self, interval_s: float, job: Callable[[float], None]) -> None:
         while True:
             await asyncio.sleep(interval_s)
-            job(self._clock.get_time())
+            job(self.clock.get_time())
             self._schedule_flush()
 
     def _handle_message(self, message: AnyReply | CommandFrame) -> None:
         if isinstance(message, CommandFrame):
-            self._groups[message.shard].handle_frame(message, self._clock.get_time())
+            self._groups[message.shard].handle_frame(message, self.clock.get_time())
             self._schedule_flush()
         elif message.request_id in self._pending_replies:
             _, future = self._pending_replies[message.request_id]
@@ -150,7 +150,7 @@ class EngineHost:
                 future.set_result(None)
         if self._groups:  # Connections also close after `run` has ended.
             is_connected = self._directory.owners[shard].connection is not None
-            self._groups[shard].handle_owner_change(is_connected, self._clock.get_time())
+            self._groups[shard].handle_owner_change(is_connected, self.clock.get_time())
 
     def _send(self, shard: int, message: Hello | ReportFrame) -> None:
         if self._ledger is not None and isinstance(message, ReportFrame):
@@ -165,7 +165,7 @@ class EngineHost:
 
     def _flush_groups(self) -> None:
         self._is_flush_scheduled = False
-        self._advance_groups(self._clock.get_time())
+        self._advance_groups(self.clock.get_time())
 
     def _advance_groups(self, now: float) -> None:
         for group in self._groups:

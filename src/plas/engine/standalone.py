@@ -101,11 +101,10 @@ class StandaloneEngine:
         exchange.respond(200, encode_model_list(LIMITS.context_tokens))
 
     def _send_metrics(self, exchange: Exchange) -> None:
-        scheduler = self._engine.scheduler
-        running_tokens = scheduler.cache.pinned_tokens + scheduler.held_output_tokens
+        running_count, waiting_count, running_tokens = self._engine.get_load()
         values = {
-            "num_requests_running": len(scheduler.running),
-            "num_requests_waiting": len(scheduler.waiting),
+            "num_requests_running": running_count,
+            "num_requests_waiting": waiting_count,
             # vLLM counts the cached contexts of finished requests as free.
             "kv_cache_usage_perc": running_tokens / self._engine.spec.cache_tokens,
             **{f"{name}_total": value for name, value in self._counters.items()},

@@ -116,7 +116,7 @@ class ServerDriver:
 
     def _remove_server(self, reason: str) -> None:
         logger.warning("the server of %s is down: %s", self._spec.name, reason)
-        self._host.update_engine(self._engine, partial(self._engine.abandon_attempts, reason))
+        self._engine.abandon_attempts(reason, self._host.clock.get_time())
         self._shard = self._host.remove_engine(self._engine, reason)
 
     def _get_cache_salt(self, tenant: str) -> str | None:

@@ -1,0 +1,115 @@
+"""The adapter between a live cluster and a mock server."""
+
+import os
+import signal
+from collections.abc import Callable, Iterator
+
+import pytest
+
+from plas.client import Client
+from plas.cluster.local import LocalCluster
+from plas.cluster.ports import PortReservations
+from plas.engine.adapter.attempt import compute_call_service_us
+from tests.engine.helpers import build_request, get_chunk_text, stream_chat, wait_until
+from tests.engine.mock_server import CACHED_TOKENS, MockServer, build_text, count_prompt_tokens
+
+TOOLS = [{"type": "function", "function": {"name": "read_file", "parameters": {"type": "object"}}}]
+
+
+@pytest.fixture
+def server() -> Iterator[MockServer]:
+    with PortReservations() as ports:
+        server = MockServer(ports.allocate_port("127.0.0.1"))
+        server.start()
+        ports.callback(server.stop)
+        yield server
+
+
+@pytest.fixture
+def cluster(server: MockServer, start_cluster: Callable[..., LocalCluster]) -> LocalCluster:
+    return start_cluster("--server-url", server.url, "--server-kind=vllm", "--schedulers=1")
+
+
+@pytest.fixture
+def client(cluster: LocalCluster) -> Iterator[Client]:
+    with Client(cluster.url) as client:
+        yield client
+
+
+def get_service_us(client: Client) -> int:
+    return client.get_program("p").attained_service.service_us
+
+
+def test_conversation_with_a_tool_call_is_settled_from_usage(server: MockServer, client: Client):
+    first = client.run_call("p", "c0", build_request("tool", 7, tools=TOOLS, temperature=0.5))
+    function = {"name": "read_file", "arguments": '{"path": "a.py"}'}
+    tool_calls = [{"id": "call_1", "type": "function", "function": function}]
+    assert (first.text, first.finish_reason) == (build_text(0, 4), "tool_calls")
+    assert first.output.tool_calls == tool_calls
+    assert server.requests[0]["temperature"] == 0.5
+
+    second = client.run_call("p", "c1", build_request("next", 6, parent="c0"))
+    assert server.requests[1]["tools"] == TOOLS
+    assert server.requests[1]["messages"] == [
+        {"role": "user", "content": "tool"},
+        {"role": "assistant", "content": first.text, "tool_calls": tool_calls},
+        {"role": "user", "content": "next"},
+    ]
+    assert second.usage.prompt_tokens == count_prompt_tokens(server.requests[1])
+    assert (second.usage.cached_tokens, second.usage.output_tokens) == (CACHED_TOKENS, 6)
+    assert get_service_us(client) == sum(
+        compute_call_service_us(count_prompt_tokens(body), CACHED_TOKENS, body["max_tokens"])
+        for body in server.requests
+    )
+
+
+def test_recorded_service_covers_an_open_request(server: MockServer, client: Client):
+    server.token_limit = 0
+    client.submit_call("p", "c0", build_request("\u00e9" * 30_000, 4000))
+    (body,) = wait_until(lambda: server.requests)
+    highest_us = compute_call_service_us(count_prompt_tokens(body), 0, 4000)
+    assert highest_us > 4 * client.get_cluster().grant_us
+    assert get_service_us(client) >= highest_us
+
+    assert client.cancel_call("p", "c0").status == "cancelled"
+    wait_until(lambda: server.open_request_count == 0)
+    assert get_service_us(client) >= highest_us
+
+
+def test_errors_of_the_server(server: MockServer, client: Client):
+    for instruction in ("invalid", "error", "busy"):
+        client.submit_call(instruction, "c0", build_request(instruction, 2))
+    invalid = client.wait_for_call("invalid", "c0")
+    assert (invalid.status, invalid.attempt_count) == ("failed", 1)
+    assert "mock invalid" in str(invalid.error)
+    busy = client.wait_for_call("busy", "c0")
+    assert (busy.status, busy.attempt_count) == ("completed", 1)
+    failing = client.wait_for_call("error", "c0")
+    assert failing.status == "failed"
+    assert failing.attempt_count > 1
+    assert "mock error" in str(failing.error)
+
+
+@pytest.mark.parametrize("victim", ["server", "engine", "scheduler"])
+def test_stream_continues_after_a_crash(
+    server: MockServer, cluster: LocalCluster, client: Client, victim: str
+):
+    server.token_limit = 10
+    body = {"messages": [{"role": "user", "content": "count"}], "max_tokens": 30}
+    text = ""
+    for chunk in stream_chat(cluster.url, body):
+        text += get_chunk_text(chunk)
+        if text == build_text(0, 10) and server.token_limit:
+            if victim == "server":
+                server.stop()
+                wait_until(lambda: client.get_cluster().engine_count == 0)
+                server.start()
+            else:
+                os.kill(cluster.read_processes(victim)[0]["pid"], signal.SIGKILL)
+            server.token_limit = None
+    assert text == build_text(0, 30)
+    call = client.get_call("p", "c0")
+    assert (call.text, call.usage.output_tokens) == (text, 30)
+    expected_max_tokens = [30] if victim == "scheduler" else [30, 20]
+    assert call.attempt_count == len(expected_max_tokens)
+    assert [request["max_tokens"] for request in server.requests] == expected_max_tokens

@@ -1,0 +1,93 @@
+"""The adapter in front of a real llama.cpp server, with a small model on the CPU."""
+
+import subprocess
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from plas.client import Client
+from plas.cluster.children import spawn_child
+from plas.cluster.local import LocalCluster
+from plas.cluster.ports import PortReservations
+from plas.engine.adapter.attempt import compute_call_service_us
+from tests.engine.helpers import (
+    build_request,
+    get_chunk_text,
+    read_ledger,
+    stream_chat,
+    wait_until,
+)
+from tests.engine.small_model import write_small_model
+
+OUTPUT_TOKENS = 80
+
+
+class LlamaServer(ExitStack):
+    def __init__(self, directory: Path) -> None:
+        super().__init__()
+        self._port = self.enter_context(PortReservations()).allocate_port("127.0.0.1")
+        self.url = f"http://127.0.0.1:{self._port}"
+        self._log_path = directory / "llama-server.log"
+        self._model_path = directory / "model.gguf"
+        self.callback(self._model_path.unlink, missing_ok=True)
+        write_small_model(self._model_path)
+
+    def start(self) -> subprocess.Popen[bytes]:
+        command = ["llama-server", "--model", str(self._model_path), "--host", "127.0.0.1"]
+        command += ["--port", str(self._port), "--threads", "1", "--parallel", "1"]
+        process = self.enter_context(spawn_child([*command, "--ctx-size", "1024"], self._log_path))
+        self.callback(process.kill)
+        return process
+
+
+@pytest.fixture
+def server(tmp_path: Path) -> Iterator[LlamaServer]:
+    with LlamaServer(tmp_path) as server:
+        yield server
+
+
+def test_calls_run_on_llama_cpp_and_survive_its_crash(
+    server: LlamaServer, start_cluster: Callable[..., LocalCluster]
+):
+    process = server.start()
+    cluster = start_cluster(
+        "--server-url", server.url, "--server-kind=llama.cpp", "--server-concurrency=1", "--ledger"
+    )
+    with Client(cluster.url) as client:
+        question = build_request("What is the capital of France?", 12, temperature=0.0)
+        first = client.run_call("chain", "c0", question)
+        assert "Paris" in first.text
+        second = client.run_call("chain", "c1", build_request("And of Italy?", 12, parent="c0"))
+        assert second.usage.cached_tokens >= first.usage.prompt_tokens
+        assert client.get_program("chain").attained_service.service_us == sum(
+            compute_call_service_us(usage.prompt_tokens, usage.cached_tokens, usage.output_tokens)
+            for usage in (first.usage, second.usage)
+        )
+
+        oversized = client.run_call("oversized", "c0", build_request("a b " * 2000, 4))
+        assert oversized.status == "failed"
+        assert "context size" in str(oversized.error)
+
+        messages = [{"role": "user", "content": "Write a long story about a lighthouse."}]
+        body = {"messages": messages, "max_tokens": OUTPUT_TOKENS, "ignore_eos": True}
+        text = text_before_crash = ""
+        for chunk in stream_chat(cluster.url, body | {"temperature": 0}):
+            text += get_chunk_text(chunk)
+            if len(text) > 12 and not text_before_crash:
+                text_before_crash = text
+                process.kill()
+                wait_until(lambda: client.get_cluster().engine_count == 0)
+                server.start()
+        call = client.get_call("p", "c0")
+        assert (call.text, call.attempt_count) == (text, 2)
+        assert call.usage.output_tokens == OUTPUT_TOKENS
+        assert not text.removeprefix(text_before_crash).startswith(text_before_crash)
+        work_us = {
+            entry["attempt"]: entry["service_us"]
+            for entry in read_ledger(cluster)
+            if entry["program_id"] == "p"
+        }
+        assert work_us.keys() == {1, 2}
+        assert client.get_program("p").attained_service.service_us >= sum(work_us.values())
