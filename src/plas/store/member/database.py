@@ -28,6 +28,10 @@ SELECT pg_is_in_recovery(), current_setting('primary_conninfo'),
     EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
             AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'))
 """
+_SLOT_STATEMENT = """
+SELECT pg_create_physical_replication_slot('{0}', immediately_reserve => true)
+WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '{0}')
+"""
 
 
 class Promotion(msgspec.Struct):
@@ -121,6 +125,13 @@ class Database:
         return DatabaseStatus(
             "copying" if is_copying else "unavailable", system_id, promoted_at=self._promoted_at
         )
+
+    async def create_slots(self) -> None:
+        """Create the peers' replication slots, which Patroni does only 2 s after a promotion."""
+        with suppress(psycopg.Error):
+            async with await self._connect(self._context.member) as connection:
+                for peer in self._context.peers:
+                    await connection.execute(_SLOT_STATEMENT.format(peer.name.replace("-", "_")))
 
     async def can_connect(self, member: StoreMemberSettings) -> bool:
         try:

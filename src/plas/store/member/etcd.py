@@ -82,6 +82,8 @@ class EtcdMember:
                 )
         except TimeoutError:
             raise MemberError(f"{sponsor} did not add this member to its etcd cluster") from None
+        # A sponsor that restarts would take a remaining request for a new one.
+        self.status.sponsor = None
 
     def _compute_founding_token(self) -> str | None:
         peers = self._peers.get_statuses()
@@ -106,7 +108,7 @@ class EtcdMember:
             if self.status.has_quorum:
                 await self._serve_peers()
             await asyncio.sleep(CHECK_INTERVAL_S)
-        raise MemberError(f"etcd exited; see {self._context.log_directory / 'etcd.log'}")
+        raise MemberError(f"etcd exited with code {process.returncode}; see logs/etcd.log")
 
     async def _has_quorum(self) -> bool:
         try:

@@ -91,7 +91,7 @@ class Failover:
                     self._promoting_ticks = PROMOTION_TICKS
                     self._database.record_promotion(status.database.position)
                     writer.write(b"y")
-                    return
+                    return await self._database.create_slots()
                 await asyncio.sleep(TICK_S / 4)
         except OSError as error:
             logger.error("cannot record the promotion: %s", error)
