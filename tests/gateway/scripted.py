@@ -104,7 +104,8 @@ class ScriptedCluster:
         """Send a request without waiting for its response."""
         request = OpenRequest("127.0.0.1", self.port, timeout=TIMEOUT_S)
         self._stack.callback(request.close)
-        request.request(method, target, body and json.dumps(body).encode(), headers or {})
+        data = json.dumps(body).encode() if isinstance(body, dict) else body
+        request.request(method, target, data, headers or {})
         return request
 
     def fail_over(self):

@@ -58,7 +58,7 @@ class StandaloneEngine:
             self._deliver_reports()
 
     def _create_completion(self, exchange: Exchange) -> None:
-        body, call_input, renderer = decode_chat_request(exchange)
+        body, call_input, renderer = decode_chat_request(exchange.body)
         prompt = build_prompt_segments(call_input)
         prompt_tokens = count_tokens(prompt)
         if not prompt_tokens:

@@ -36,7 +36,9 @@ def build_request_error(message: str) -> HttpError:
     return HttpError(400, "invalid_request", message[:MAX_MESSAGE_LENGTH])
 
 
-def decode_json(decoder: msgspec.json.Decoder[T], data: bytes | msgspec.Raw, name: str) -> T:
+def decode_json(
+    decoder: msgspec.json.Decoder[T], data: bytes | memoryview | msgspec.Raw, name: str
+) -> T:
     try:
         return decoder.decode(data)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:

@@ -88,7 +88,7 @@ class NativeApi:
             encode_messages(body.messages), encode_tools(body.tools), body, body.parent, depends_on
         )
         submit = self._gateway.prompts.build_submit(
-            tenant, program_id, check_id(call_id, "call_id"), call
+            tenant, program_id, check_id(call_id, "call_id"), call, is_incremental=False
         )
         submit.wait = Wait.CURRENT_AND_FINAL if wait_s else Wait.NONE
         self._start(exchange, submit, wait_s, len(submit.content))

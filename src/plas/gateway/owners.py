@@ -21,6 +21,8 @@ from plas.protocol.routing import locate_program
 UNAVAILABLE_RETRY_AFTER_S = 0.5
 CLOCK_RESOLUTION_S = 0.002
 FINAL_STATUSES = frozenset(("completed", "cancelled", "failed"))
+# A wrong guess of the base also changes `body_hash`, so a resubmission can look like a reused ID.
+BASE_ERROR_CODES = ("base_unknown", "call_id_reused")
 
 logger = logging.getLogger(__name__)
 
@@ -200,7 +202,7 @@ class Owners:
     def _release_buffer(self, operation: Operation) -> None:
         self.buffered_bytes -= operation.buffered_bytes
         operation.buffered_bytes = 0
-        operation.build_full_request = None
+        operation.submit_whole_prompt = None
 
     def _check_deadlines(self, operation: Operation) -> None:
         now = self._loop.time() + CLOCK_RESOLUTION_S
@@ -263,14 +265,12 @@ class Owners:
         operation.connection = None
         if error.code == "not_owner":  # The next owner's announcement triggers the resend.
             operation.unconfirmed_since = operation.unconfirmed_since or self._loop.time()
-        elif error.code == "base_unknown" and operation.build_full_request is not None:
+        elif error.code in BASE_ERROR_CODES and (submit := operation.submit_whole_prompt):
+            self.cancel(operation)
             try:
-                request = operation.build_full_request()
+                submit()
             except HttpError as request_error:
-                self.fail(operation, request_error)
-            else:
-                request.shard = operation.request.shard
-                self._resend(operation, request)
+                operation.handle_error(request_error)
         else:
             self.fail(operation, convert_error(error, self._config.time_scale))
 

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from plas.cluster.directory import Owner
 from plas.http.exchange import HttpError
 from plas.protocol import calls
-from plas.protocol.calls import AnyReply, GetStats, Request, Submit
+from plas.protocol.calls import AnyReply, GetStats, Request
 from plas.protocol.rpc import Connection
 
 
@@ -16,8 +16,8 @@ class Operation(ABC):
     """One request to a shard, from its first send to `handle_reply` or `handle_error`."""
 
     request: Request | GetStats
-    build_full_request: Callable[[], Submit] | None = None
-    """Replaces a `Submit` whose `base_key` is unknown. It holds the client's whole body."""
+    submit_whole_prompt: Callable[[], None] | None = None
+    """Starts a replacement if `Submit.base_key` is wrong. It holds the client's whole body."""
     buffered_bytes = 0
     """The size of what is kept only for a resend."""
     send_count = 0

@@ -5,7 +5,7 @@ the last assistant message were the prompt of an earlier call, so they are only 
 bytes, into a key by which the scheduler finds that call. The gateway keeps no state for this.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 import msgspec
 import zstandard
@@ -22,7 +22,7 @@ from plas.protocol.settings import Limits
 MAX_MESSAGE_COUNT = 20_000
 COMPRESSION_LEVEL = 1
 
-EncodedMessage = bytes | msgspec.Raw
+EncodedMessage = bytes | memoryview | msgspec.Raw
 
 _message_decoder = msgspec.json.Decoder(ChatMessage)
 _json_encoder = msgspec.json.Encoder()
@@ -39,6 +39,8 @@ class CallInput(msgspec.Struct, gc=False):
     depends_on: tuple[str, ...] = ()
     has_parent_tools: bool = False
     """The parent's prompt holds `tools_message` already."""
+    separator: bytes = b","
+    """Joins `messages` for hashing, so that a span of the body can stand for several of them."""
 
 
 class PromptEncoder:
@@ -48,19 +50,10 @@ class PromptEncoder:
         self._is_private = is_private
         self._compressor = zstandard.ZstdCompressor(COMPRESSION_LEVEL)
 
-    def build_submit(self, tenant: str, program_id: str, call_id: str, call: CallInput) -> Submit:
-        """Return a request that carries all of `call.messages`."""
-        encoded_messages = _list_messages(call)
-        segments = build_segments(encoded_messages, call)
-        content = b"[%b]" % b",".join(encoded_messages)
-        submit = self._build_request(tenant, program_id, call_id, call, xxh3_64_intdigest(content))
-        self._set_content(submit, segments, content)
-        return submit
-
-    def build_incremental_submit(
-        self, tenant: str, program_id: str, call_id: str, call: CallInput
-    ) -> tuple[Submit, Callable[[], Submit] | None]:
-        """Return a request with the new messages only, and a builder of the whole one if needed."""
+    def build_submit(
+        self, tenant: str, program_id: str, call_id: str, call: CallInput, is_incremental: bool
+    ) -> Submit:
+        """If `is_incremental`, replace the messages before the last assistant message by a key."""
         encoded_messages = _list_messages(call)
         start = len(encoded_messages)
         segments = []
@@ -68,29 +61,23 @@ class PromptEncoder:
             start -= 1
             message = _decode_message(encoded_messages, start, call)
             segments.append(build_message_segment(message))
-            if message.role == "assistant":
+            if is_incremental and message.role == "assistant":
                 break
-        new_content = b",".join(encoded_messages[start:])
+        separator = call.separator
         hasher = xxh3_64()
-        base_key = 0
-        if start:
-            hasher.update(b",".join(encoded_messages[:start]))
-            base_key = hasher.intdigest()
-            hasher.update(b",")
-        hasher.update(new_content)
-        submit = self._build_request(tenant, program_id, call_id, call, hasher.intdigest())
-        submit.prompt_key, submit.base_key = hasher.intdigest(), base_key
-        self._set_content(submit, b"".join(reversed(segments)), b"[%b]" % new_content)
-        if not start:
-            return submit, None
-
-        def build_full_submit() -> Submit:
-            full_submit = msgspec.structs.replace(submit, base_key=0)
-            content = b"[%b]" % b",".join(encoded_messages)
-            self._set_content(full_submit, build_segments(encoded_messages, call), content)
-            return full_submit
-
-        return submit, build_full_submit
+        for encoded_message in encoded_messages[:start]:
+            hasher.update(encoded_message)
+            hasher.update(separator)
+        base_key = hasher.intdigest() if start else 0
+        content = separator.join(encoded_messages[start:])
+        hasher.update(content)
+        hasher.update(separator)
+        prompt_hash = hasher.intdigest()
+        submit = self._build_request(tenant, program_id, call_id, call, prompt_hash)
+        if call.parent is None:  # Otherwise the hash covers only a part of the prompt.
+            submit.prompt_key, submit.base_key = prompt_hash, base_key
+        self._set_content(submit, b"".join(reversed(segments)), b"[%b]" % content)
+        return submit
 
     def _build_request(
         self, tenant: str, program_id: str, call_id: str, call: CallInput, prompt_hash: int
@@ -143,17 +130,12 @@ def encode_tools(tools: list[Tool] | msgspec.Raw | None) -> bytes | None:
     return _json_encoder.encode({"role": TOOLS_ROLE, "content": tools})
 
 
-def build_segments(encoded_messages: Sequence[EncodedMessage], call: CallInput) -> bytes:
-    return b"".join(
-        [
-            build_message_segment(_decode_message(encoded_messages, index, call))
-            for index in range(len(encoded_messages))
-        ]
-    )
-
-
 def build_prompt_segments(call: CallInput) -> bytes:
-    return build_segments(_list_messages(call), call)
+    encoded_messages = _list_messages(call)
+    return b"".join(
+        build_message_segment(_decode_message(encoded_messages, index, call))
+        for index in range(len(encoded_messages))
+    )
 
 
 def count_prompt_tokens(call: CallInput) -> int:

@@ -121,7 +121,7 @@ def build_sampling(
     return sampling
 
 
-def decode_tools_message(tools_message: bytes | msgspec.Raw) -> list[Tool]:
+def decode_tools_message(tools_message: bytes | memoryview | msgspec.Raw) -> list[Tool]:
     return decode_json(_tools_message_decoder, tools_message, "`tools`").content
 
 

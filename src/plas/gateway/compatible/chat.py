@@ -1,12 +1,24 @@
 """`POST /v1/chat/completions`."""
 
 import time
+from contextlib import suppress
 from typing import Annotated, Generic, Literal, TypeVar
 
 import msgspec
 
-from plas.gateway.compatible.delivery import Renderer, resolve_program_id, submit_call
+from plas.gateway.compatible.delivery import (
+    CompletionRequest,
+    Renderer,
+    resolve_program_id,
+    submit_call,
+)
 from plas.gateway.compatible.errors import encode_openai_error
+from plas.gateway.compatible.history import (
+    MIN_BODY_BYTES,
+    PLACEHOLDER,
+    cut_history,
+    detect_separator,
+)
 from plas.gateway.compatible.models import DEFAULT_MODEL, ModelName
 from plas.gateway.context import Gateway
 from plas.gateway.errors import decode_json
@@ -129,20 +141,51 @@ class ChatRenderer(Renderer):
 
 
 def decode_chat_request(
-    exchange: Exchange,
+    data: bytes,
 ) -> tuple[ChatRequest[msgspec.Raw, msgspec.Raw], CallInput, ChatRenderer]:
-    body = decode_json(_request_decoder, exchange.body, "request body")
+    body = decode_json(_request_decoder, data, "request body")
     body.max_tokens = body.max_completion_tokens or body.max_tokens
-    call = CallInput(body.messages, encode_tools(body.tools), body)
+    call = CallInput(
+        body.messages, encode_tools(body.tools), body, separator=detect_separator(data)
+    )
     includes_usage = bool(body.stream_options and body.stream_options.include_usage)
     return body, call, ChatRenderer(body.model, includes_usage)
 
 
 def create_chat_completion(gateway: Gateway, exchange: Exchange) -> None:
     tenant = gateway.authenticator.get_tenant(exchange)
-    body, call, renderer = decode_chat_request(exchange)
+    data = exchange.body
+    if len(data) >= MIN_BODY_BYTES:
+        # An error can result from a wrong guess, so only the whole body's error is reported.
+        with suppress(HttpError):
+            if _submit_without_parsing_history(gateway, exchange, tenant):
+                return
+    body, call, renderer = decode_chat_request(data)
     program_id = resolve_program_id(exchange, tenant, call, body.prompt_cache_key)
-    submit_call(gateway, exchange, tenant, program_id, call, renderer, bool(body.stream))
+    request = CompletionRequest(call, renderer, bool(body.stream))
+    submit_call(gateway, exchange, tenant, program_id, request)
+
+
+def _submit_without_parsing_history(gateway: Gateway, exchange: Exchange, tenant: str) -> bool:
+    """Return whether the call was submitted."""
+    data = exchange.body
+    parts = cut_history(data, detect_separator(data))
+    if parts is None:
+        return False
+    history, remaining_data = parts
+    body, call, renderer = decode_chat_request(remaining_data)
+    if bytes(body.messages[0]) != PLACEHOLDER:
+        return False
+    call.messages = [history, *body.messages[1:]]
+    program_id = resolve_program_id(exchange, tenant, call, body.prompt_cache_key)
+
+    def decode_whole_request() -> CompletionRequest:
+        body, call, renderer = decode_chat_request(data)
+        return CompletionRequest(call, renderer, bool(body.stream))
+
+    request = CompletionRequest(call, renderer, bool(body.stream))
+    submit_call(gateway, exchange, tenant, program_id, request, decode_whole_request)
+    return True
 
 
 def _build_usage(call: Call) -> ChatUsage:

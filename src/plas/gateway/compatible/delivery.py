@@ -2,6 +2,9 @@
 
 import asyncio
 from abc import ABC, abstractmethod
+from collections.abc import Callable
+
+import msgspec
 
 from plas.gateway.context import Gateway
 from plas.gateway.identifiers import (
@@ -46,6 +49,12 @@ class Renderer(ABC):
 
     def translate_error(self, error: HttpError) -> HttpError:
         return error
+
+
+class CompletionRequest(msgspec.Struct, gc=False):
+    call: CallInput
+    renderer: Renderer
+    is_streaming: bool
 
 
 class Completion(Operation):
@@ -163,24 +172,34 @@ def submit_call(
     exchange: Exchange,
     tenant: str,
     program_id: str,
-    call: CallInput,
-    renderer: Renderer,
-    is_streaming: bool,
+    request: CompletionRequest,
+    decode_whole_request: Callable[[], CompletionRequest] | None = None,
 ) -> None:
-    operation = (StreamedCompletion if is_streaming else Completion)(gateway, exchange, renderer)
+    """`decode_whole_request` is required if `request` has messages that were not parsed."""
     given_call_id = find_header_id(exchange.headers, CALL_ID_HEADERS)
     call_id = given_call_id or generate_call_id()
-    if call.parent is None:
-        submit, operation.build_full_request = gateway.prompts.build_incremental_submit(
-            tenant, program_id, call_id, call
+    is_retry = given_call_id is None and is_sdk_retry(exchange.headers)
+    body_bytes = len(exchange.body)
+
+    def start_operation(request: CompletionRequest, is_incremental: bool) -> tuple[Operation, int]:
+        submit = gateway.prompts.build_submit(
+            tenant, program_id, call_id, request.call, is_incremental
         )
-    else:
-        submit = gateway.prompts.build_submit(tenant, program_id, call_id, call)
-    submit.wait = Wait.STREAM if is_streaming else Wait.CURRENT_AND_FINAL
-    submit.is_retry = given_call_id is None and is_sdk_retry(exchange.headers)
-    operation.buffered_bytes = len(exchange.body)
-    gateway.owners.start(operation, gateway.owners.locate(submit), submit)
-    exchange.on_disconnect = operation.handle_disconnect
+        submit.is_retry = is_retry
+        submit.wait = Wait.STREAM if request.is_streaming else Wait.CURRENT_AND_FINAL
+        operation_type = StreamedCompletion if request.is_streaming else Completion
+        operation = operation_type(gateway, exchange, request.renderer)
+        operation.buffered_bytes = body_bytes
+        gateway.owners.start(operation, gateway.owners.locate(submit), submit)
+        exchange.on_disconnect = operation.handle_disconnect
+        return operation, submit.base_key
+
+    def submit_whole_prompt() -> None:
+        start_operation(decode_whole_request() if decode_whole_request else request, False)
+
+    operation, base_key = start_operation(request, request.call.parent is None)
+    if base_key:
+        operation.submit_whole_prompt = submit_whole_prompt
 
 
 def _build_divergence_error() -> HttpError:

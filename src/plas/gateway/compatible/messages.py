@@ -4,7 +4,12 @@ from typing import Literal
 
 import msgspec
 
-from plas.gateway.compatible.delivery import Renderer, resolve_program_id, submit_call
+from plas.gateway.compatible.delivery import (
+    CompletionRequest,
+    Renderer,
+    resolve_program_id,
+    submit_call,
+)
 from plas.gateway.compatible.errors import encode_anthropic_error
 from plas.gateway.compatible.messages_request import MessagesRequest, translate_request
 from plas.gateway.context import Gateway
@@ -118,7 +123,8 @@ def create_message(gateway: Gateway, exchange: Exchange) -> None:
     call = translate_request(body)
     program_id = resolve_program_id(exchange, tenant, call, None)
     renderer = MessageRenderer(body.model)
-    submit_call(gateway, exchange, tenant, program_id, call, renderer, bool(body.stream))
+    request = CompletionRequest(call, renderer, bool(body.stream))
+    submit_call(gateway, exchange, tenant, program_id, request)
 
 
 def count_message_tokens(gateway: Gateway, exchange: Exchange) -> None:

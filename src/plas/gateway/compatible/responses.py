@@ -5,7 +5,12 @@ from typing import Literal
 
 import msgspec
 
-from plas.gateway.compatible.delivery import Renderer, resolve_program_id, submit_call
+from plas.gateway.compatible.delivery import (
+    CompletionRequest,
+    Renderer,
+    resolve_program_id,
+    submit_call,
+)
 from plas.gateway.compatible.responses_request import (
     FunctionChoice,
     ResponseId,
@@ -207,4 +212,5 @@ def create_response(gateway: Gateway, exchange: Exchange) -> None:
                 f"but a header names program {program_id!r}"
             )
     renderer = ResponseRenderer(body, program_id, preamble_hash)
-    submit_call(gateway, exchange, tenant, program_id, call, renderer, bool(body.stream))
+    request = CompletionRequest(call, renderer, bool(body.stream))
+    submit_call(gateway, exchange, tenant, program_id, request)
