@@ -45,6 +45,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         ("--workers", parse_positive_int, 2, "client processes"),
         *((option, parse_positive_int, count, "processes") for option, count in UP_OPTIONS.items()),
         ("--shards", parse_positive_int, None, "shards (default: one per scheduler)"),
+        ("--retention-s", parse_positive_float, None, "as for `plas up` (default: unlimited)"),
         ("--seed", parse_non_negative_int, 1, "seed of the programs"),
     ):
         suffix = "" if default is None else " (default: %(default)s)"
@@ -89,10 +90,11 @@ def run(arguments: argparse.Namespace) -> int:
         "--time-scale": arguments.time_scale,
         "--store": arguments.store,
         "--shards": shard_count,
+        "--retention-s": arguments.retention_s,
         **{option: getattr(arguments, option[2:].replace("-", "_")) for option in UP_OPTIONS},
     }
     with tempfile.TemporaryDirectory(prefix="plas-bench-") as temporary_dir:
-        up_arguments = [f"{option}={value}" for option, value in up_options.items()]
+        up_arguments = [f"{option}={value}" for option, value in up_options.items() if value]
         with LocalCluster(arguments.data_dir or temporary_dir, *up_arguments) as cluster:
             urls = [f"http://{entry['address']}" for entry in cluster.read_processes("gateway")]
             target = probe_target(msgspec.structs.replace(target, urls=urls))

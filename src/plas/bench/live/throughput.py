@@ -5,6 +5,7 @@ import time
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 from tqdm import tqdm
 
 from plas.bench.live.resources import ResourceUsage, measure_roles
@@ -52,6 +53,8 @@ class ThroughputResult(msgspec.Struct):
     refusal_count: int
     calls_per_s: float
     added_latency_ms: dict[str, float]
+    mean_policy_queue_ms: float
+    """Over the whole run. It is not part of the added latency."""
     roles: dict[str, RoleResult]
     cluster_cpu_us_per_call: float
     cluster_peak_memory_bytes: int
@@ -103,6 +106,7 @@ def run_throughput(cluster: LocalCluster, target: Target, load: Load) -> Through
             for _, update in pool.receive_updates():
                 total.completed_s += update.completed_s
                 total.added_latency_s += update.added_latency_s
+                total.policy_queue_s += update.policy_queue_s
                 total.refusal_count += update.refusal_count
                 elapsed_s = time.time() - started_at
                 bar.update(min(round(elapsed_s), round(end_s)) - bar.n)
@@ -122,9 +126,9 @@ def _summarize_run(
 ) -> ThroughputResult:
     order = np.argsort(total.completed_s)
     completed_s = np.asarray(total.completed_s)[order]
-    latencies_ms = np.asarray(total.added_latency_s)[order] * 1000
+    latencies_ms: NDArray[np.float64] = np.asarray(total.added_latency_s)[order] * 1000
 
-    def select_latencies(first: _Sample, last: _Sample) -> np.ndarray:
+    def select_latencies(first: _Sample, last: _Sample) -> NDArray[np.float64]:
         start, stop = np.searchsorted(completed_s, [first.elapsed_s, last.elapsed_s]).tolist()
         return latencies_ms[int(start) : int(stop)]
 
@@ -156,6 +160,7 @@ def _summarize_run(
         total.refusal_count,
         call_count / duration_s,
         {name: float(np.percentile(measured_ms, rank)) for name, rank in ranks.items()},
+        total.policy_queue_s / len(completed_s) * 1000,
         roles,
         sum(result.cpu_us_per_call for result in cluster_roles),
         sum(result.peak_memory_bytes for result in cluster_roles),
@@ -180,6 +185,7 @@ def format_throughput(result: ThroughputResult) -> str:
     latencies = ", ".join(f"{name} {ms:.1f} ms" for name, ms in result.added_latency_ms.items())
     lines = [
         format_table(rows),
+        f"mean time in the policy's queue {result.mean_policy_queue_ms:.1f} ms",
         f"{result.call_count} calls measured, all answers correct, {result.refusal_count} refusals",
         f"{result.calls_per_s:.0f} calls/s of {result.load.calls_per_s:g} offered, "
         f"{result.load.program_count} live programs",

@@ -34,6 +34,8 @@ class ThroughputUpdate(msgspec.Struct):
     completed_s: "array[float]" = msgspec.field(default_factory=lambda: array("d"))
     """Wall time since the start."""
     added_latency_s: "array[float]" = msgspec.field(default_factory=lambda: array("d"))
+    policy_queue_s: float = 0.0
+    """The wall time that those calls spent in the policy's queue, in total."""
     refusal_count: int = 0
 
 
@@ -88,6 +90,7 @@ class ThroughputWorker:
         now = time.monotonic()
         assert timing is not None, "a plas gateway reports the timing of each call"
         modelled_s = (timing.shard_queue_s + timing.engine_s) / self._job.time_scale
+        self._update.policy_queue_s += timing.shard_queue_s / self._job.time_scale
         self._update.completed_s.append(now - self._started_at)
         self._update.added_latency_s.append(now - sent_at - modelled_s)
         return now
