@@ -19,6 +19,8 @@ COMMANDS = (
     "workload",
     "replay",
     "simulate",
+    "sweep",
+    "compare",
     "bench",
     "peers",
     "chaos",

@@ -13,6 +13,7 @@ from plas.bench.workload import scan_workload
 from plas.cli import options
 from plas.cluster.config import ConfigError
 from plas.protocol.routing import choose_shard_count
+from plas.scheduler.policies.registry import check_policy_settings
 
 
 def _parse_speeds(text: str) -> tuple[float, ...]:
@@ -49,6 +50,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     policy = options.build_policy_settings(arguments)
+    check_policy_settings(policy)
     if arguments.file.exists() and not arguments.file.is_file():
         raise ConfigError(f"{arguments.file} is read more than once, so it must be a regular file")
     summary = scan_workload(arguments.file)

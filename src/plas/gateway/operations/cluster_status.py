@@ -43,7 +43,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     time_scale: float
     promotion_threshold_s: float
     progress_bound_s: float
-    worst_case_bound_s: float
+    worst_case_bound_s: float | None
     grant_us: int
     cell_count: int
     shard_count: int

@@ -2,15 +2,48 @@
 
 from collections.abc import Callable
 
+import msgspec
+
+from plas.cluster.config import ConfigError
+from plas.engine.policies.fcfs import read_parameters
+from plas.engine.policies.registry import ENGINE_POLICIES
 from plas.protocol.settings import Limits, PolicySettings
+from plas.scheduler.policies.baselines import autellix, fcfs, fcfs_admission, thunderagent
 from plas.scheduler.policies.interface import Dispatcher, Policy
 from plas.scheduler.policies.plas import PlasPolicy
 
-_POLICIES: dict[str, Callable[[PolicySettings, Limits, Dispatcher], Policy]] = {
-    "plas": PlasPolicy,
+PolicyFactory = Callable[[PolicySettings, Limits, Dispatcher], Policy]
+
+# Each policy, and the structs of the parameters that it reads in the scheduler.
+_POLICIES: dict[str, tuple[PolicyFactory, *tuple[type[msgspec.Struct], ...]]] = {
+    "plas": (PlasPolicy,),
+    "fcfs": (fcfs.CacheAwarePolicy, fcfs.CacheAwareParameters),
+    "fcfs-admission": (fcfs_admission.StickyAdmissionPolicy, fcfs_admission.AdmissionParameters),
+    "autellix": (autellix.PinnedRoutingPolicy, autellix.PinnedRoutingParameters),
+    "thunderagent": (thunderagent.ThunderAgentPolicy, thunderagent.ThunderAgentParameters),
+    "thunderagent-merged": (thunderagent.MergedThunderAgentPolicy, thunderagent.MergedParameters),
 }
 POLICY_NAMES = tuple(_POLICIES)
 
 
 def create_policy(settings: PolicySettings, limits: Limits, dispatcher: Dispatcher) -> Policy:
-    return _POLICIES[settings.name](settings, limits, dispatcher)
+    return _POLICIES[settings.name][0](settings, limits, dispatcher)
+
+
+def check_policy_settings(settings: PolicySettings) -> None:
+    """Raise `ConfigError` for an unknown policy, an unknown parameter or an invalid value."""
+    name = settings.name
+    if name not in _POLICIES:
+        raise ConfigError(f"unknown policy {name!r}; the policies are {', '.join(POLICY_NAMES)}")
+    known_names: set[str] = set()
+    for parameters_type in (*_POLICIES[name][1:], ENGINE_POLICIES[name].parameters_type):
+        known_names.update(parameters_type.__struct_fields__)
+        try:
+            read_parameters(settings, parameters_type)
+        except msgspec.ValidationError as error:
+            raise ConfigError(f"invalid parameter of policy {name!r}: {error}") from error
+    if unknown_names := settings.parameters.keys() - known_names:
+        raise ConfigError(
+            f"policy {name!r} has no parameter {min(unknown_names)!r}; "
+            f"its parameters are {', '.join(sorted(known_names))}"
+        )

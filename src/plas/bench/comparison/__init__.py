@@ -1,0 +1,1 @@
+"""Compares the JSON reports of several runs."""

@@ -1,0 +1,45 @@
+"""Runs many simulations, one per core."""
+
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor, as_completed
+from pathlib import Path
+
+import msgspec
+from xxhash import xxh3_64_hexdigest
+
+from plas.bench.report import build_report, write_report
+from plas.bench.simulator.fleet import PROCESS_CONTEXT, describe_simulation, simulate_fleet
+from plas.bench.simulator.settings import SimulationSettings, WorkloadSource
+from plas.bench.workload import WorkloadMetadata
+
+
+class SweepJob(msgspec.Struct, frozen=True):
+    source: WorkloadSource
+    metadata: WorkloadMetadata
+    settings: SimulationSettings
+
+    def build_file_name(self) -> str:
+        """Equal jobs have equal names, so a repeated sweep replaces its reports."""
+        digest = xxh3_64_hexdigest(msgspec.json.encode([self.metadata, self.settings]))
+        return f"{self.settings.policy.name}-{digest}.json"
+
+
+def _run_job(job: SweepJob, output_directory: Path) -> Path:
+    result = simulate_fleet(job.source, job.settings)
+    path = output_directory / job.build_file_name()
+    details = describe_simulation(job.settings, result) | {"workload": job.metadata}
+    write_report(path, build_report(result.outcomes, job.settings.scoring), details)
+    return path
+
+
+def run_sweep(
+    jobs: Sequence[SweepJob], output_directory: Path, worker_count: int
+) -> Iterator[Path]:
+    """Yield the path of each job's JSON report as soon as it is written."""
+    with ProcessPoolExecutor(min(worker_count, len(jobs)), PROCESS_CONTEXT) as executor:
+        futures = [executor.submit(_run_job, job, output_directory) for job in jobs]
+        try:
+            for future in as_completed(futures):
+                yield future.result()
+        finally:
+            executor.shutdown(cancel_futures=True)

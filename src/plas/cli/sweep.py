@@ -1,0 +1,126 @@
+"""Simulate every combination of workloads, policies, parameters, seeds and loads."""
+
+import argparse
+import os
+from collections.abc import Iterator
+from itertools import product
+from pathlib import Path
+
+import msgspec
+from tqdm import tqdm
+
+from plas.bench.comparison.runs import read_comparison
+from plas.bench.comparison.table import format_comparison
+from plas.bench.scenarios.catalog import SCENARIOS
+from plas.bench.scenarios.generator import REFERENCE_LOAD, GeneratedWorkload
+from plas.bench.simulator.settings import SimulationSettings, WorkloadSource
+from plas.bench.simulator.sweep import SweepJob, run_sweep
+from plas.bench.workload import WorkloadMetadata, scan_workload
+from plas.cli import options
+from plas.cluster.config import ConfigError
+from plas.engine.cost_model import ENGINE_PRESETS
+from plas.protocol.routing import choose_shard_count
+from plas.protocol.settings import PolicySettings
+from plas.scheduler.policies.registry import POLICY_NAMES, check_policy_settings
+
+
+def _parse_policy_grid(text: str) -> list[tuple[str, dict[str, float | str]]]:
+    name, *assignments = text.split(":")
+    axes = []
+    for assignment in assignments:
+        parameter, _, values = assignment.partition("=")
+        axes.append([options.parse_parameter(f"{parameter}={item}") for item in values.split(",")])
+    return [(name, dict(combination)) for combination in product(*axes)]
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "workloads", nargs="+", metavar="WORKLOAD", help="the name of a scenario, or a file"
+    )
+    parser.add_argument(
+        "--output-dir", type=Path, required=True, metavar="DIR", help="gets one JSON report per run"
+    )
+    parser.add_argument(
+        "--policies",
+        type=_parse_policy_grid,
+        nargs="+",
+        default=list(map(_parse_policy_grid, POLICY_NAMES)),
+        metavar="NAME[:PARAMETER=X,Y...]",
+        help="for example fcfs:token_budget=256,512:max_num_seqs=32,64 (default: every policy)",
+    )
+    parser.add_argument(
+        "--engine-presets", nargs="+", choices=list(ENGINE_PRESETS), default=["small-cache"]
+    )
+    parse_float, parse_int = options.parse_positive_float, options.parse_positive_int
+    for option, parse, default, description in (
+        ("--seeds", options.parse_non_negative_int, 0, "seeds of the scenarios"),
+        ("--loads", parse_float, REFERENCE_LOAD, "loads of the scenarios"),
+        ("--promotion-thresholds-s", parse_float, PolicySettings().promotion_threshold_s, "waits"),
+    ):
+        text = f"{description} (default: {default:g})"
+        parser.add_argument(
+            option, type=parse, nargs="+", default=[default], metavar="X", help=text
+        )
+    for option, parse, description in (
+        ("--engines", parse_int, f"number of engines (default: {options.DEFAULT_ENGINE_COUNT})"),
+        ("--periods", parse_float, "duration of a scenario in periods (default: 4)"),
+        ("--workers", parse_int, "simulations to run in parallel (default: one per core)"),
+    ):
+        parser.add_argument(option, type=parse, metavar="N", help=description)
+    parser.add_argument(
+        "--drop-refused", action="store_true", help="refused programs leave instead of retrying"
+    )
+
+
+def _iterate_sources(
+    arguments: argparse.Namespace,
+) -> Iterator[tuple[WorkloadSource, WorkloadMetadata]]:
+    engine_count = arguments.engines or options.DEFAULT_ENGINE_COUNT
+    for name in arguments.workloads:
+        if name in SCENARIOS:
+            duration_s = arguments.periods and arguments.periods * SCENARIOS[name].period_s
+            for seed, load in product(arguments.seeds, arguments.loads):
+                workload = GeneratedWorkload(name, engine_count, load, seed, duration_s=duration_s)
+                yield workload, workload.metadata
+        elif (path := Path(name)).is_file():
+            metadata = scan_workload(path).metadata
+            yield path, msgspec.structs.replace(metadata, scenario=metadata.scenario or name)
+        else:
+            raise ConfigError(f"{name!r} is neither a file nor one of {', '.join(SCENARIOS)}")
+
+
+def _build_jobs(arguments: argparse.Namespace) -> Iterator[SweepJob]:
+    policies = [
+        PolicySettings(name=name, promotion_threshold_s=threshold_s, parameters=parameters)
+        for grid in arguments.policies
+        for (name, parameters), threshold_s in product(grid, arguments.promotion_thresholds_s)
+    ]
+    for policy in policies:
+        check_policy_settings(policy)
+    for (source, metadata), preset, policy in product(
+        _iterate_sources(arguments), arguments.engine_presets, policies
+    ):
+        engine_count = arguments.engines or metadata.engine_count or options.DEFAULT_ENGINE_COUNT
+        settings = SimulationSettings(
+            engine_count=engine_count,
+            engine_preset=preset,
+            engine_speeds=metadata.engine_speeds,
+            shard_count=choose_shard_count(engine_count),
+            policy=policy,
+            scoring=metadata.scoring,
+            drops_refused=arguments.drop_refused,
+            stops_when_scored=True,
+        )
+        yield SweepJob(source, metadata, settings)
+
+
+def run(arguments: argparse.Namespace) -> int:
+    jobs = list({job.build_file_name(): job for job in _build_jobs(arguments)}.values())
+    try:
+        options.parse_output_path(str(arguments.output_dir / jobs[0].build_file_name()))
+    except argparse.ArgumentTypeError as error:
+        raise ConfigError(f"--output-dir: {error}") from error
+    reports = run_sweep(jobs, arguments.output_dir, arguments.workers or os.cpu_count() or 1)
+    paths = list(tqdm(reports, total=len(jobs), unit=" runs", disable=None, leave=False))
+    print(format_comparison(read_comparison(paths)))
+    return 0

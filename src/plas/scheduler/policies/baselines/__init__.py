@@ -1,0 +1,1 @@
+"""Published policies, reimplemented for comparison on the same engines."""
