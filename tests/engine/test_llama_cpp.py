@@ -1,5 +1,6 @@
 """The adapter in front of a real llama.cpp server, with a small model on the CPU."""
 
+import shutil
 import subprocess
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
@@ -22,6 +23,8 @@ from tests.engine.helpers import (
 from tests.engine.small_model import write_small_model
 
 OUTPUT_TOKENS = 80
+
+pytestmark = pytest.mark.skipif(not shutil.which("llama-server"), reason="needs llama.cpp on PATH")
 
 
 class LlamaServer(ExitStack):

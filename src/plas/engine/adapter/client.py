@@ -16,10 +16,18 @@ READ_TIMEOUT_S = 600.0
 """Catches a server that answers probes but never a request. A prefill on a CPU takes minutes."""
 BUSY_RETRY_INTERVAL_S = 1.0
 BUSY_STATUSES = (429, 503)
+MAX_BUSY_RESPONSE_COUNT = 30
 INVALID_REQUEST_STATUSES = (400, 413, 422)
 MAX_EVENT_BYTES = 1 << 22
 MAX_ERROR_CHARACTERS = 500
 
+_RESPONSE_ERRORS = (
+    aiohttp.ClientError,
+    aiohttp.http.HttpProcessingError,
+    msgspec.DecodeError,
+    TimeoutError,
+    UnicodeError,
+)
 _chunk_decoder = msgspec.json.Decoder(Chunk)
 
 
@@ -74,7 +82,7 @@ class ServerClient:
                 if response.status != 200:
                     raise ServerError(await _describe_response(response))
                 models = msgspec.json.decode(await response.read(), type=ModelList).data
-        except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+        except _RESPONSE_ERRORS as error:
             raise ServerError(f"{type(error).__name__}: {error}") from error
         for model in models:
             if model_id in (None, model.id):
@@ -85,11 +93,15 @@ class ServerClient:
         self, body: dict[str, Any], on_chunk: Callable[[Chunk], None]
     ) -> None:
         """Return at the end of the stream. Raises `InvalidRequestError` or `ServerError`."""
+        encoded_body = msgspec.json.encode(body)
         try:
-            while not await self._try_completion(msgspec.json.encode(body), on_chunk):
+            for _ in range(MAX_BUSY_RESPONSE_COUNT):
+                if await self._try_completion(encoded_body, on_chunk):
+                    return
                 await asyncio.sleep(BUSY_RETRY_INTERVAL_S)
-        except (aiohttp.ClientError, aiohttp.http.HttpProcessingError, ValueError) as error:
+        except _RESPONSE_ERRORS as error:
             raise ServerError(f"{type(error).__name__}: {error}") from error
+        raise ServerError(f"the server was busy for {MAX_BUSY_RESPONSE_COUNT} requests")
 
     async def _try_completion(self, body: bytes, on_chunk: Callable[[Chunk], None]) -> bool:
         """Return False if the server was busy, and so did no work."""

@@ -88,7 +88,7 @@ class ServerDriver:
             await asyncio.sleep(PROBE_INTERVAL_S)
 
     async def _wait_until_down(self) -> str:
-        """Return the cause. A busy server can be slow to answer, so one timeout is tolerated."""
+        """Return the cause. A busy server can be slow to answer, so timeouts must repeat."""
         timeout_count = 0
         while True:
             await asyncio.sleep(PROBE_INTERVAL_S)

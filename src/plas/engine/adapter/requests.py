@@ -15,10 +15,9 @@ ServerKind = Literal["vllm", "sglang", "llama.cpp", "generic"]
 # around each message. The JSON punctuation of the messages is counted on top of these.
 TEMPLATE_TOKENS = 2048
 MESSAGE_TEMPLATE_TOKENS = 32
-# Some templates print tool definitions and arguments as indented JSON.
-TEMPLATE_JSON_INDENT = 4
-
-RENDERED_FIELDS = ("messages", "tools", "response_format", "chat_template_kwargs")
+# A template can print JSON with indentation and with escapes for non-ASCII characters.
+RENDERED_JSON_RATIO = 3
+RENDERED_OPTIONS = ("tools", "response_format", "chat_template_kwargs")
 
 _messages_decoder = msgspec.json.Decoder(list[ChatMessage])
 
@@ -55,12 +54,12 @@ def bound_prompt_tokens(body: dict[str, Any], context_tokens: int) -> int:
             part.get("type") != "text" for part in message.content
         ):
             return context_tokens
-    rendered_fields = [body.get(name) for name in RENDERED_FIELDS]
-    rendered_json = msgspec.json.format(
-        msgspec.json.encode(rendered_fields), indent=TEMPLATE_JSON_INDENT
-    )
+    json_values = [body.get(name) for name in RENDERED_OPTIONS]
+    json_values += [message.tool_calls for message in messages if message.tool_calls]
+    text_bytes = len(msgspec.json.encode(messages))
+    text_bytes += RENDERED_JSON_RATIO * len(msgspec.json.encode(json_values))
     template_tokens = TEMPLATE_TOKENS + MESSAGE_TEMPLATE_TOKENS * len(messages)
-    return min(context_tokens, len(rendered_json) + template_tokens)
+    return min(context_tokens, text_bytes + template_tokens)
 
 
 class RequestBuilder(msgspec.Struct, frozen=True):

@@ -1,0 +1,76 @@
+"""The parts of the peer benchmarks that need no peer router."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from plas.bench.peers.conversations import generate_conversations
+from plas.bench.peers.cpu import Measurement, format_measurements, measure_cpu
+from plas.bench.peers.deployment import Fleet, deploy_peer
+from plas.bench.peers.routers import RouterSettings, build_router_command
+from plas.bench.workload import validate_calls, write_workload
+from plas.cluster.config import ConfigError
+from plas.engine.cost_model import STEP_OVERHEAD_S, compute_prefill_us
+
+MISSING_ROUTER = RouterSettings("sglang-router", "/nonexistent/python")
+FLEET = Fleet(2, "small-cache", 50.0, 1)
+
+
+@pytest.mark.parametrize("prompt_tokens", [701, 2000, 60_000, 250_000])
+def test_conversations_have_the_requested_mean_prompt(prompt_tokens: int):
+    program = next(generate_conversations(prompt_tokens, 10.0, 1.0, seed=0))
+    validate_calls(program)
+    context_tokens = sum(part.tokens for part in program.prefix)
+    prompt_sizes = []
+    for call in program.calls:
+        prompt_sizes.append(context_tokens + call.new_tokens)
+        context_tokens += call.new_tokens + call.output_tokens
+    assert sum(prompt_sizes) / len(prompt_sizes) == prompt_tokens
+
+
+def test_vllm_router_gets_the_cost_model_in_wall_time():
+    command = build_router_command(
+        RouterSettings("vllm-router", "python"), ["http://127.0.0.1:1"], 2, 3, 1_000_000, 4.0
+    )
+    assert command[command.index("--host") + 1] == "127.0.0.1"
+    scheduling = json.loads(command[command.index("--program-scheduling-config-json") + 1])
+    model = scheduling["prefill_cost_model"]
+    predicted_s = (
+        model["intercept_seconds"]
+        + model["linear_seconds_per_1k_tokens"] * 40
+        + model["quadratic_seconds_per_1k_tokens_squared"] * 40**2
+    )
+    assert predicted_s * 4 == pytest.approx(STEP_OVERHEAD_S + compute_prefill_us(0, 40_000) / 1e6)
+    assert scheduling["metrics_interval_seconds"] == 0.25
+
+
+def test_missing_router_is_named(tmp_path: Path):
+    with (
+        pytest.raises(ConfigError, match=r"sglang-router did not start.*/nonexistent/python"),
+        deploy_peer(MISSING_ROUTER, FLEET, tmp_path),
+    ):
+        pass
+
+
+def test_cpu_of_plas_is_measured_by_role(tmp_path: Path):
+    path = tmp_path / "small.jsonl"
+    summary = write_workload(path, generate_conversations(2000, 2.0, 20.0, seed=0))
+    measurement = measure_cpu(path, "chat", MISSING_ROUTER, FLEET, worker_count=1)
+    assert measurement.call_count == summary.call_count
+    assert measurement.cpu_us_per_call.keys() == {"gateway", "scheduler", "engine", "store"}
+
+
+def test_ratio_leaves_out_the_store_and_matches_the_streaming_mode():
+    plas_us = {"gateway": 100.0, "scheduler": 50.0, "store": 999.0, "engine": 999.0}
+    table = format_measurements(
+        [
+            Measurement("w", "peer", 1, 1.0, {"router": 300.0, "engine": 999.0}),
+            Measurement("w", "peer-stream", 1, 1.0, {"router": 600.0}),
+            Measurement("w", "native", 1, 1.0, plas_us),
+            Measurement("w", "chat-stream", 1, 1.0, plas_us),
+        ]
+    )
+    *_, native_row, stream_row = table.splitlines()
+    assert "0.50" in native_row
+    assert "0.25" in stream_row
