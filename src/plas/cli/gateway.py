@@ -16,6 +16,7 @@ from plas.cluster.config import ClusterConfig, ConfigError, load_config
 from plas.gateway.server import build_gateway, listen, serve
 
 DEFAULT_ADDRESS = "127.0.0.1:8000"
+HEAP_PRIMING_BYTES = 30 * 1024 * 1024
 
 logger = logging.getLogger(__name__)
 
@@ -52,4 +53,7 @@ async def _run_gateway(config: ClusterConfig, arguments: argparse.Namespace) -> 
     # Requests are freed by reference counting, so frequent collections would find nothing.
     gc.freeze()
     gc.set_threshold(50_000, 20, 20)
+    # Freeing one large block makes glibc keep twice that much free heap. Otherwise it returns the
+    # memory of each long prompt to the kernel, and the page faults double the cost of the next.
+    bytes(HEAP_PRIMING_BYTES)
     await serve(gateway, drain_requested)

@@ -5,7 +5,7 @@ scheduler verifies: it knows the hash of the span only if the span is exactly th
 earlier call, and those were parsed then. Otherwise the gateway parses the whole body.
 """
 
-MIN_BODY_BYTES = 16 * 1024
+MIN_BODY_BYTES = 32 * 1024
 """Below this, the search saves nothing."""
 PLACEHOLDER = b"0"
 
