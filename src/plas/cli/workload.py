@@ -2,21 +2,31 @@
 
 import argparse
 import sys
+from collections import Counter
 from collections.abc import Iterable
+from pathlib import Path
 
+import numpy as np
 from tqdm import tqdm
 
 from plas.bench.report_text import format_table
 from plas.bench.scenarios.catalog import SCENARIOS
 from plas.bench.scenarios.generator import REFERENCE_LOAD, GeneratedWorkload
-from plas.bench.workload import WorkloadMetadata, WorkloadProgram, write_workload
+from plas.bench.traces.arrivals import assign_arrivals, convert_traces, repeat_conversations
+from plas.bench.traces.conversion import Adjustment, ImportLimits
+from plas.bench.traces.reader import read_traces
+from plas.bench.workload import ScoringWindow, WorkloadMetadata, WorkloadProgram, write_workload
 from plas.cli.options import (
     DEFAULT_ENGINE_COUNT,
+    parse_non_negative_float,
     parse_non_negative_int,
     parse_output_path,
     parse_positive_float,
     parse_positive_int,
 )
+from plas.cluster.config import ConfigError
+
+MIN_CONTEXT_TOKENS = 1000
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -28,15 +38,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         epilog="scenarios:\n" + format_table(scenarios),
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
+    _add_generate_arguments(generate)
+    _add_import_arguments(actions.add_parser("import", help="import Claude Code traces"))
+
+
+def _add_generate_arguments(generate: argparse.ArgumentParser) -> None:
     generate.add_argument("scenario", choices=list(SCENARIOS), metavar="NAME")
     _add_common_arguments(generate)
-    generate.add_argument(
-        "--engines",
-        type=parse_positive_int,
-        default=DEFAULT_ENGINE_COUNT,
-        metavar="N",
-        help="number of engines that the load refers to (default: %(default)s)",
-    )
     generate.add_argument(
         "--load",
         type=parse_positive_float,
@@ -59,7 +67,48 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     generate.add_argument("--steady", action="store_true", help="keep the arrival rate at its mean")
 
 
+def _add_import_arguments(parser: argparse.ArgumentParser) -> None:
+    limits = ImportLimits()
+    parser.add_argument(
+        "traces", type=Path, nargs="+", metavar="PATH", help="a trace, a tar archive or a directory"
+    )
+    _add_common_arguments(parser)
+    parser.add_argument(
+        "--load",
+        type=parse_positive_float,
+        help="repeat the conversations until they offer this load (default: use each once)",
+    )
+    parser.add_argument(
+        "--duration-s",
+        type=parse_positive_float,
+        default=2400.0,
+        metavar="S",
+        help="spread the arrivals over this time (default: %(default)s)",
+    )
+    parser.add_argument(
+        "--max-delay-s",
+        type=parse_non_negative_float,
+        default=limits.max_delay_s,
+        metavar="S",
+        help="clip longer pauses (default: %(default)s)",
+    )
+    parser.add_argument(
+        "--max-context-tokens",
+        type=parse_positive_int,
+        default=limits.max_context_tokens,
+        metavar="N",
+        help="scale down the prompts of conversations that exceed this (default: %(default)s)",
+    )
+
+
 def _add_common_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--engines",
+        type=parse_positive_int,
+        default=DEFAULT_ENGINE_COUNT,
+        metavar="N",
+        help="number of engines that the load refers to (default: %(default)s)",
+    )
     parser.add_argument(
         "-o",
         "--output",
@@ -77,7 +126,7 @@ def _add_common_arguments(parser: argparse.ArgumentParser) -> None:
 def _write_programs(
     arguments: argparse.Namespace,
     programs: Iterable[WorkloadProgram],
-    metadata: WorkloadMetadata | None,
+    metadata: WorkloadMetadata,
 ) -> None:
     with tqdm(programs, unit=" programs", disable=None, leave=False) as progress:
         summary = write_workload(arguments.output, progress, metadata)
@@ -102,6 +151,33 @@ def _generate_workload(arguments: argparse.Namespace) -> None:
     _write_programs(arguments, workload.generate_programs(), workload.metadata)
 
 
+def _import_traces(arguments: argparse.Namespace) -> None:
+    if arguments.max_context_tokens < MIN_CONTEXT_TOKENS:
+        raise ConfigError(f"--max-context-tokens must be at least {MIN_CONTEXT_TOKENS}")
+    limits = ImportLimits(arguments.max_context_tokens, arguments.max_delay_s)
+    counts: Counter[Adjustment] = Counter()
+    with tqdm(read_traces(arguments.traces), unit=" traces", disable=None, leave=False) as traces:
+        originals = convert_traces(traces, limits, counts)
+    print(f"read {len(originals):,} conversations", file=sys.stderr)
+    for adjustment in Adjustment:
+        if counts[adjustment]:
+            print(f"{counts[adjustment]:>8,} {adjustment.value}", file=sys.stderr)
+    rng = np.random.default_rng(arguments.seed)
+    load, duration_s = arguments.load, arguments.duration_s
+    conversations = (
+        repeat_conversations(originals, load * arguments.engines * duration_s, rng)
+        if load
+        else originals
+    )
+    # Under a chosen load, the first quarter fills the caches.
+    scoring = ScoringWindow(duration_s / 4, duration_s) if load else ScoringWindow()
+    metadata = WorkloadMetadata("claude-code", arguments.seed, load, arguments.engines, (), scoring)
+    _write_programs(arguments, assign_arrivals(conversations, duration_s, rng), metadata)
+
+
 def run(arguments: argparse.Namespace) -> int:
-    _generate_workload(arguments)
+    if arguments.action == "generate":
+        _generate_workload(arguments)
+    else:
+        _import_traces(arguments)
     return 0

@@ -1,0 +1,1 @@
+"""Imports recorded Claude Code conversations as a workload."""
