@@ -1,0 +1,1 @@
+"""Runs a fleet on many machines, loads it and checks it. docs/scaling.md has the procedure."""

@@ -1,0 +1,94 @@
+"""Assigns the machines of a host list to cells and roles."""
+
+import hmac
+import os
+from pathlib import Path
+
+import httpx
+import msgspec
+
+from plas.cluster.config import AuthSettings, CellSettings, ClusterConfig
+from plas.protocol.routing import choose_shard_count
+
+STORE_PORT, FILE_PORT, FIRST_SCHEDULER_PORT, FIRST_GATEWAY_PORT = 7000, 7001, 7100, 7200
+TENANT = "benchmark"
+
+
+def derive_key(purpose: str) -> str:
+    """Every machine derives the same credentials from $PLAS_FLEET_SECRET."""
+    return hmac.new(
+        os.environ["PLAS_FLEET_SECRET"].encode(), purpose.encode(), "sha256"
+    ).hexdigest()
+
+
+class Fleet(msgspec.Struct):
+    """Server i belongs to cell i modulo `cell_count`. A cell's first server has its store.
+
+    Each of `clients` sends programs to all cells. If there are none, each cell's first server sends
+    that cell's programs, and runs no scheduler or gateway.
+    """
+
+    host: str
+    """This machine."""
+    servers: list[str]
+    clients: list[str]
+    cell_count: int
+    engines_per_server: int
+    processes_per_role: int
+    time_scale: float
+    retention_s: float | None
+
+    def get_cell(self) -> int:
+        hosts = self.servers if self.host in self.servers else self.clients
+        return hosts.index(self.host) % self.cell_count
+
+    def list_servers(self, cell: int) -> list[str]:
+        return self.servers[cell :: self.cell_count]
+
+    def list_control_servers(self, cell: int) -> list[str]:
+        return self.list_servers(cell)[0 if self.clients else 1 :]
+
+    def list_clients(self, cell: int) -> list[str]:
+        return self.clients or [self.servers[cell]]
+
+    def list_addresses(self, cell: int, first_port: int) -> list[str]:
+        return [
+            f"{host}:{first_port + index}"
+            for index in range(self.processes_per_role)
+            for host in self.list_control_servers(cell)
+        ]
+
+    def list_gateway_urls(self, cell: int) -> list[str]:
+        return [f"http://{address}" for address in self.list_addresses(cell, FIRST_GATEWAY_PORT)]
+
+    def fetch_cell_status(self, client: httpx.Client) -> dict | None:
+        """Return the status of this machine's cell, or None unless all its shards answer."""
+        url = f"{self.list_gateway_urls(self.get_cell())[0]}/v1/cluster?cell=local"
+        try:
+            status = client.get(url).raise_for_status().json()
+        except httpx.HTTPError:
+            return None
+        return None if status["unavailable_shard_count"] else status
+
+    def build_config(self) -> ClusterConfig:
+        cells = [
+            CellSettings(
+                store=f"sqlite://{self.servers[cell]}:{STORE_PORT}",
+                schedulers=self.list_addresses(cell, FIRST_SCHEDULER_PORT),
+                gateways=self.list_gateway_urls(cell),
+            )
+            for cell in range(self.cell_count)
+        ]
+        engines_per_cell = len(self.servers) // self.cell_count * self.engines_per_server
+        return ClusterConfig(
+            cells=cells,
+            shard_count=choose_shard_count(engines_per_cell),
+            secret=derive_key("cluster"),
+            time_scale=self.time_scale,
+            retention_s=self.retention_s,
+            auth=AuthSettings({derive_key("api"): TENANT}, [derive_key("operator")]),
+        )
+
+
+def load_fleet(directory: Path) -> Fleet:
+    return msgspec.json.decode((directory / "fleet.json").read_bytes(), type=Fleet)
