@@ -15,6 +15,9 @@ from plas.bench.workload import WorkloadProgram, read_workload, write_workload
 from plas.protocol.routing import locate_program
 from scripts.scale_out.fleet import TENANT, Fleet, derive_key
 
+# A program is scored only if the run is long enough for it to finish at this slowdown. The rule
+# does not depend on the outcome, so a run can stop soon after its last arrival.
+MIN_OBSERVABLE_SLOWDOWN = 5
 HISTOGRAM_BINS_PER_OCTAVE = 200
 UNFINISHED_BIN = 100 * HISTOGRAM_BINS_PER_OCTAVE
 
@@ -76,6 +79,7 @@ def run_load(
         )
         for outcome in result.outcomes
         if outcome.call_count <= SHORT_PROGRAM_MAX_CALLS
+        and outcome.arrival_s + MIN_OBSERVABLE_SLOWDOWN * outcome.alone_s <= stop_s
     )
     summary = {
         "calls": result.call_count,

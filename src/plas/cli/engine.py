@@ -12,9 +12,10 @@ from pathlib import Path
 
 import uvloop
 
+from plas.cli.node_config import load_node_config
 from plas.cli.options import parse_non_negative_int, parse_positive_float, parse_positive_int
 from plas.cli.server_options import add_server_arguments, build_server_settings
-from plas.cluster.config import ClusterConfig, ConfigError, load_config
+from plas.cluster.config import ClusterConfig, ConfigError
 from plas.cluster.ports import join_address
 from plas.cluster.security import is_loopback
 from plas.engine.adapter.driver import ServerDriver
@@ -113,11 +114,7 @@ def run(arguments: argparse.Namespace) -> int:
         return 0
     if arguments.time_scale:
         raise ConfigError("--time-scale requires --standalone; a fleet's is in its configuration")
-    config = load_config(arguments.config)
-    if not 0 <= arguments.cell < len(config.cells):
-        raise ConfigError(
-            f"--cell is {arguments.cell}, but {arguments.config} has {len(config.cells)} cells"
-        )
+    config = load_node_config(arguments.config, arguments.cell)
     uvloop.run(_run_host(config, arguments))
     return 0
 

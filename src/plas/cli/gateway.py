@@ -12,7 +12,8 @@ from pathlib import Path
 
 import uvloop
 
-from plas.cluster.config import ClusterConfig, ConfigError, load_config
+from plas.cli.node_config import load_node_config
+from plas.cluster.config import ClusterConfig
 from plas.gateway.server import build_gateway, listen, serve
 
 DEFAULT_ADDRESS = "127.0.0.1:8000"
@@ -36,9 +37,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    config = load_config(arguments.config)
-    if not 0 <= arguments.cell < len(config.cells):
-        raise ConfigError(f"--cell must be from 0 to {len(config.cells) - 1}")
+    config = load_node_config(arguments.config, arguments.cell)
     uvloop.run(_run_gateway(config, arguments))
     return 0
 

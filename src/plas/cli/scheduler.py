@@ -10,7 +10,8 @@ from pathlib import Path
 
 import uvloop
 
-from plas.cluster.config import ClusterConfig, ConfigError, load_config
+from plas.cli.node_config import load_node_config
+from plas.cluster.config import ClusterConfig, ConfigError
 from plas.cluster.security import build_credentials, check_listen_address
 from plas.protocol import rpc
 from plas.protocol.wire import ToScheduler
@@ -38,11 +39,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    config = load_config(arguments.config)
-    if not 0 <= arguments.cell < len(config.cells):
-        raise ConfigError(
-            f"--cell is {arguments.cell}, but {arguments.config} has {len(config.cells)} cells"
-        )
+    config = load_node_config(arguments.config, arguments.cell)
     check_listen_address(config, arguments.listen)
     # Program state is outside the collector, so frequent collections would find nothing.
     gc.freeze()

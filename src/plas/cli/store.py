@@ -11,7 +11,8 @@ from pathlib import Path
 
 import uvloop
 
-from plas.cluster.config import ClusterConfig, ConfigError, load_config
+from plas.cli.node_config import load_node_config
+from plas.cluster.config import ClusterConfig, ConfigError
 from plas.cluster.data_directory import lock_cluster, sync_directory
 from plas.cluster.ports import join_address
 from plas.cluster.security import build_credentials, check_listen_address
@@ -41,11 +42,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    config = load_config(arguments.config)
-    if not 0 <= arguments.cell < len(config.cells):
-        raise ConfigError(
-            f"--cell is {arguments.cell}, but {arguments.config} has {len(config.cells)} cells"
-        )
+    config = load_node_config(arguments.config, arguments.cell)
     if config.cells[arguments.cell].store == REPLICATED_STORE and not arguments.member:
         raise ConfigError(f"cell {arguments.cell} has a replicated store, so --member is required")
     os.umask(0o077)

@@ -37,6 +37,7 @@ from plas.cluster.topology import (
 )
 from plas.protocol.routing import choose_shard_count
 from plas.protocol.settings import Limits, PolicySettings, Settings
+from plas.scheduler.policies.registry import check_policy_settings
 
 
 class LocalSettings(Settings, frozen=True):
@@ -46,6 +47,7 @@ class LocalSettings(Settings, frozen=True):
     gateway: GatewaySettings = GatewaySettings()
     limits: Limits = Limits()
     policy: PolicySettings = PolicySettings()
+    postgres_parameters: dict[str, str | int] = {}
     tls: TlsSettings | None = None
 
 
@@ -100,7 +102,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--config",
         type=Path,
         metavar="FILE",
-        help="TOML file with the tables [auth], [gateway], [limits], [policy] and [tls]",
+        help="TOML file with [auth], [gateway], [limits], [policy], [postgres_parameters] or [tls]",
     )
     add(
         "--first-group-id",
@@ -123,6 +125,7 @@ def run(arguments: argparse.Namespace) -> int:
     with lock_cluster(data_dir) as lock_fd:
         identity = resolve_identity(arguments, data_dir)
         config = build_config(arguments, settings or LocalSettings(), identity)
+        check_policy_settings(config.policy)
         topology = build_topology(arguments, data_dir, identity, config)
         run_cluster(topology, identity, config, lock_fd, arguments.parent_pid)
     return 0
@@ -191,6 +194,7 @@ def build_config(
         gateway=settings.gateway,
         auth=auth,
         tls=settings.tls,
+        postgres_parameters=settings.postgres_parameters,
     )
 
 

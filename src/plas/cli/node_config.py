@@ -1,0 +1,15 @@
+"""Loads the configuration of one role."""
+
+from pathlib import Path
+
+from plas.cluster.config import ClusterConfig, ConfigError, load_config
+from plas.scheduler.policies.registry import check_policy_settings
+
+
+def load_node_config(path: Path, cell: int) -> ClusterConfig:
+    """Raise `ConfigError` at start-up for what would otherwise fail at the first takeover."""
+    config = load_config(path)
+    if not 0 <= cell < len(config.cells):
+        raise ConfigError(f"--cell is {cell}, but {path} has {len(config.cells)} cells")
+    check_policy_settings(config.policy)
+    return config
