@@ -23,7 +23,7 @@ class ScriptedScheduler:
     def __init__(self, loop, config, cell):
         self._loop = loop
         self._requests = queue.Queue()
-        self._connections = set()
+        self.connections = set()
         self._epoch = 0
         self._server = loop.run(
             rpc.serve(
@@ -31,8 +31,8 @@ class ScriptedScheduler:
                 build_credentials(config, cell),
                 ToScheduler,
                 self._receive_messages,
-                self._connections.discard,
-                self._connections.add,
+                self.connections.discard,
+                self.connections.add,
             )
         )
         self.address = f"127.0.0.1:{self._server.sockets[0].getsockname()[1]}"
@@ -47,7 +47,7 @@ class ScriptedScheduler:
         return request
 
     def send(self, message):
-        self._loop.call(lambda: [connection.send(message) for connection in self._connections])
+        self._loop.call(lambda: [connection.send(message) for connection in self.connections])
 
     def send_call(self, request, *arguments, **fields):
         fields.setdefault("call_id", request.call_id)
@@ -61,7 +61,7 @@ class ScriptedScheduler:
 
     def stop(self):
         self._loop.call(self._server.close)
-        self._loop.call(lambda: [connection.close() for connection in list(self._connections)])
+        self._loop.call(lambda: [connection.close() for connection in list(self.connections)])
 
     def _build_announcement(self):
         return Announcement([(0, self._epoch, 1)] if self._epoch else [], [])

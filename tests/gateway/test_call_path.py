@@ -113,16 +113,31 @@ def test_invalid_old_message_is_reported_when_the_whole_prompt_is_needed(scripte
 
 
 def test_failed_cell_stalls_only_its_own_programs(start_scripted):
-    scripted = start_scripted(cell_count=3)
+    scripted = start_scripted(cell_count=3, gateway=GatewaySettings(pending_request_count=2))
     program_ids = {locate_program("default", f"p{i}", 3, 1)[0]: f"p{i}" for i in range(30)}
     scripted.owners[1].stop()
-    scripted.send("GET", f"/v1/programs/{program_ids[1]}/calls/c")
+    stalled_path = f"/v1/programs/{program_ids[1]}/calls/c"
+    scripted.send("GET", stalled_path)
+    wait_until(lambda: scripted.gateway.owners.pending_count == 1)
+    assert scripted.send("GET", stalled_path).read_error() == (503, "gateway_overloaded")
     for cell in (0, 2):
         request = scripted.send("GET", f"/v1/programs/{program_ids[cell]}/calls/c")
         scripted.owners[cell].send_call(scripted.owners[cell].receive(calls.GetCall))
         assert request.read_json()[0] == 200
     assert scripted.gateway.owners.pending_count == 1
     assert scripted.send("GET", "/health").read_json()[0] == 200
+
+
+def test_idle_link_to_another_cell_is_closed_and_reopened(start_scripted, monkeypatch):
+    monkeypatch.setattr("plas.gateway.cells.IDLE_CELL_TIMEOUT_S", 0.05)
+    scripted = start_scripted(cell_count=2)
+    program_id = next(i for i in range(30) if locate_program("default", str(i), 2, 1)[0] == 1)
+    other_owner = scripted.owners[1]
+    for _ in range(2):
+        wait_until(lambda: not other_owner.connections)
+        request = scripted.send("GET", f"/v1/programs/{program_id}/calls/c")
+        other_owner.send_call(other_owner.receive(calls.GetCall))
+        assert request.read_json()[0] == 200
 
 
 def test_health_requires_an_owner_for_every_shard(scripted):

@@ -66,8 +66,9 @@ def test_invalid_requests_fail_alone(channel):
 
 @pytest.mark.parametrize("frame", [b"\xff\xff\xff\xff", b"\x00\x00\x00\x01\xc1"])
 def test_invalid_frame_closes_the_connection_and_releases_its_requests(scripted, channel, frame):
-    send_bytes(channel, encode_frame([Request(i, "GET", CALL, "", b"") for i in range(1000)]))
-    wait_until(lambda: scripted.gateway.owners.pending_count == 1000)
+    send_bytes(channel, encode_frame([Request(i, "GET", CALL, "", b"") for i in range(5000)]))
+    wait_until(lambda: scripted.gateway.owners.pending_count == 5000)
     send_bytes(channel, frame)
     wait_until(lambda: scripted.gateway.owners.pending_count == 0)
+    assert scripted.gateway.server.buffered_bytes == 0
     assert scripted.send("GET", "/v1/multiplex").read_error() == (400, "upgrade_required")

@@ -2,19 +2,28 @@
 
 import asyncio
 import logging
-from typing import NoReturn, cast
+from typing import Annotated, NoReturn, cast
 
 import msgspec
 
 from plas.gateway.context import Gateway
 from plas.http.exchange import JSON, Exchange, HttpError, build_body_size_error, send_error
 from plas.http.router import Router
-from plas.protocol.multiplex import MULTIPLEX_PROTOCOL, Request, Response, encode_frame
+from plas.protocol.multiplex import (
+    MAX_FRAME_MESSAGE_COUNT,
+    MULTIPLEX_PROTOCOL,
+    Request,
+    Response,
+    encode_frame,
+)
 
-MAX_FRAME_BYTES = 64 * 1024 * 1024
+MAX_EXCESS_BYTES = 64 * 1024 * 1024
+"""A frame that exceeds the limit on bodies by less gets 413; by more, its connection is closed."""
 
 logger = logging.getLogger(__name__)
-_decoder = msgspec.msgpack.Decoder(list[Request])
+_decoder = msgspec.msgpack.Decoder(
+    Annotated[list[Request], msgspec.Meta(max_length=MAX_FRAME_MESSAGE_COUNT)]
+)
 
 
 class MultiplexedExchange(Exchange):
@@ -44,7 +53,7 @@ class Channel(asyncio.Protocol):
     def __init__(self, gateway: Gateway, router: Router, headers: dict[bytes, bytes]) -> None:
         self._router = router
         self._headers = headers
-        self._response_counts = gateway.server.response_counts
+        self._server = gateway.server
         self._max_body_bytes = gateway.config.limits.body_bytes
         self._loop = asyncio.get_running_loop()
         self._buffer = bytearray()
@@ -55,18 +64,22 @@ class Channel(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self._server.buffered_bytes -= len(self._buffer)
         while self._exchanges:
             self._exchanges.pop().notify_disconnect()
 
     def data_received(self, data: bytes) -> None:
         buffer = self._buffer
         buffer += data
+        self._server.buffered_bytes += len(data)
         while len(buffer) >= 4:
             end = 4 + int.from_bytes(buffer[:4])
-            if end > MAX_FRAME_BYTES + self._max_body_bytes:
+            if end > MAX_EXCESS_BYTES + self._max_body_bytes:
                 self._abort(f"a frame of {end} bytes is over the limit")
                 return
             if len(buffer) < end:
+                if self._server.is_over_buffer_limit(len(buffer)):
+                    self._abort("incomplete requests exceed `gateway.buffered_bytes`")
                 return
             try:
                 requests = _decoder.decode(memoryview(buffer)[4:end])
@@ -74,6 +87,7 @@ class Channel(asyncio.Protocol):
                 self._abort(f"invalid frame: {error}")
                 return
             del buffer[:end]
+            self._server.buffered_bytes -= end
             for request in requests:
                 self._dispatch(request)
             if not requests:
@@ -84,7 +98,7 @@ class Channel(asyncio.Protocol):
             return
         self._exchanges.remove(exchange)
         exchange.on_disconnect = None
-        self._response_counts[exchange.route, response.status] += 1
+        self._server.response_counts[exchange.route, response.status] += 1
         if not self._responses:
             self._loop.call_soon(self._flush)
         self._responses.append(response)

@@ -4,14 +4,13 @@ import asyncio
 import logging
 import math
 from copy import copy
-from functools import partial
 
 from msgspec.structs import replace
 
-from plas.cluster.config import ClusterConfig, ConfigError
-from plas.cluster.directory import Directory
+from plas.cluster.config import ClusterConfig
+from plas.gateway.cells import CellLinks
 from plas.gateway.errors import convert_error
-from plas.gateway.pending import FutureOperation, Operation, ShardQueue
+from plas.gateway.pending import FutureOperation, Operation, ShardQueue, Usage
 from plas.http.exchange import HttpError, build_internal_error
 from plas.protocol import calls
 from plas.protocol.calls import AnyReply, GetStats, Request, Submit, Wait
@@ -28,36 +27,16 @@ logger = logging.getLogger(__name__)
 
 
 class Owners:
-    """Connects to another cell at the first request for it. Cells fail independently."""
-
     def __init__(self, config: ClusterConfig, cell: int) -> None:
         self._config = config
         self._settings = config.gateway
         self._loop = asyncio.get_running_loop()
-        self._directories: dict[int, Directory] = {}
-        self._queues: dict[int, list[ShardQueue]] = {}
-        self._other_cell_tasks: list[asyncio.Task[None]] = []
         self._operations_by_id: dict[int, Operation] = {}
         self._last_request_id = 0
-        self.buffered_bytes = 0
-        self._cell = cell
-        self._add_cell(cell)
+        self.cells = CellLinks(config, cell, self._receive, self._resend_all)
         self.pending_count = 0
+        self.buffered_bytes = 0
         self.resend_count = 0
-
-    async def run(self) -> None:
-        """Run until cancelled. Raises `ConfigError` if this gateway's own cell refuses it."""
-        try:
-            await self._directories[self._cell].run()
-        finally:
-            for task in self._other_cell_tasks:
-                task.cancel()
-
-    def get_directory(self, cell: int) -> Directory:
-        if cell not in self._directories:
-            self._add_cell(cell)
-            self._other_cell_tasks.append(asyncio.create_task(self._run_other_cell(cell)))
-        return self._directories[cell]
 
     def locate(self, request: Request) -> int:
         """Set `request.shard` and return the cell."""
@@ -74,26 +53,15 @@ class Owners:
         wait_s: float = math.inf,
     ) -> None:
         """After `wait_s`, a waiting request is replaced by one that is answered at once."""
-        settings = self._settings
-        if (
-            self.pending_count >= settings.pending_request_count
-            or self.buffered_bytes + operation.buffered_bytes > settings.buffered_bytes
-        ):
-            raise _build_unavailable_error(
-                "gateway_overloaded",
-                f"the gateway is at its limit of {settings.pending_request_count} pending requests "
-                f"or {settings.buffered_bytes} buffered bytes",
-            )
-        if cell not in self._queues:
-            self.get_directory(cell)
+        link = self.cells.use_link(cell)
+        self._check_limits(link.usage, operation.buffered_bytes)
         operation.request = request
-        operation.queue = self._queues[cell][request.shard]
+        operation.queue = link.queues[request.shard]
         operation.queue.operations[operation] = None
-        self.pending_count += 1
-        self.buffered_bytes += operation.buffered_bytes
+        self._add_usage(link.usage, 1, operation.buffered_bytes)
         operation.unconfirmed_since = now = self._loop.time()
         operation.wait_deadline = now + wait_s
-        delay_s = min(wait_s, settings.outcome_timeout_s)
+        delay_s = min(wait_s, self._settings.outcome_timeout_s)
         operation.timer = self._loop.call_later(delay_s, self._check_deadlines, operation)
         self._send(operation)
 
@@ -121,31 +89,36 @@ class Owners:
 
     def end_long_polls(self) -> None:
         """Answer every request that has a `wait_s` as if that time had passed."""
-        for operation in self._list_operations():
+        for operation in list(self.cells.iterate_operations()):
             if operation.wait_deadline < math.inf:
                 self._stop_waiting(operation)
 
     def fail_all(self) -> None:
-        for operation in self._list_operations():
+        for operation in list(self.cells.iterate_operations()):
             message = "the gateway is shutting down; resubmit the same call ID"
             self.fail(operation, _build_unavailable_error("gateway_stopping", message))
 
-    def _list_operations(self) -> list[Operation]:
-        queues = (queue for queues in self._queues.values() for queue in queues)
-        return [operation for queue in queues for operation in queue.operations]
+    def _check_limits(self, cell_usage: Usage, new_bytes: int) -> None:
+        # A cell's usage counts twice, so a failed cell leaves half of each limit to the others.
+        weight = len(self._config.cells) > 1
+        request_count = self.pending_count + weight * cell_usage.request_count
+        buffered_bytes = self.buffered_bytes + weight * cell_usage.buffered_bytes + new_bytes
+        settings = self._settings
+        if (
+            request_count >= settings.pending_request_count
+            or buffered_bytes > settings.buffered_bytes
+        ):
+            raise _build_unavailable_error(
+                "gateway_overloaded",
+                f"the gateway is at its limit of {settings.pending_request_count} pending requests "
+                f"or {settings.buffered_bytes} buffered bytes",
+            )
 
-    def _add_cell(self, cell: int) -> None:
-        directory = Directory(self._config, cell, self._receive, partial(self._resend_all, cell))
-        self._directories[cell] = directory
-        self._queues[cell] = [ShardQueue(owner) for owner in directory.owners]
-
-    async def _run_other_cell(self, cell: int) -> None:
-        while True:
-            try:
-                await self._directories[cell].run()
-            except ConfigError as error:
-                logger.error("cannot use cell %d: %s", cell, error)
-                await asyncio.sleep(1.0)
+    def _add_usage(self, cell_usage: Usage, request_count: int, buffered_bytes: int) -> None:
+        self.pending_count += request_count
+        self.buffered_bytes += buffered_bytes
+        cell_usage.request_count += request_count
+        cell_usage.buffered_bytes += buffered_bytes
 
     def _send(self, operation: Operation) -> None:
         connection = operation.connection = operation.queue.owner.connection
@@ -180,8 +153,7 @@ class Owners:
             operation.unconfirmed_since = self._loop.time()
         self._send(operation)
 
-    def _resend_all(self, cell: int, shard: int) -> None:
-        queue = self._queues[cell][shard]
+    def _resend_all(self, queue: ShardQueue) -> None:
         for operation in queue.operations:
             self.resend_count += operation.send_count > 0 and queue.owner.connection is not None
             # The previous message can still be in the outbox of a connection.
@@ -195,12 +167,11 @@ class Owners:
 
     def _remove(self, operation: Operation) -> None:
         del operation.queue.operations[operation]
-        self.pending_count -= 1
-        self._release_buffer(operation)
+        self._release_buffer(operation, request_count=1)
         operation.timer.cancel()
 
-    def _release_buffer(self, operation: Operation) -> None:
-        self.buffered_bytes -= operation.buffered_bytes
+    def _release_buffer(self, operation: Operation, request_count: int = 0) -> None:
+        self._add_usage(operation.queue.cell_usage, -request_count, -operation.buffered_bytes)
         operation.buffered_bytes = 0
         operation.submit_whole_prompt = None
 

@@ -5,6 +5,8 @@ import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 
+import msgspec
+
 from plas.cluster.directory import Owner
 from plas.http.exchange import HttpError
 from plas.protocol import calls
@@ -38,9 +40,17 @@ class Operation(ABC):
         """Receive a reply that is not the last: the call is admitted, or has more output."""
 
 
+class Usage(msgspec.Struct, gc=False):
+    """Totals over pending operations."""
+
+    request_count: int = 0
+    buffered_bytes: int = 0
+
+
 class ShardQueue:
-    def __init__(self, owner: Owner) -> None:
+    def __init__(self, owner: Owner, cell_usage: Usage) -> None:
         self.owner = owner
+        self.cell_usage = cell_usage
         self.operations: dict[Operation, None] = {}
         """In order of arrival, so that a call is resent after its dependencies."""
 

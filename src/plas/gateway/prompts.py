@@ -174,4 +174,4 @@ def _decode_message(
             _message_decoder, encoded_messages[index], f"`messages[{message_index}]`"
         )
     decode_tools_message(encoded_messages[index])
-    return _message_decoder.decode(encoded_messages[index])
+    return decode_json(_message_decoder, encoded_messages[index], "`tools`")

@@ -48,7 +48,7 @@ def build_gateway(config: ClusterConfig, cell: int) -> Gateway:
 
 
 def check_health(gateway: Gateway, exchange: Exchange) -> None:
-    owners = gateway.owners.get_directory(gateway.cell).owners
+    owners = gateway.owners.cells.own_link.directory.owners
     if shards := [shard for shard, owner in enumerate(owners) if owner.connection is None]:
         message = f"shards {shards} of cell {gateway.cell} have no owner"
         raise HttpError(503, "shards_unavailable", message, retry_after_s=1.0)
@@ -66,7 +66,7 @@ async def listen(gateway: Gateway, addresses: Sequence[str], reuse_port: bool = 
 
 async def serve(gateway: Gateway, drain_requested: asyncio.Event) -> None:
     """Keep the connections to the schedulers until `drain_requested` is set, then drain."""
-    connections = asyncio.create_task(gateway.owners.run())
+    connections = asyncio.create_task(gateway.owners.cells.run())
     drained = asyncio.create_task(_drain(gateway, drain_requested))
     try:
         done, _ = await asyncio.wait((connections, drained), return_when=asyncio.FIRST_COMPLETED)

@@ -51,7 +51,7 @@ class SocketExchange(Exchange):
         )
         connection.end_exchange(self)
 
-    def start_stream(self, headers: bytes = b"") -> None:
+    def start_stream(self, headers: bytes = b"", data: bytes = b"") -> None:
         if (connection := self.connection) is None:
             return
         connection.server.response_counts[self.route, 200] += 1
@@ -59,19 +59,16 @@ class SocketExchange(Exchange):
             headers += b"Transfer-Encoding: chunked\r\n"
         if not self.is_keep_alive:
             headers += b"Connection: close\r\n"
-        connection.write(_STREAM_HEAD + headers + b"\r\n")
+        connection.write(_STREAM_HEAD + headers + b"\r\n" + self._frame(data))
 
     def write(self, data: bytes) -> None:
-        if self.connection is not None and data:
-            self.connection.write(b"%x\r\n%b\r\n" % (len(data), data) if self.is_chunked else data)
+        if self.connection is not None:
+            self.connection.write(self._frame(data))
 
     def end_stream(self, data: bytes = b"") -> None:
-        if (connection := self.connection) is None:
-            return
-        if self.is_chunked:
-            data = b"%x\r\n%b\r\n0\r\n\r\n" % (len(data), data) if data else b"0\r\n\r\n"
-        connection.write(data)
-        connection.end_exchange(self)
+        if (connection := self.connection) is not None:
+            connection.write(self._frame(data) + (b"0\r\n\r\n" if self.is_chunked else b""))
+            connection.end_exchange(self)
 
     def upgrade(self, name: str, protocol: asyncio.Protocol) -> None:
         if self.headers.get(b"upgrade") != name.encode():
@@ -82,6 +79,9 @@ class SocketExchange(Exchange):
                 _STATUS_LINES[101] + f"Connection: Upgrade\r\nUpgrade: {name}\r\n\r\n".encode()
             )
             connection.switch_protocol(protocol)
+
+    def _frame(self, data: bytes) -> bytes:
+        return b"%x\r\n%b\r\n" % (len(data), data) if data and self.is_chunked else data
 
 
 class HttpConnection(asyncio.Protocol):
@@ -255,7 +255,7 @@ class HttpConnection(asyncio.Protocol):
         limits = self.server.limits
         if body_bytes > limits.body_bytes:
             raise build_body_size_error(limits.body_bytes)
-        if self.server.buffered_bytes > limits.buffered_bytes and body_bytes > MAX_HEAD_BYTES:
+        if self.server.is_over_buffer_limit(body_bytes):
             message = f"incomplete requests exceed the limit of {limits.buffered_bytes} bytes"
             raise HttpError(503, "too_many_uploads", message, 1.0)
 

@@ -87,7 +87,7 @@ class Exchange(ABC):
         self.respond(error.status, body, JSON, headers)
 
     @abstractmethod
-    def start_stream(self, headers: bytes = b"") -> None:
+    def start_stream(self, headers: bytes = b"", data: bytes = b"") -> None:
         """Start a response of server-sent events with status 200."""
 
     @abstractmethod

@@ -9,7 +9,7 @@ from collections.abc import Callable
 import msgspec
 
 from plas.cluster.config import ConfigError
-from plas.http.connection import HttpConnection
+from plas.http.connection import MAX_HEAD_BYTES, HttpConnection
 from plas.http.exchange import Exchange, send_error
 from plas.http.router import ErrorSender
 from plas.protocol.rpc import split_address
@@ -55,6 +55,10 @@ class HttpServer:
     @property
     def connection_count(self) -> int:
         return len(self.connections)
+
+    def is_over_buffer_limit(self, request_bytes: int) -> bool:
+        """Small requests are always served, so that stalled uploads cannot block everybody."""
+        return self.buffered_bytes > self.limits.buffered_bytes and request_bytes > MAX_HEAD_BYTES
 
     async def listen(
         self, address: str, tls: ssl.SSLContext | None = None, reuse_port: bool = False

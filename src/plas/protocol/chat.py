@@ -15,6 +15,7 @@ TOOLS_ROLE = "tools"
 """The role of a message whose content is the tool definitions. The last one of a prompt applies."""
 MEDIA_PART_TOKENS = 1024
 """The assumed cost of an image, audio or file part, which its encoded size does not predict."""
+MAX_PART_COUNT = 4096
 
 
 class FunctionCall(msgspec.Struct, gc=False):
@@ -30,7 +31,9 @@ class ToolCall(msgspec.Struct, gc=False):
 
 class ChatMessage(msgspec.Struct, gc=False, omit_defaults=True):
     role: Annotated[str, msgspec.Meta(min_length=1, max_length=32)]
-    content: str | list[dict[str, Any]] | None = None
+    content: (
+        str | Annotated[list[dict[str, Any]], msgspec.Meta(max_length=MAX_PART_COUNT)] | None
+    ) = None
     tool_calls: list[ToolCall] | None = None
     tool_call_id: str | None = None
     name: str | None = None
@@ -47,28 +50,28 @@ def decode_tool_calls(tool_calls: bytes) -> list[ToolCall]:
 
 def build_message_segment(message: ChatMessage) -> bytes:
     content = message.content
+    media_tokens = 0
     if isinstance(content, str):
         data = content.encode()
     elif message.role == TOOLS_ROLE:
         data = _canonical_encoder.encode(content)
     else:
-        data = b"".join(map(_encode_part, content or ()))
+        pieces = []
+        for part in content or ():
+            if isinstance(text := part.get("text"), str):
+                pieces.append(text.encode())
+            else:
+                pieces.append(xxh3_64_digest(_canonical_encoder.encode(part)))
+                media_tokens += MEDIA_PART_TOKENS - len(pieces[-1]) // BYTES_PER_TOKEN
+        data = b"".join(pieces)
     if message.tool_calls:
         data += b"".join(map(_encode_tool_call, message.tool_calls))
-    return build_segment(message.role, data)
+    return build_segment(message.role, data, media_tokens)
 
 
 def build_output_segment(text: str, tool_calls: bytes = b"") -> bytes:
     """Return `Finished.output_segment` for the `text` and `tool_calls` of that report."""
     return build_message_segment(ChatMessage("assistant", text, decode_tool_calls(tool_calls)))
-
-
-def _encode_part(part: dict[str, Any]) -> bytes:
-    text = part.get("text")
-    if isinstance(text, str):
-        return text.encode()
-    digest = xxh3_64_digest(_canonical_encoder.encode(part))
-    return digest * (MEDIA_PART_TOKENS * BYTES_PER_TOKEN // len(digest))
 
 
 def _encode_tool_call(tool_call: ToolCall) -> bytes:

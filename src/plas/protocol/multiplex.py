@@ -10,6 +10,9 @@ import msgspec
 
 MULTIPLEX_PATH = "/v1/multiplex"
 MULTIPLEX_PROTOCOL = "plas-multiplex"
+MAX_FRAME_MESSAGE_COUNT = 4096
+MAX_BATCH_BYTES = 1024 * 1024
+"""Only a frame of one message is larger."""
 
 
 class Request(msgspec.Struct, array_like=True, gc=False):
@@ -32,5 +35,9 @@ class Response(msgspec.Struct, array_like=True, gc=False):
 
 
 def encode_frame(messages: list[Request] | list[Response]) -> bytes:
+    """Return one frame, or several if `messages` exceed the limits of one."""
     payload = msgspec.msgpack.encode(messages)
+    if len(messages) > (1 if len(payload) > MAX_BATCH_BYTES else MAX_FRAME_MESSAGE_COUNT):
+        middle = len(messages) // 2
+        return encode_frame(messages[:middle]) + encode_frame(messages[middle:])
     return len(payload).to_bytes(4) + payload

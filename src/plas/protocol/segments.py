@@ -17,10 +17,10 @@ def pack_segment(content_hash: int, token_count: int) -> bytes:
     return _SEGMENT.pack(content_hash, token_count)
 
 
-def build_segment(role: str, content: bytes) -> bytes:
+def build_segment(role: str, content: bytes, extra_tokens: int = 0) -> bytes:
     """Return the segment of one message. A token is four bytes of `content`, rounded up."""
     content_hash = xxh3_64_intdigest(content, xxh3_64_intdigest(role.encode()))
-    return _SEGMENT.pack(content_hash, -(-len(content) // BYTES_PER_TOKEN))
+    return _SEGMENT.pack(content_hash, extra_tokens - (-len(content) // BYTES_PER_TOKEN))
 
 
 def build_namespace_segment(tenant: str) -> bytes:

@@ -143,8 +143,8 @@ class StreamedCompletion(Completion):
 
     def _start_stream(self, call: Call) -> None:
         if self._keep_alive_timer is None:
-            self._exchange.start_stream(self._build_id_headers(call.call_id))
-            self._exchange.write(self._renderer.render_stream_start(call))
+            headers = self._build_id_headers(call.call_id)
+            self._exchange.start_stream(headers, self._renderer.render_stream_start(call))
             self._schedule_keep_alive()
 
     def _schedule_keep_alive(self) -> None:

@@ -1,0 +1,89 @@
+"""A gateway's connections to its own cell, and to other cells while it has requests for them."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Iterator
+
+from plas.cluster.config import ClusterConfig, ConfigError
+from plas.cluster.directory import Directory
+from plas.gateway.pending import Operation, ShardQueue, Usage
+from plas.protocol.calls import AnyReply
+from plas.protocol.engines import CommandFrame
+
+# Heartbeats between all gateways and all cells would grow with the square of the fleet.
+IDLE_CELL_TIMEOUT_S = 60.0
+
+logger = logging.getLogger(__name__)
+
+
+class CellLink:
+    def __init__(self, directory: Directory) -> None:
+        self.directory = directory
+        self.usage = Usage()
+        self.queues = [ShardQueue(owner, self.usage) for owner in directory.owners]
+        self.is_recently_used = True
+        self.task: asyncio.Task[None] | None = None
+
+
+class CellLinks:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        own_cell: int,
+        on_message: Callable[[AnyReply | CommandFrame], None],
+        on_owner_change: Callable[[ShardQueue], None],
+    ) -> None:
+        self._config = config
+        self._on_message = on_message
+        self._on_owner_change = on_owner_change
+        self.own_link = self._build_link(own_cell)
+        self._links = {own_cell: self.own_link}
+
+    def use_link(self, cell: int) -> CellLink:
+        link = self._links.get(cell)
+        if link is None:
+            link = self._links[cell] = self._build_link(cell)
+            link.task = asyncio.create_task(_hold_other_cell(link.directory, cell))
+        link.is_recently_used = True
+        return link
+
+    def iterate_operations(self) -> Iterator[Operation]:
+        for link in self._links.values():
+            for queue in link.queues:
+                yield from queue.operations
+
+    async def run(self) -> None:
+        """Run until cancelled. Raises `ConfigError` if the gateway's own cell refuses it."""
+        sweeper = asyncio.create_task(self._close_idle_links())
+        try:
+            await self.own_link.directory.run()
+        finally:
+            tasks = [sweeper, *(link.task for link in self._links.values() if link.task)]
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
+
+    def _build_link(self, cell: int) -> CellLink:
+        def report_owner_change(shard: int) -> None:
+            self._on_owner_change(link.queues[shard])
+
+        link = CellLink(Directory(self._config, cell, self._on_message, report_owner_change))
+        return link
+
+    async def _close_idle_links(self) -> None:
+        while True:
+            await asyncio.sleep(IDLE_CELL_TIMEOUT_S)
+            for cell, link in list(self._links.items()):
+                if link.task and not link.is_recently_used and not link.usage.request_count:
+                    link.task.cancel()
+                    del self._links[cell]
+                link.is_recently_used = False
+
+
+async def _hold_other_cell(directory: Directory, cell: int) -> None:
+    while True:
+        try:
+            await directory.run()
+        except ConfigError as error:
+            logger.error("cannot use cell %d: %s", cell, error)
+            await asyncio.sleep(1.0)
