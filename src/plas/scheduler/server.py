@@ -21,9 +21,10 @@ from plas.store.interface import (
     StoreUnavailableError,
 )
 
-# The least time between the starts of two commits. Each commit has a fixed cost in CPU and disk
-# flushes, which a longer interval spreads over more calls.
-COMMIT_INTERVAL_S = 0.003
+# Each commit has a fixed cost in CPU and disk flushes, so commits are spaced to hold this many
+# messages, within a limit on the added latency. See journal/commit-interval.md.
+TARGET_BATCH_MESSAGES = 64
+MAX_COMMIT_INTERVAL_S = 0.010
 COMMIT_RETRY_INTERVAL_S = 0.05
 MAX_SILENT_TICKS = 24
 EXPIRY_INTERVAL_TICKS = 8
@@ -33,6 +34,13 @@ logger = logging.getLogger(__name__)
 
 class CommitMissingError(Exception):
     """The store has lost a commit that it acknowledged."""
+
+
+def choose_commit_interval_s(messages_per_s: float) -> float:
+    """Return the least time between the starts of two commits."""
+    if messages_per_s * MAX_COMMIT_INTERVAL_S < 2:
+        return 0.0  # Waiting would rarely gather a second message.
+    return min(MAX_COMMIT_INTERVAL_S, TARGET_BATCH_MESSAGES / messages_per_s)
 
 
 class SchedulerServer:
@@ -48,6 +56,8 @@ class SchedulerServer:
         self._connections: dict[int, rpc.Connection] = {}
         self._peer_ids = count()
         self._has_events = asyncio.Event()
+        self._message_count = 0
+        self._commit_interval_s = 0.0
         # Close to other machines' clocks, so that stored wait clocks carry over, but never jumping.
         self._clock_offset_s = time.time() - time.monotonic()
 
@@ -92,6 +102,7 @@ class SchedulerServer:
     def receive_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
         peer, now, shards = self._peers[connection], self.read_clock(), self.shards
         self.isolated_ticks = 0
+        self._message_count += len(messages)
         for message in messages:
             if not isinstance(message, (Request, ReportFrame, Hello, GetStats)):
                 continue
@@ -126,6 +137,10 @@ class SchedulerServer:
                     connection.close()
             if self.isolated_ticks is not None:
                 self.isolated_ticks += 1
+            self._commit_interval_s = choose_commit_interval_s(
+                self._message_count / HEARTBEAT_INTERVAL_S
+            )
+            self._message_count = 0
             self._announce()
             self._has_events.set()
 
@@ -147,9 +162,20 @@ class SchedulerServer:
             now = self.read_clock()
             for shard, outcome in zip(shards, outcomes, strict=True):
                 self._apply_outcome(shard, outcome, now)
-            remaining_s = started_at + COMMIT_INTERVAL_S - time.monotonic()
-            if remaining_s > 0:
-                await asyncio.sleep(remaining_s)
+            await self._sleep_until(started_at + self._commit_interval_s)
+
+    async def _sleep_until(self, deadline: float) -> None:
+        """Block the event loop, so that the next commit's messages are handled in one wakeup.
+
+        No message can be answered before that commit, so this delays nothing.
+        """
+        for connection in self._peers:
+            connection.flush()
+        await asyncio.sleep(0)  # The transports write.
+        remaining_s = deadline - time.monotonic()
+        if remaining_s > 0:
+            time.sleep(remaining_s)
+            await asyncio.sleep(0)  # The transports read.
 
     async def _commit_until_known(self, batches: list[Batch]) -> list[Outcome]:
         for failure_count in count():
