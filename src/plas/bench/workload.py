@@ -143,8 +143,8 @@ def read_workload(path: Path) -> Iterator[WorkloadProgram]:
     try:
         with path.open("rb") as file:
             for line_number, line in enumerate(file, 1):
-                line = line.removeprefix(codecs.BOM_UTF8)
-                if not line or line.isspace():
+                line = line.removeprefix(codecs.BOM_UTF8).rstrip()
+                if not line:
                     continue
                 try:
                     program = _decoder.decode(line)

@@ -183,6 +183,7 @@ def run(arguments: argparse.Namespace) -> int:
     call_count = summary.call_count // share_count
     result = run_replay(job, arguments.workers, call_count, arguments.start_at)
     details = {
+        "workload": summary.metadata,
         "api": target.api,
         "time_scale": job.time_scale,
         "id_suffix": id_suffix,

@@ -57,7 +57,7 @@ class ShardSimulation:
         )
         self._clients = SimulatedClients(programs, settings, self.shard.handle_request)
 
-    def run(self, on_sample: Callable[[Sample], None] | None = None) -> SimulationResult:
+    def run(self, on_sample: Callable[[Sample], object] = lambda sample: None) -> SimulationResult:
         started_cpu_s = time.process_time()
         self.group.handle_owner_change(True, 0.0)
         self._exchange_messages()
@@ -69,8 +69,7 @@ class ShardSimulation:
             self.shard.tick(self._now)
             self._exchange_messages()
             self._end_interval()
-            if on_sample is not None:
-                on_sample(self._timeline[-1])
+            on_sample(self._timeline[-1])
         self._end_run()
         cpu_s = time.process_time() - started_cpu_s
         return SimulationResult(self._clients.outcomes, self._timeline, cpu_s)

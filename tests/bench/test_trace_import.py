@@ -1,0 +1,129 @@
+import json
+import tarfile
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from plas.bench.outcomes import compute_program_cost
+from plas.bench.workload import read_workload
+from plas.cli.main import main
+
+
+def build_request(start_s, hash_ids, output_tokens=10, stop="tool_use"):
+    request = {"t": start_s, "type": "n", "in": 64 * len(hash_ids), "out": output_tokens}
+    return request | {"hash_ids": list(hash_ids), "stop": stop, "api_time": 1.0}
+
+
+def write_trace(path, requests):
+    trace = {"id": path.stem, "block_size": 64, "tool_tokens": 128, "system_tokens": 64}
+    path.write_text(json.dumps(trace | {"requests": requests}))
+    return path
+
+
+def import_traces(path, *arguments):
+    output_path = path.parent / "workload.jsonl"
+    command = ["workload", "import", path, "-o", output_path, *arguments]
+    assert main(list(map(str, command))) == 0
+    return sorted(read_workload(output_path), key=lambda program: program.program_id)
+
+
+def describe_calls(program):
+    return [(c.depends_on, c.parent, c.delay_s, c.new_tokens) for c in program.calls]
+
+
+def test_each_user_request_becomes_a_program_on_the_earlier_history(tmp_path, capsys):
+    requests = [
+        build_request(0, range(10)),
+        build_request(5000, range(15), stop="end_turn"),
+        build_request(5010, range(20)),
+        build_request(5013, [0, 1, 2, *range(100, 105)]),
+    ]
+    first, second = import_traces(write_trace(tmp_path / "a.json", requests[:3]))
+    assert [part.tokens for part in first.prefix] == [128, 64]
+    assert describe_calls(first) == [((), None, 0, 448), (("c0",), "c0", 900, 310)]
+    assert second.prefix[:2] == first.prefix
+    assert (second.prefix[2].tokens, describe_calls(second)) == (768, [((), None, 0, 320)])
+    assert "1 pauses clipped to --max-delay-s" in capsys.readouterr().err
+
+    _, rewritten = import_traces(write_trace(tmp_path / "a.json", requests))
+    assert rewritten.prefix == first.prefix
+    assert describe_calls(rewritten) == [((), None, 0, 1088), (("c0",), None, 2, 320)]
+
+
+def test_subagent_is_a_branch_that_the_next_call_waits_for(tmp_path):
+    branch = [build_request(0, range(50, 55)), build_request(3, range(50, 58), stop="end_turn")]
+    subagent = {"t": 2, "type": "subagent", "requests": branch}
+    requests = [build_request(0, range(10)), subagent, build_request(10, range(12))]
+    [program] = import_traces(write_trace(tmp_path / "a.json", requests))
+    assert describe_calls(program)[1:] == [
+        (("c0",), None, 1, 320),
+        (("c1",), "c1", 2, 182),
+        (("c0", "c2"), "c0", 4, 118),
+    ]
+
+
+def test_archive_directory_and_file_with_a_bom_give_the_same_workload(tmp_path):
+    (tmp_path / "traces").mkdir()
+    path = write_trace(tmp_path / "traces" / "a.json", [build_request(0, range(10))])
+    expected = import_traces(path)
+    path.write_bytes(b"\xef\xbb\xbf" + path.read_bytes())
+    with tarfile.open(tmp_path / "traces.tar.xz", "w:xz") as archive:
+        archive.add(path, "traces/a.json")
+    assert import_traces(tmp_path / "traces.tar.xz") == import_traces(path.parent) == expected
+
+
+def test_load_repeats_conversations_that_share_only_their_tools(tmp_path):
+    path = write_trace(tmp_path / "a.json", [build_request(0, range(10), 1000)])
+    programs = import_traces(path, "--load", 0.5, "--engines", 2, "--duration-s", 10)
+    service_s = sum(compute_program_cost(program).service_s for program in programs)
+    assert service_s == pytest.approx(10, rel=0.02)
+    assert len({program.prefix[0] for program in programs}) == 1
+    assert len({program.prefix[1] for program in programs}) == len(programs)
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "cause"),
+    [
+        ("a.json", "{", "not a Claude Code trace"),
+        ("a.json", '{"id": "a", "block_size": 64, "requests": [{"t": 0}]}', "requests[0]"),
+        ("a.json", '{"id": "a", "block_size": 64, "requests": []}', "no request"),
+        ("a.tar.xz", "text", "cannot read"),
+    ],
+)
+def test_invalid_trace_is_an_error_and_writes_nothing(tmp_path, capsys, name, content, cause):
+    (tmp_path / name).write_text(content)
+    assert main(["workload", "import", str(tmp_path / name), "-o", str(tmp_path / "out")]) == 2
+    assert cause in capsys.readouterr().err
+    assert not (tmp_path / "out").exists()
+
+
+REQUESTS = st.builds(
+    lambda start_s, shared_count, own_id, own_count, output_tokens, stop: build_request(
+        start_s, [*range(shared_count), *[own_id] * own_count], output_tokens, stop
+    ),
+    st.integers(0, 5000),
+    st.integers(0, 40),
+    st.integers(100, 102),
+    st.integers(0, 5),
+    st.integers(0, 900),
+    st.sampled_from(["tool_use", "tool_use", "end_turn", ""]),
+)
+SUBAGENTS = st.fixed_dictionaries(
+    {"t": st.integers(0, 5000), "type": st.just("subagent"), "requests": st.lists(REQUESTS)}
+)
+
+
+@settings(derandomize=True, deadline=None, database=None, max_examples=100)
+@given(REQUESTS, st.lists(REQUESTS | SUBAGENTS, max_size=12))
+def test_any_trace_keeps_its_calls_and_fits_the_context_limit(tmp_path_factory, first, entries):
+    path = write_trace(tmp_path_factory.mktemp("trace") / "a.json", [first, *entries])
+    programs = import_traces(path, "--max-context-tokens", 1500)
+    request_count = 1 + sum(len(entry.get("requests", [entry])) for entry in entries)
+    assert sum(len(program.calls) for program in programs) == request_count
+    for program in programs:
+        context_tokens = {None: sum(part.tokens for part in program.prefix)}
+        for call in program.calls:
+            added_tokens = call.new_tokens + call.output_tokens
+            context_tokens[call.call_id] = context_tokens[call.parent] + added_tokens
+        assert max(context_tokens.values()) <= 1500

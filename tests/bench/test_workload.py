@@ -1,0 +1,115 @@
+import json
+import os
+
+import pytest
+
+from plas.bench.outcomes import compute_program_cost
+from plas.bench.workload import (
+    ScoringWindow,
+    WorkloadError,
+    WorkloadMetadata,
+    read_workload,
+    scan_workload,
+    write_workload,
+)
+
+
+def build_call(call_id, depends_on=(), parent=None, **fields):
+    call = {"call_id": call_id, "depends_on": depends_on, "parent": parent, "delay_s": 0.0}
+    return call | {"new_tokens": 400, "output_tokens": 120} | fields
+
+
+def build_line(program_id="p1", calls=None, **fields):
+    program = {
+        "program_id": program_id,
+        "tenant": "t1",
+        "arrival_s": 5.0,
+        "prefix": [{"id": "system", "tokens": 1500}],
+        "calls": [build_call("c0"), build_call("c1", ["c0"], "c0")] if calls is None else calls,
+    }
+    return json.dumps(program | fields)
+
+
+def read_text(tmp_path, text):
+    path = tmp_path / "workload.jsonl"
+    path.write_bytes(text.encode())
+    return list(read_workload(path))
+
+
+def test_bom_crlf_blank_lines_and_unknown_fields_are_accepted(tmp_path):
+    expected = read_text(tmp_path, f"{build_line('p1')}\n{build_line('p2')}\n")
+    text = f"\ufeff{build_line('p1', note='x')}\r\n\r\n  \r\n{build_line('p2')}"
+    assert read_text(tmp_path, text) == expected
+
+
+@pytest.mark.parametrize(
+    ("line", "cause"),
+    [
+        (build_line("p2")[:-9], "truncated"),
+        ("[]", "Expected `object`"),
+        (build_line("p2", []), "calls"),
+        (build_line("p2", arrival_s=4), "sort the file"),
+        (build_line("p2", arrival_s="5"), "arrival_s"),
+        (build_line("p1"), "'p1' is repeated"),
+        (build_line("p\x1f2"), "program_id"),
+        (build_line("p2", prefix=[{"id": "system", "tokens": 7}]), "7 tokens here and 1500"),
+        (build_line("p2", [build_call("a"), build_call("a")]), "'a' is repeated"),
+        (build_line("p2", [build_call("a", ["b"]), build_call("b")]), "not an earlier call"),
+        (build_line("p2", [build_call("a"), build_call("b", [], "a")]), "indirect dependency"),
+        (build_line("p2", [build_call("a", output_tokens=0)]), "output_tokens"),
+        (build_line("p2", [build_call("a", delay_s=-1)]), "delay_s"),
+        (build_line("p2", [{"call_id": "a"}]), "missing required field"),
+    ],
+)
+def test_error_names_the_line_and_the_cause(tmp_path, line, cause):
+    with pytest.raises(WorkloadError, match=f"line 3: .*{cause}"):
+        read_text(tmp_path, f"{build_line()}\n\n{line}\n")
+
+
+def test_missing_and_empty_files_are_errors(tmp_path):
+    with pytest.raises(WorkloadError, match="No such file"):
+        scan_workload(tmp_path / "missing.jsonl")
+    with pytest.raises(WorkloadError, match="has no programs"):
+        read_text(tmp_path, "\n")
+
+
+def test_metadata_survives_a_round_trip(tmp_path):
+    programs = read_text(tmp_path, f"{build_line('p1')}\n{build_line('p2')}")
+    metadata = WorkloadMetadata("swing", 3, 0.5, 16, (), ScoringWindow(1, 2, 3))
+    write_workload(tmp_path / "copy.jsonl", programs, metadata)
+    summary = scan_workload(tmp_path / "copy.jsonl")
+    assert (summary.metadata, summary.program_count, summary.call_count) == (metadata, 2, 4)
+
+
+def test_failed_write_keeps_the_existing_file(tmp_path):
+    programs = read_text(tmp_path, build_line())
+
+    def generate_programs():
+        yield from programs * 2
+        raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        write_workload(tmp_path / "workload.jsonl", generate_programs())
+    assert list(read_workload(tmp_path / "workload.jsonl")) == programs
+    assert os.listdir(tmp_path) == ["workload.jsonl"]
+
+
+def test_alone_time_is_the_critical_path_and_service_is_the_sum(tmp_path):
+    def compute_step_by_step(cached_tokens, new_tokens, output_tokens):
+        prefill_s = 13e-6 * new_tokens + 0.31e-9 * new_tokens * (cached_tokens + new_tokens / 2)
+        contexts = range(cached_tokens + new_tokens + 1, cached_tokens + new_tokens + output_tokens)
+        service_s = prefill_s + sum(100e-6 + 8.2e-9 * context for context in contexts)
+        return service_s, service_s + 0.008 * (-(-new_tokens // 8192) + output_tokens - 1)
+
+    calls = [
+        build_call("root", new_tokens=9000, delay_s=1.0),
+        build_call("fast", ["root"], "root", delay_s=0.5),
+        build_call("slow", ["root"], "root", delay_s=7.0),
+        build_call("join", ["fast", "slow"], "root"),
+    ]
+    [program] = read_text(tmp_path, build_line(calls=calls))
+    root_service_s, root_s = compute_step_by_step(1500, 9000, 120)
+    child_service_s, child_s = compute_step_by_step(10_620, 400, 120)
+    cost = compute_program_cost(program)
+    assert cost.alone_s == pytest.approx(1 + root_s + 7 + 2 * child_s)
+    assert cost.service_s == pytest.approx(root_service_s + 3 * child_service_s)

@@ -1,0 +1,140 @@
+"""Each baseline follows its published rules."""
+
+from itertools import count
+
+import pytest
+
+from plas.protocol.engines import EngineSpec, ReleaseContext, Sampling
+from plas.protocol.segments import count_tokens, pack_segment
+from plas.protocol.settings import Limits, PolicySettings
+from plas.scheduler.policies.registry import create_policy
+from plas.scheduler.records import CallRecord
+from plas.scheduler.state import EngineHandle, OpenCall, Program
+
+
+class Fleet:
+    """Plays the shard for a policy. Each engine caches 100,000 tokens."""
+
+    def __init__(self, name, engine_count, **parameters):
+        self.policy = create_policy(
+            PolicySettings(name=name, parameters=parameters), Limits(), self
+        )
+        self.now = 0.0
+        self.programs, self.bound_engines, self.commands = {}, {}, []
+        self._hashes = count(1000)
+        for index in range(engine_count):
+            self.policy.add_engine(EngineHandle(EngineSpec(index, f"e{index}", 100_000), 1), 0.0)
+
+    def start_attempt(self, call, engine, now, prefill_us=0, hints=()):
+        self.bound_engines[call] = engine
+        call.program.last_engine = engine.spec.name
+
+    def send_command(self, engine, command):
+        self.commands.append(command)
+
+    def submit_call(self, program_id, new_tokens, parent=None, prefix_tokens=0):
+        if program_id not in self.programs:
+            self.programs[program_id] = Program(program_id, "t", program_id, self.now, self.now)
+            self.policy.add_program(self.programs[program_id], self.now)
+        context = parent.prompt if parent else pack_segment(1, prefix_tokens)
+        prompt = context + pack_segment(next(self._hashes), new_tokens)
+        record = CallRecord("c", 1, 0, 0, None, True, (), b"", Sampling(10), self.now)
+        call = OpenCall(self.programs[program_id], record, prompt, count_tokens(prompt))
+        call.parent_tokens, call.wait_started_at = parent.prompt_tokens if parent else 0, self.now
+        self.policy.enqueue_call(call, self.now)
+        return call
+
+    def finish_call(self, call):
+        self.policy.release_call(call, self.bound_engines[call], None, self.now)
+
+    def run_pass(self, now):
+        self.now = now
+        self.policy.schedule(now)
+
+    def get_engine_index(self, call):
+        return self.bound_engines[call].spec.engine if call in self.bound_engines else None
+
+
+def test_fcfs_follows_a_long_prefix_match_until_the_load_is_imbalanced():
+    fleet = Fleet("fcfs", 2, cache_threshold=0.3, balance_abs_threshold=3)
+    calls = [fleet.submit_call(f"p{index}", 100, prefix_tokens=1000) for index in range(5)]
+    assert list(map(fleet.get_engine_index, calls)) == [0, 0, 0, 0, 1]
+
+
+def test_fcfs_ignores_a_short_prefix_match():
+    fleet = Fleet("fcfs", 2, cache_threshold=0.3)
+    calls = [fleet.submit_call(f"p{index}", 3000, prefix_tokens=1000) for index in range(2)]
+    assert list(map(fleet.get_engine_index, calls)) == [0, 1]
+
+
+def test_fcfs_admission_counts_idle_contexts_and_shared_prefixes_once():
+    fleet = Fleet("fcfs-admission", 1, cache_share=0.9, retry_after_s=5)
+    for program_id in "ab":
+        fleet.finish_call(fleet.submit_call(program_id, 20_000, prefix_tokens=40_000))
+    assert fleet.policy.check_admission("t", 1, 0.0) is None
+    fleet.submit_call("c", 20_000, prefix_tokens=40_000)
+    assert fleet.policy.check_admission("t", 1, 0.0) == 5
+    fleet.policy.remove_program(fleet.programs["a"], 0.0)
+    assert fleet.policy.check_admission("t", 1, 0.0) is None
+
+
+def test_autellix_pins_long_prompts_only():
+    fleet = Fleet("autellix", 2)
+    calls = [fleet.submit_call("p", tokens) for tokens in (2049, 2049, 2048)]
+    assert list(map(fleet.get_engine_index, calls)) == [0, 0, 1]
+
+
+def build_thunderagent_fleet(name, **parameters):
+    """Return an engine that is over capacity, after a pass has paused `small`."""
+    published = {"interval_s": 5, "cache_share": 1, "idle_decay": 1, "force_resume_s": 1800}
+    fleet = Fleet(name, 1, **published | parameters)
+    small, large = fleet.submit_call("small", 30_000), fleet.submit_call("large", 40_000)
+    fleet.finish_call(small)
+    fleet.finish_call(large)
+    large = fleet.submit_call("large", 35_000, large)
+    fleet.run_pass(5.0)
+    return fleet, small, large
+
+
+@pytest.mark.parametrize(
+    ("name", "expected"), [("thunderagent", [0, None]), ("thunderagent-merged", [0, 0])]
+)
+def test_returning_programs_precede_new_ones_unless_merged(name, expected):
+    fleet, small, large = build_thunderagent_fleet(name)
+    returning = fleet.submit_call("small", 50_000, small)
+    new = [fleet.submit_call(program_id, 21_000) for program_id in "ab"]
+    assert len(fleet.bound_engines) == 3
+    fleet.finish_call(large)
+    fleet.policy.remove_program(large.program, 6.0)
+    fleet.run_pass(9.0)
+    assert len(fleet.bound_engines) == 3
+    fleet.run_pass(10.0)
+    resumed = [returning, new[0]] if name == "thunderagent" else new
+    assert list(map(fleet.get_engine_index, resumed)) == expected
+    assert (returning in fleet.bound_engines) == (name == "thunderagent")
+
+
+def test_only_the_merged_variant_frees_a_paused_context():
+    assert build_thunderagent_fleet("thunderagent")[0].commands == []
+    assert build_thunderagent_fleet("thunderagent-merged")[0].commands == [
+        ReleaseContext(0, "t", "small")
+    ]
+
+
+@pytest.mark.parametrize(("idle_decay", "expected"), [(0.5, 0), (1, None)])
+def test_idle_decay_makes_room_for_a_paused_program(idle_decay, expected):
+    fleet, small, large = build_thunderagent_fleet("thunderagent", idle_decay=idle_decay)
+    call = fleet.submit_call("small", 100, small)
+    fleet.finish_call(large)
+    fleet.run_pass(10.0)
+    assert fleet.get_engine_index(call) == expected
+
+
+def test_thunderagent_forces_a_resume_and_marks_a_running_program():
+    fleet, small, _ = build_thunderagent_fleet("thunderagent")
+    call = fleet.submit_call("small", 100, small)
+    fleet.run_pass(1800.0)
+    assert call not in fleet.bound_engines
+    fleet.run_pass(1805.0)
+    fleet.finish_call(call)
+    assert fleet.submit_call("small", 100, call) not in fleet.bound_engines
