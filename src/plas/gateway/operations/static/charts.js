@@ -29,9 +29,9 @@ function createLegend(series) {
 }
 
 /** Returns the ticks from 0 to the first round number that is at least `maximum`. */
-function chooseTicks(maximum) {
-  const magnitude = 10 ** Math.floor(Math.log10(maximum / 4));
-  const step = magnitude * [1, 2, 2.5, 5, 10].find((factor) => 4 * factor * magnitude >= maximum);
+function chooseTicks(maximum, intervalCount = 4) {
+  const magnitude = 10 ** Math.floor(Math.log10(maximum / intervalCount));
+  const step = magnitude * [1, 2, 2.5, 5, 10].find((factor) => intervalCount * factor * magnitude >= maximum);
   return Array.from({ length: Math.ceil(maximum / step) + 1 }, (_, index) => index * step);
 }
 
@@ -122,8 +122,8 @@ export function drawEngines(container, engines) {
 
 const PHASES = [
   { label: "dependencies", color: "gray", getSeconds: (call) => call.dependency_wait_s },
-  { label: "shard queue (no engine with room)", color: "red", getSeconds: (call) => call.shard_queue_s },
-  { label: "engine queue (lower priority)", color: "amber", getSeconds: (call) => call.engine_queue_s },
+  { label: "shard queue (no room)", color: "red", getSeconds: (call) => call.shard_queue_s },
+  { label: "engine queue (priority)", color: "amber", getSeconds: (call) => call.engine_queue_s },
   { label: "running", color: "blue", getSeconds: (call) => call.engine_s - call.engine_queue_s },
 ];
 
@@ -140,15 +140,15 @@ function describeCall(call) {
 export function drawTimeline(container, calls) {
   const getEndS = (call) => PHASES.reduce((end, phase) => end + phase.getSeconds(call), call.admitted_s);
   const startS = calls[0]?.admitted_s ?? 0;
-  const ticks = chooseTicks(Math.max(0.1, ...calls.map((call) => getEndS(call) - startS)));
-  const locate = (timeS) => (timeS - startS) / ticks.at(-1);
+  const spanS = 1.04 * Math.max(0.1, ...calls.map((call) => getEndS(call) - startS));
+  const locate = (timeS) => (timeS - startS) / spanS;
   const rowCount = Math.max(12, calls.length);
   const plot = new Plot(container, Math.max(250, 1.5 * rowCount), [0, rowCount], null);
-  ticks.forEach((tick, index) => {
-    const share = tick / ticks.at(-1), x = plot.scaleX(share);
+  for (const tick of chooseTicks(spanS, 8).filter((tick) => tick < 0.98 * spanS)) {
+    const x = plot.scaleX(tick / spanS);
     plot.svg.append(createShape("line", { x1: x, x2: x, y1: MARGIN.top, y2: plot.scaleY(0) }));
-    plot.addLabel(share, `${formatCompact(startS + tick)} s`, index === ticks.length - 1 ? "end" : "middle");
-  });
+    plot.addLabel(tick / spanS, `${formatCompact(startS + tick)} s`);
+  }
   calls.forEach((call, index) => {
     const row = [rowCount - index - 0.9, rowCount - index];
     let timeS = call.admitted_s;

@@ -76,7 +76,7 @@ function drawTotals(cluster) {
     "Live programs": formatCount(cluster.live_program_count),
     "Calls per second": formatCount(samples.at(-1)?.completed ?? 0),
     "Calls completed": formatCount(counters.calls_completed ?? 0),
-    "Prompt tokens cached": formatShare(counters.cached_tokens, counters.prompt_tokens),
+    "Cache hit rate": formatShare(counters.cached_tokens, counters.prompt_tokens),
     "Calls promoted": formatCount(counters.calls_promoted ?? 0),
     "Refusals": formatCount(counters.programs_rejected ?? 0),
     "Attempts lost": formatCount(counters.attempts_lost ?? 0),
