@@ -49,7 +49,7 @@ def test_bom_crlf_blank_lines_and_unknown_fields_are_accepted(tmp_path):
         ("[]", "Expected `object`"),
         (build_line("p2", []), "calls"),
         (build_line("p2", arrival_s=4), "sort the file"),
-        (build_line("p2", arrival_s="5"), "arrival_s"),
+        (build_line("p2", arrival_s="nan"), "arrival_s"),
         (build_line("p1"), "'p1' is repeated"),
         (build_line("p\x1f2"), "program_id"),
         (build_line("p2", prefix=[{"id": "system", "tokens": 7}]), "7 tokens here and 1500"),

@@ -72,7 +72,8 @@ class WorkloadProgram(msgspec.Struct, gc=False, omit_defaults=True):
     """Optional, and read from the first program of a file only."""
 
 
-_decoder = msgspec.json.Decoder(WorkloadProgram)
+# Not strict, because other tools write a token count as 400.0 or "400".
+_decoder = msgspec.json.Decoder(WorkloadProgram, strict=False)
 
 
 def _is_ancestor(call_id: str, call: WorkloadCall, earlier_calls: dict[str, WorkloadCall]) -> bool:

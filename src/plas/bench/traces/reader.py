@@ -45,6 +45,9 @@ class Trace(msgspec.Struct):
     system_tokens: TokenCount = 0
 
 
+_decoder = msgspec.json.Decoder(Trace, strict=False)
+
+
 def _is_trace_name(name: str) -> bool:
     """Hidden files include the metadata that macOS adds to archives."""
     return name.lower().endswith(".json") and not name.startswith(".")
@@ -76,7 +79,7 @@ def read_traces(paths: Iterable[Path]) -> Iterator[Trace]:
         try:
             for source, document in _read_documents(path):
                 try:
-                    trace = msgspec.json.decode(document.removeprefix(codecs.BOM_UTF8), type=Trace)
+                    trace = _decoder.decode(document.removeprefix(codecs.BOM_UTF8))
                 except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
                     raise WorkloadError(f"{source} is not a Claude Code trace: {error}") from error
                 yield trace
