@@ -65,7 +65,8 @@ class PostgresStore:
             try:
                 if await connection.fetchval("SELECT to_regclass('layout') IS NULL"):
                     await self._create_schema(connection, layout)
-                check_layout(await connection.fetchrow("SELECT * FROM layout"), layout)
+                [layout_row] = await connection.fetch("SELECT * FROM layout")
+                check_layout(list(layout_row), layout)
                 await connection.execute("SELECT check_durability($1)", self._requires_standby)
             except (
                 asyncpg.InvalidParameterValueError,
@@ -87,7 +88,7 @@ class PostgresStore:
             *_transpose([(shard, r.kind, r.key, r.start, r.limit) for shard, r in reads], 5),
         ]
         async with self._use_schema() as connection:
-            statuses, *row_columns = await connection.fetchrow(
+            [(statuses, *row_columns)] = await connection.fetch(
                 _COMMIT_CALL, self._requires_standby, *arguments
             )
         outcomes = {

@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager, suppress
 from urllib.parse import parse_qs
 
 import asyncpg
+from asyncpg.connect_utils import SessionAttribute
 
 from plas.cluster.config import ConfigError
 from plas.store.interface import StoreRefusedError, StoreUnavailableError
@@ -78,7 +79,7 @@ class PrimaryPool:
         self._has_primary = asyncio.Event()
         self._connections: set[asyncpg.Connection] = set()
         self._idle_connections: list[asyncpg.Connection] = []
-        self._warnings: dict[asyncpg.Connection, str] = {}
+        self._warnings: dict[object, str] = {}
         self._monitors: list[asyncio.Task[None]] = []
 
     @asynccontextmanager
@@ -146,7 +147,7 @@ class PrimaryPool:
             self.host_urls[index],
             password=self._password,
             timeout=SILENCE_TIMEOUT_S,
-            target_session_attrs="any",
+            target_session_attrs=SessionAttribute.any,
             server_settings=self._settings,
         )
 
@@ -195,8 +196,6 @@ class PrimaryPool:
         self._connections.discard(connection)
         self._warnings.pop(connection, None)
 
-    def _record_warning(
-        self, connection: asyncpg.Connection, message: asyncpg.PostgresLogMessage
-    ) -> None:
+    def _record_warning(self, connection: object, message: asyncpg.PostgresLogMessage) -> None:
         if connection in self._connections:
             self._warnings[connection] = str(message)

@@ -27,13 +27,12 @@ from plas.store.interface import (
 from plas.store.layout import check_layout
 
 _PRAGMAS = """
-PRAGMA page_size = 8192;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 PRAGMA fullfsync = ON;
 PRAGMA secure_delete = FAST;
 PRAGMA cache_size = -65536;
-PRAGMA wal_autocheckpoint = 2000;
+PRAGMA wal_autocheckpoint = 4000;
 PRAGMA journal_size_limit = 67108864;
 """
 

@@ -12,6 +12,7 @@ from plas.store.replication import derive_credential, get_members, get_tls_param
 TICK_S = 0.1
 LOOPBACK = "127.0.0.1"
 SUPERUSER = "postgres"
+IS_ROOT = os.geteuid() == 0
 UNPRIVILEGED_ID = 65534
 """The user and group `nobody`, under which the servers of a supervisor that is root run."""
 
@@ -43,7 +44,6 @@ class MemberContext:
         self.member = self.members[name]
         self.peers = [member for member in self.members.values() if member.name != name]
         self.lock_fd = lock_fd
-        self.is_root = os.geteuid() == 0
         self.postgres_bin_directory = find_program("initdb").parent
         self.etcd_program = find_program("etcd")
         self.log_directory = data_directory.resolve() / "logs"
@@ -79,5 +79,5 @@ class MemberContext:
         return path
 
     def _transfer_ownership(self, path: Path) -> None:
-        if self.is_root:
+        if IS_ROOT:
             os.chown(path, UNPRIVILEGED_ID, UNPRIVILEGED_ID, follow_symlinks=False)

@@ -3,30 +3,37 @@
 import asyncio
 import shutil
 import sys
+from collections.abc import Iterable
 from contextlib import suppress
+from typing import Any
 
 import msgspec
 import psutil
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
+from psycopg.rows import namedtuple_row
 
 from plas.cluster.config import StoreMemberSettings
 from plas.cluster.data_directory import sync_directory, write_json
 from plas.store.member.context import SUPERUSER, MemberContext
-from plas.store.member.patroni import REPLICATION_ROLE
-from plas.store.member.processes import run_to_completion
+from plas.store.member.patroni import REPLICATION_ROLE, format_standby_names
+from plas.store.member.processes import MemberError, run_to_completion
 from plas.store.member.reaper import end_processes
 from plas.store.member.status import DatabaseStatus, Position
 from plas.store.replication import CLIENT_ROLE, DATABASE
 
 PROBE_TIMEOUT_S = 1.0
 
-_STANDBY_QUERY = """
-SELECT pg_is_in_recovery(), current_setting('primary_conninfo'),
-    (SELECT conninfo FROM pg_stat_wal_receiver),
-    EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming'),
+_STATUS_QUERY = """
+SELECT pg_is_in_recovery() AS is_standby,
+    date_part('epoch', pg_postmaster_start_time()) AS started_at,
+    current_setting('synchronous_standby_names') AS standby_names,
+    current_setting('primary_conninfo') AS configured_source,
+    (SELECT conninfo FROM pg_stat_wal_receiver) AS current_source,
+    EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming') AS is_streaming,
     EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
             AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'))
+        AS is_replay_idle
 """
 _SLOT_STATEMENT = """
 SELECT pg_create_physical_replication_slot('{0}', immediately_reserve => true)
@@ -45,7 +52,7 @@ class Database:
         self._context = context
         self._directory = context.postgres_directory
         self._promotion_path = context.state_directory / "promotion.json"
-        self._connection: psycopg.AsyncConnection | None = None
+        self._connection: psycopg.AsyncConnection[Any] | None = None
         self._probe: asyncio.Task[DatabaseStatus] | None = None
         self._promoted_at: Position | None = None
         with suppress(FileNotFoundError):
@@ -85,7 +92,17 @@ class Database:
         self.confirm_promotion()
         await asyncio.to_thread(shutil.rmtree, discarded_directory, ignore_errors=True)
 
-    def end_orphaned_server(self) -> None:
+    def prepare_start(self) -> None:
+        self._end_orphaned_server()
+        # A member whose WAL has diverged cannot start once it has the history of a later timeline,
+        # and without a primary to rewind from it would be missing from the election.
+        paths = list((self._directory / "pg_wal").glob("[0-9A-F]*"))
+        last_timeline = max((path.name[:8] for path in paths if not path.suffix), default="F")
+        for path in paths:
+            if path.suffix == ".history" and path.stem > last_timeline:
+                path.unlink()
+
+    def _end_orphaned_server(self) -> None:
         """End a server whose reaper was killed, and remove the lock file of an earlier one."""
         pid_path = self._directory / "postmaster.pid"
         with suppress(OSError, ValueError, psutil.Error):
@@ -128,14 +145,21 @@ class Database:
 
     async def create_slots(self) -> None:
         """Create the peers' replication slots, which Patroni does only 2 s after a promotion."""
-        with suppress(psycopg.Error):
-            async with await self._connect(self._context.member) as connection:
-                for peer in self._context.peers:
-                    await connection.execute(_SLOT_STATEMENT.format(peer.name.replace("-", "_")))
+        slot_names = [peer.name.replace("-", "_") for peer in self._context.peers]
+        await self._execute(*map(_SLOT_STATEMENT.format, slot_names))
 
-    async def can_connect(self, member: StoreMemberSettings) -> bool:
+    async def set_standby_names(self, names: Iterable[str]) -> None:
+        await self._execute(
+            f"ALTER SYSTEM SET synchronous_standby_names = '{format_standby_names(names)}'",
+            "SELECT pg_reload_conf()",
+            # Waiting commits are released only by a standby's next reply, which new WAL causes.
+            "SET synchronous_commit = local",
+            "SELECT pg_logical_emit_message(true, 'plas', '') WHERE NOT pg_is_in_recovery()",
+        )
+
+    async def can_connect(self, member_name: str) -> bool:
         try:
-            await (await self._connect(member)).close()
+            await (await self._connect(self._context.members[member_name])).close()
         except psycopg.Error:
             return False
         return True
@@ -145,7 +169,15 @@ class Database:
             await self._connection.close()
             self._connection = None
 
-    async def _connect(self, member: StoreMemberSettings) -> psycopg.AsyncConnection:
+    async def _execute(self, *statements: str) -> None:
+        try:
+            async with await self._connect(self._context.member) as connection:
+                for statement in statements:
+                    await connection.execute(statement)
+        except psycopg.Error as error:
+            raise MemberError(f"PostgreSQL failed: {error}") from error
+
+    async def _connect(self, member: StoreMemberSettings) -> psycopg.AsyncConnection[Any]:
         # Only the replication protocol tells a standby's timeline. This mode runs SQL as well.
         parameters = make_conninfo(
             host=member.host,
@@ -158,7 +190,7 @@ class Database:
             **self._context.get_login(SUPERUSER),
         )
         return await psycopg.AsyncConnection.connect(
-            parameters, autocommit=True, prepare_threshold=None
+            parameters, autocommit=True, prepare_threshold=None, row_factory=namedtuple_row
         )
 
     async def _query_status(self) -> DatabaseStatus:
@@ -166,24 +198,24 @@ class Database:
             if self._connection is None:
                 self._connection = await self._connect(self._context.member)
             # In this order: the position is final only after the upstream is known.
-            [standby_row] = await (await self._connection.execute(_STANDBY_QUERY)).fetchall()
+            [row] = await (await self._connection.execute(_STATUS_QUERY)).fetchall()
             [system_row] = await (await self._connection.execute("IDENTIFY_SYSTEM")).fetchall()
         except psycopg.Error:
             await self.close()
             return self.read_file_status()
-        is_standby, configured_source, current_source, is_streaming, is_replay_idle = standby_row
-        system_id, timeline, lsn, _ = system_row
-        upstream = self._find_member_name(configured_source)
-        if current_source is not None and self._find_member_name(current_source) != upstream:
+        upstream = self._find_member_name(row.configured_source) if row.is_standby else None
+        if row.current_source and self._find_member_name(row.current_source) != upstream:
             upstream = None
-        high_bits, low_bits = lsn.split("/")
+        high_bits, low_bits = system_row.xlogpos.split("/")
         return DatabaseStatus(
-            state="standby" if is_standby else "primary",
-            system_id=int(system_id),
-            position=(int(timeline), int(high_bits, 16) << 32 | int(low_bits, 16)),
-            is_replay_idle=is_replay_idle,
-            upstream=upstream if is_standby else None,
-            is_streaming=is_streaming,
+            state="standby" if row.is_standby else "primary",
+            system_id=int(system_row.systemid),
+            position=(int(system_row.timeline), int(high_bits, 16) << 32 | int(low_bits, 16)),
+            is_replay_idle=row.is_replay_idle,
+            upstream=upstream,
+            is_streaming=row.is_streaming,
+            started_at=row.started_at,
+            standby_names=row.standby_names,
             promoted_at=self._promoted_at,
         )
 

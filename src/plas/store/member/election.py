@@ -39,7 +39,7 @@ def _can_vote(status: MemberStatus) -> bool:
 
 
 def _get_rank(status: MemberStatus) -> Position:
-    # A commit that was acknowledged after an unconfirmed promotion is on another member too.
+    # No commit is acknowledged on a timeline whose promotion is unconfirmed.
     return status.database.promoted_at or status.database.position
 
 

@@ -8,7 +8,7 @@ from plas.store.member.database import Database
 from plas.store.member.election import can_promote, choose_candidate
 from plas.store.member.etcd import EtcdMember
 from plas.store.member.etcd_client import EtcdClient
-from plas.store.member.patroni import LEADER_KEY
+from plas.store.member.patroni import LEADER_KEY, format_standby_names
 from plas.store.member.peers import Peers
 from plas.store.member.processes import MemberError
 from plas.store.member.status import DatabaseStatus, MemberStatus, Position
@@ -41,12 +41,10 @@ class Failover:
         self._promoting_ticks = 0
         self._is_caught_up = False
         self._catch_up_position: Position | None = None
+        self._started_at: float | None = None
+        self._standby_session_ids: dict[str, str] = {}
+        """The members that may acknowledge this primary's commits, until they restart."""
         self.status = self._build_status(database.read_file_status(), [])
-
-    def distrust_disk(self) -> None:
-        """Stay out of two-member elections until the database has caught up with a primary."""
-        self._is_caught_up = False
-        self._catch_up_position = None
 
     def find_primary(self) -> MemberStatus | None:
         peers = self._peers.get_statuses()
@@ -57,8 +55,10 @@ class Failover:
             echoed_nonces = self._peers.get_nonces()
             database = await self._database.read_status()
             self._count_ticks(database)
-            if not database.has_data():
-                self.distrust_disk()
+            if not database.has_data() or database.started_at not in (None, self._started_at):
+                # While PostgreSQL was down, its files can have been replaced or partly rewound.
+                self._started_at = database.started_at
+                self._is_caught_up, self._catch_up_position = False, None
             if database.state != self.status.database.state:
                 logger.info("the database's state is %s", database.state)
             self._etcd.is_beside_primary = database.state == "primary"
@@ -71,7 +71,8 @@ class Failover:
             try:
                 if choose_candidate([self.status, *self._peers.get_statuses()]) == self._name:
                     await self._take_leader_key()
-                self._confirm_promotion()
+                if self.status.database.state == "primary":
+                    await self._update_standby_names()
                 if not self._is_caught_up:
                     await self._check_catch_up()
             except (MemberError, OSError) as error:
@@ -83,7 +84,9 @@ class Failover:
     ) -> None:
         """Let Patroni promote once that is safe. It ends the hook if it loses the leader key."""
         self._peers.renew_nonce()
+        self._standby_session_ids.clear()
         try:
+            await self._database.set_standby_names([])
             while not reader.at_eof():
                 status = self.status
                 if can_promote(status, self._peers.get_statuses()):
@@ -93,8 +96,8 @@ class Failover:
                     writer.write(b"y")
                     return await self._database.create_slots()
                 await asyncio.sleep(TICK_S / 4)
-        except OSError as error:
-            logger.error("cannot record the promotion: %s", error)
+        except (MemberError, OSError) as error:
+            logger.error("cannot prepare the promotion: %s", error)
         finally:
             writer.close()
 
@@ -126,21 +129,27 @@ class Failover:
             logger.warning("took the leader key from %s", leader)
             self._promoting_ticks = CANDIDACY_TICKS
 
-    def _confirm_promotion(self) -> None:
-        database = self.status.database
-        if database.state != "primary" or database.promoted_at is None:
-            return
+    async def _update_standby_names(self) -> None:
+        """Let a standby acknowledge commits only once it has reached this primary's timeline.
+
+        Until it is rewound, a diverged standby reports its own end of WAL as flushed, and
+        PostgreSQL would take that as the acknowledgement of every commit below it.
+        """
         for peer in self._peers.get_statuses():
-            if _has_timeline(peer.database, self._name, database.position):
-                return self._database.confirm_promotion()
+            if peer.database.is_following(self.status):
+                self._standby_session_ids[peer.name] = peer.etcd.session_id
+            elif self._standby_session_ids.get(peer.name) != peer.etcd.session_id:
+                self._standby_session_ids.pop(peer.name, None)
+        if self._standby_session_ids and self.status.database.promoted_at is not None:
+            self._database.confirm_promotion()
+        if self.status.database.standby_names != format_standby_names(self._standby_session_ids):
+            await self._database.set_standby_names(self._standby_session_ids)
 
     async def _check_catch_up(self) -> None:
         database, primary = self.status.database, self.find_primary()
         if database.is_confirmed_primary():
             self._is_caught_up = True
-        elif primary is None or not _has_timeline(
-            database, primary.name, primary.database.position
-        ):
+        elif primary is None or not database.is_following(primary):
             return
         elif self._catch_up_position is None:
             # A deposed primary can still run, but it does not hold the leader key.
@@ -149,12 +158,3 @@ class Failover:
         elif database.position >= self._catch_up_position:
             logger.info("caught up with the primary %s", primary.name)
             self._is_caught_up = True
-
-
-def _has_timeline(standby: DatabaseStatus, primary_name: str, primary_position: Position) -> bool:
-    return (
-        standby.is_streaming
-        and standby.upstream == primary_name
-        and standby.promoted_at is None
-        and standby.position[0] == primary_position[0]
-    )

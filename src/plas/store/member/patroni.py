@@ -2,6 +2,7 @@
 
 import shlex
 import sys
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -33,6 +34,7 @@ _TUNING_PARAMETERS: dict[str, str | int] = {
     "wal_keep_size": "512MB",
     "max_slot_wal_keep_size": "8GB",
     "wal_retrieve_retry_interval": "100ms",
+    "wal_receiver_status_interval": "1s",
     "wal_receiver_timeout": "5s",
     "wal_sender_timeout": "15s",
     "autovacuum_naptime": "10s",
@@ -44,11 +46,26 @@ _TUNING_PARAMETERS: dict[str, str | int] = {
 }
 
 
+def format_standby_names(names: Iterable[str]) -> str:
+    """Return a `synchronous_standby_names`. For no names, it makes every commit wait."""
+    return "ANY 1 ({})".format(", ".join(f'"{name}"' for name in sorted(names) or ["no standby"]))
+
+
+_REQUIRED_PARAMETERS = {
+    "synchronous_standby_names": format_standby_names([]),  # The primary's supervisor adds names.
+    "synchronous_commit": "on",
+    "fsync": "on",
+    "full_page_writes": "on",
+    "wal_level": "replica",
+    "unix_socket_directories": "",
+    "log_error_verbosity": "terse",  # The details of an error can quote a row.
+}
+
+
 def build_cluster_settings(context: MemberContext) -> dict[str, Any]:
     """Return the settings that Patroni reads from etcd."""
-    required_parameters = _build_required_parameters(context)
     overrides = context.config.postgres_parameters
-    if conflicts := sorted(required_parameters.keys() & {name.lower() for name in overrides}):
+    if conflicts := sorted(_REQUIRED_PARAMETERS.keys() & {name.lower() for name in overrides}):
         raise ConfigError(f"`postgres_parameters` cannot set {conflicts}")
     return {
         # Supervisors move the leader key, and quorum commit fences a deposed primary. A short lease
@@ -60,23 +77,8 @@ def build_cluster_settings(context: MemberContext) -> dict[str, Any]:
         "postgresql": {
             "use_pg_rewind": True,
             "remove_data_directory_on_rewind_failure": True,
-            "parameters": {**_TUNING_PARAMETERS, **overrides, **required_parameters},
+            "parameters": {**_TUNING_PARAMETERS, **overrides, **_REQUIRED_PARAMETERS},
         },
-    }
-
-
-def _build_required_parameters(context: MemberContext) -> dict[str, str | int]:
-    # The list is constant. Patroni's own quorum mode shrinks it while a member is away, and `*`
-    # would let a running pg_basebackup acknowledge commits.
-    standbys = ", ".join(f'"{name}"' for name in context.members)
-    return {
-        "synchronous_standby_names": f"ANY 1 ({standbys})",
-        "synchronous_commit": "on",
-        "fsync": "on",
-        "full_page_writes": "on",
-        "wal_level": "replica",
-        "unix_socket_directories": "",
-        "log_error_verbosity": "terse",  # The details of an error can quote a row.
     }
 
 

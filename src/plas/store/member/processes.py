@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from pathlib import Path
 
-from plas.store.member.context import UNPRIVILEGED_ID, MemberContext, wait_until
+from plas.store.member.context import IS_ROOT, UNPRIVILEGED_ID, MemberContext, wait_until
 
 # PostgreSQL refuses to run as root. The one capability that remains lets `nobody` reach the
 # interpreter and a data directory below one of root's private directories.
@@ -29,6 +29,10 @@ class MemberError(Exception):
     """A step failed that the supervisor will repeat."""
 
 
+def build_unprivileged_command(command: Sequence[str | Path]) -> list[str | Path]:
+    return ["setpriv", "--pdeathsig=KILL", *(_DROP_PRIVILEGES if IS_ROOT else ()), *command]
+
+
 @asynccontextmanager
 async def run_process(
     context: MemberContext, name: str, command: Sequence[str | Path], input_path: Path | None = None
@@ -41,13 +45,12 @@ async def run_process(
         and not variable.upper().endswith("_PROXY")
     }
     reaper = [sys.executable, "-P", "-m", "plas.store.member.reaper", str(os.getpid())]
-    setpriv = ["setpriv", "--pdeathsig=KILL", *(_DROP_PRIVILEGES if context.is_root else ())]
     with (
         (context.log_directory / f"{name}.log").open("ab") as log_file,
         open(input_path or os.devnull, "rb") as input_file,
     ):
         process = subprocess.Popen(
-            [*reaper, *setpriv, *command],
+            [*reaper, *build_unprivileged_command(command)],
             stdin=input_file,
             stdout=log_file,
             stderr=log_file,

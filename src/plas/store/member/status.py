@@ -20,6 +20,10 @@ class DatabaseStatus(msgspec.Struct, frozen=True):
     upstream: str | None = None
     """The only member from which a standby can receive WAL."""
     is_streaming: bool = False
+    started_at: float | None = None
+    """Identifies one run of PostgreSQL."""
+    standby_names: str = ""
+    """The setting `synchronous_standby_names`."""
     promoted_at: Position | None = None
     """Where a promotion began whose timeline no other member is known to have.
 
@@ -31,6 +35,15 @@ class DatabaseStatus(msgspec.Struct, frozen=True):
 
     def is_confirmed_primary(self) -> bool:
         return self.state == "primary" and self.promoted_at is None
+
+    def is_following(self, primary: "MemberStatus") -> bool:
+        """Tell whether this standby streams from `primary` and its WAL is a prefix of that WAL."""
+        return (
+            self.is_streaming
+            and self.upstream == primary.name
+            and self.promoted_at is None
+            and self.position[0] == primary.database.position[0]
+        )
 
 
 class EtcdStatus(msgspec.Struct):

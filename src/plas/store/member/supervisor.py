@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import re
 import secrets
 import subprocess
 import sys
@@ -10,7 +9,6 @@ from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, suppress
 
 import msgspec
-import psutil
 
 from plas.store.member.certificates import write_certificates
 from plas.store.member.context import TICK_S, MemberContext, wait_until
@@ -21,12 +19,10 @@ from plas.store.member.failover import Failover
 from plas.store.member.patroni import CONFIG_KEY, build_cluster_settings, write_patroni_config
 from plas.store.member.peers import Peers
 from plas.store.member.processes import MemberError, run_process
+from plas.store.member.stalls import Stall, wait_for_stall
 
 RESTART_DELAY_S = 0.5
 DRAIN_TIMEOUT_S = 30.0
-STALL_CHECK_INTERVAL_S = 0.5
-STALL_CHECK_COUNT = 30
-"""After this many checks without progress, the data is replaced by a copy of the primary's."""
 
 logger = logging.getLogger(__name__)
 
@@ -86,8 +82,7 @@ class MemberSupervisor:
                 await asyncio.sleep(RESTART_DELAY_S)
 
     async def _run_patroni(self) -> None:
-        self._database.end_orphaned_server()
-        self._failover.distrust_disk()
+        self._database.prepare_start()
         await self._prepare_data()
         await wait_until(lambda: self._etcd.status.has_quorum)
         etcd_status = self._etcd.status
@@ -97,7 +92,7 @@ class MemberSupervisor:
         command = [sys.executable, "-P", "-m", "patroni", str(self._patroni_config_path)]
         async with run_process(self._context, "patroni", command) as patroni:
             self._patroni = patroni
-            stall = asyncio.create_task(self._wait_for_stall(patroni.pid))
+            stall = asyncio.create_task(wait_for_stall(self._failover, self._database, patroni.pid))
             try:
                 # Patroni must not carry its view of one etcd cluster over to the next.
                 await wait_until(
@@ -111,8 +106,9 @@ class MemberSupervisor:
                 is_stalled = not stall.cancel()
         if not is_stalled:
             raise MemberError(f"Patroni ended; see {self._context.log_directory / 'patroni.log'}")
-        logger.warning("replacing the data by a copy of the primary's: %s", stall.result())
-        await self._database.discard()
+        logger.warning("%s", stall.result().value)
+        if stall.result() is not Stall.CANNOT_START:
+            await self._database.discard()
 
     async def _prepare_data(self) -> None:
         """Return once the directory holds a database, or is empty and a primary can fill it."""
@@ -129,40 +125,3 @@ class MemberSupervisor:
                     logger.info("all members are empty; creating the database")
                     await self._database.create()
             await asyncio.sleep(TICK_S)
-
-    async def _wait_for_stall(self, patroni_pid: int) -> str:
-        """Return the reason once the data cannot follow a primary that holds all commits."""
-        progress, stalled_count = None, 0
-        while True:
-            await asyncio.sleep(STALL_CHECK_INTERVAL_S)
-            local, primary = self._failover.status.database, self._failover.find_primary()
-            if primary is None or local.system_id not in (0, primary.database.system_id):
-                stalled_count = 0
-                continue
-            if local.promoted_at is not None:
-                reason = "no other member has the timeline of its last promotion"
-            elif local.is_streaming and local.position[0] == primary.database.position[0]:
-                stalled_count = 0
-                continue
-            else:
-                previous_progress = progress
-                progress = local.position, _get_recovery_progress(patroni_pid)
-                stalled_count = stalled_count + 1 if progress == previous_progress else 0
-                if stalled_count < STALL_CHECK_COUNT:
-                    continue
-                reason = "recovery makes no progress"
-            if await self._database.can_connect(self._context.members[primary.name]):
-                return reason
-
-
-def _get_recovery_progress(patroni_pid: int) -> str:
-    """Return a value that changes while PostgreSQL or one of its tools works on the data."""
-    segment = ""
-    with suppress(psutil.NoSuchProcess):
-        for process in psutil.Process(patroni_pid).children(recursive=True):
-            title = " ".join(process.cmdline())
-            if process.name() in ("pg_basebackup", "pg_rewind") or " --single " in title:
-                return secrets.token_hex(8)
-            if match := re.search(r"startup .*([0-9A-F]{24})", title):
-                segment = match[1]
-    return segment
