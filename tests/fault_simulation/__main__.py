@@ -5,13 +5,14 @@ import sys
 import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
 from tests.fault_simulation.cluster import Cluster
 
 
-def run_seed(seed):
+def run_seed(policy, seed):
     try:
-        return Cluster(seed).run()
+        return Cluster(seed, policy).run()
     except Exception:
         print(f"seed {seed} failed:\n{traceback.format_exc(limit=-3)}", flush=True)
         return Counter(failed_seeds=1)
@@ -22,10 +23,11 @@ def main():
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--seeds", type=int, default=1000)
     parser.add_argument("--workers", type=int)
+    parser.add_argument("--policy", default="plas")
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
     with ProcessPoolExecutor(arguments.workers) as pool:
-        counts = sum(pool.map(run_seed, seeds, chunksize=10), Counter())
+        counts = sum(pool.map(partial(run_seed, arguments.policy), seeds, chunksize=10), Counter())
     failure_count = counts.pop("failed_seeds", 0)
     print(f"{len(seeds)} seeds, {counts.total()} faults, {failure_count} failures: {dict(counts)}")
     return bool(failure_count)

@@ -27,10 +27,11 @@ OTHER_FAULTS = (
 
 
 class Cluster:
-    def __init__(self, seed):
+    def __init__(self, seed, policy="plas"):
         self.rng = rng = random.Random(seed)
         self.network = Network(rng)
         self.settings = PolicySettings(
+            name=policy,
             grant_us=rng.choice([5_000, 30_000, 250_000]),
             promotion_threshold_s=rng.choice([5.0, 120.0]),
             idle_timeout_s=rng.choice([2.0, 1000.0]),

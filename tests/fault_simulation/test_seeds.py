@@ -2,6 +2,7 @@ import pytest
 
 from plas.engine.group import EngineGroup
 from plas.scheduler.attempts import Attempts
+from plas.scheduler.policies.registry import POLICY_NAMES
 from plas.scheduler.shard import Shard
 from plas.store.sqlite import SqliteDatabase
 from tests.fault_simulation.cluster import Cluster
@@ -14,6 +15,13 @@ def test_promises_hold_under_seeded_faults(first_seed):
     for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
         print(f"seed {seed}")
         assert Cluster(seed).run().total() > 0
+
+
+@pytest.mark.parametrize("policy", [name for name in POLICY_NAMES if name != "plas"])
+def test_promises_hold_under_each_baseline(policy):
+    for seed in range(SEEDS_PER_TEST):
+        print(f"seed {seed}")
+        assert Cluster(seed, policy).run().total() > 0
 
 
 def test_seed_replays_exactly():
@@ -48,7 +56,8 @@ def ignore_epochs(monkeypatch):
     write_batch = SqliteDatabase._write_batch
 
     def write_unfenced(database, batch):
-        database._apply_batch(batch) if not batch.results and not batch.prompts else None
+        if not batch.results and not batch.prompts:
+            database._apply_batch(batch)
         return write_batch(database, batch)
 
     monkeypatch.setattr(SqliteDatabase, "_write_batch", write_unfenced)
