@@ -28,7 +28,7 @@ def count_prompt_tokens(body: dict[str, Any]) -> int:
 class MockServer:
     """Generates `max_tokens` numbered words, continuing a final assistant message.
 
-    The last user message selects other behaviour: `invalid`, `error`, `busy` or `tool`.
+    The last user message selects other behaviour: `invalid`, `error`, `busy`, `abort` or `tool`.
     """
 
     def __init__(self, port: int) -> None:
@@ -70,7 +70,7 @@ class MockServer:
 
     async def _create_completion(self, request: web.Request) -> web.StreamResponse:
         body = await request.json()
-        is_repeated = body in self.requests
+        is_repeated = any(item["messages"] == body["messages"] for item in self.requests)
         self.requests.append(body)
         instruction = [item for item in body["messages"] if item["role"] == "user"][-1]["content"]
         status = {"invalid": 400, "error": 500, "busy": None if is_repeated else 429}
@@ -80,7 +80,10 @@ class MockServer:
         await response.prepare(request)
         self.open_request_count += 1
         try:
-            await self._stream_output(response, body, instruction == "tool")
+            if instruction == "abort" and not is_repeated:
+                await response.write(b'data: {"choices": [{"finish_reason": "abort"}]}\n\n')
+            else:
+                await self._stream_output(response, body, instruction == "tool")
         except ConnectionError:
             pass  # The adapter has aborted the request.
         finally:

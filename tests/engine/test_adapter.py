@@ -77,13 +77,15 @@ def test_recorded_service_covers_an_open_request(server: MockServer, client: Cli
 
 
 def test_errors_of_the_server(server: MockServer, client: Client):
-    for instruction in ("invalid", "error", "busy"):
+    for instruction in ("invalid", "error", "busy", "abort"):
         client.submit_call(instruction, "c0", build_request(instruction, 2))
     invalid = client.wait_for_call("invalid", "c0")
     assert (invalid.status, invalid.attempt_count) == ("failed", 1)
     assert "mock invalid" in str(invalid.error)
     busy = client.wait_for_call("busy", "c0")
     assert (busy.status, busy.attempt_count) == ("completed", 1)
+    aborted = client.wait_for_call("abort", "c0")
+    assert (aborted.text, aborted.attempt_count) == (build_text(0, 2), 2)
     failing = client.wait_for_call("error", "c0")
     assert failing.status == "failed"
     assert failing.attempt_count > 1

@@ -159,6 +159,16 @@ def test_output_that_cannot_be_continued_is_withheld(kind: str, options: dict[st
     assert harness.complete(0, Usage(10, QUANTUM_TOKENS)).text == "x" * QUANTUM_TOKENS
 
 
+def test_text_that_follows_reasoning_is_withheld():
+    harness = Harness()
+    harness.dispatch(0, is_streaming=True)
+    harness.engine.accept_chunk(0, Chunk([Choice(Delta(reasoning_content="hmm"))]), 0.0)
+    harness.generate(0, 3)
+    harness.engine.report_progress(10.0, 0.0, streaming_only=True)
+    assert not harness.list_reports(Progress)
+    assert harness.complete(0, Usage(10, 4)).text == "xxx"
+
+
 def test_checkpoint_at_max_tokens_needs_no_request():
     harness = Harness()
     harness.dispatch(0, resumed_text="whole", resumed_tokens=1000)

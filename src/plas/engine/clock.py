@@ -49,21 +49,30 @@ class ModelClock:
 
 
 class Alarm:
-    """Calls `callback(now)` once, at the earliest model time that was requested."""
+    """Calls `callback(now)` once, at the earliest model time that was requested.
 
-    def __init__(self, clock: ModelClock, callback: Callable[[float], None]) -> None:
+    Calls are at least `min_interval_s` wall seconds apart, so that each handles a batch of events.
+    """
+
+    def __init__(
+        self, clock: ModelClock, callback: Callable[[float], None], min_interval_s: float = 0.0
+    ) -> None:
         self._clock = clock
         self._callback = callback
+        self._min_interval = min_interval_s * clock.time_scale
         self._due_at = math.inf
+        self._earliest_at = -math.inf
         self._timer: asyncio.TimerHandle | None = None
 
     def bring_forward(self, due_at: float) -> None:
-        if due_at < self._due_at:
+        if due_at >= self._due_at:
+            return
+        if self._due_at > self._earliest_at:  # Otherwise the timer cannot fire any sooner.
             self.cancel()
-            self._due_at = due_at
-            delay_s = (due_at - self._clock.get_time()) / self._clock.time_scale
-            loop = asyncio.get_running_loop()
-            self._timer = loop.call_later(max(MIN_TIMER_DELAY_S, delay_s), self._fire)
+            delay = max(due_at, self._earliest_at) - self._clock.get_time()
+            delay_s = max(MIN_TIMER_DELAY_S, delay / self._clock.time_scale)
+            self._timer = asyncio.get_running_loop().call_later(delay_s, self._fire)
+        self._due_at = due_at
 
     def cancel(self) -> None:
         if self._timer is not None:
@@ -73,5 +82,5 @@ class Alarm:
     def _fire(self) -> None:
         now = self._clock.get_time()
         self._clock.record_lag(self._due_at, now)
-        self._timer, self._due_at = None, math.inf
+        self._timer, self._due_at, self._earliest_at = None, math.inf, now + self._min_interval
         self._callback(now)

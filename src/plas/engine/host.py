@@ -21,6 +21,8 @@ from plas.protocol.calls import AnyReply, GetPrompt, Prompt
 from plas.protocol.engines import CommandFrame, Dispatch, Hello, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 
+FLUSH_INTERVAL_S = 0.004
+"""Wall seconds between frames to a shard. A frame costs both ends more than its reports do."""
 DRAIN_POLL_INTERVAL_S = 0.05
 PROMPT_RETRY_INTERVAL_S = 0.25
 
@@ -34,7 +36,7 @@ class EngineHost:
         incarnation = secrets.randbits(63)
         self.is_draining = False
         self.clock = ModelClock(config.time_scale)
-        self._alarm = Alarm(self.clock, self._advance_groups)
+        self._alarm = Alarm(self.clock, self._advance_groups, FLUSH_INTERVAL_S)
         self._directory = Directory(config, cell, self._handle_message, self._handle_owner_change)
         self._groups = [
             EngineGroup(shard, name, incarnation, config.time_scale, partial(self._send, shard))
@@ -43,7 +45,6 @@ class EngineHost:
         self._group_by_engine: dict[int, EngineGroup] = {}
         self._ledger = Ledger(ledger_directory, name, incarnation) if ledger_directory else None
         self._rebalancer = Rebalancer(random.Random())
-        self._is_flush_scheduled = False
         self._request_ids = itertools.count(1)
         self._pending_replies: dict[int, tuple[int, asyncio.Future[AnyReply | None]]] = {}
 
@@ -159,13 +160,7 @@ class EngineHost:
             connection.send(message)
 
     def _schedule_flush(self) -> None:
-        if not self._is_flush_scheduled:
-            self._is_flush_scheduled = True
-            asyncio.get_running_loop().call_soon(self._flush_groups)
-
-    def _flush_groups(self) -> None:
-        self._is_flush_scheduled = False
-        self._advance_groups(self.clock.get_time())
+        self._alarm.bring_forward(self.clock.get_time())
 
     def _advance_groups(self, now: float) -> None:
         for group in self._groups:

@@ -37,7 +37,9 @@ async def run_until_stopped(
     loop.add_signal_handler(signal.SIGTERM, terminated.set)
     loop.add_signal_handler(signal.SIGINT, interrupted.set)
     loop.set_exception_handler(handle_exception)
-    gc.freeze()  # Full collections then skip the imported modules.
+    # Attempts are freed by reference counting, so frequent collections would find nothing.
+    gc.freeze()
+    gc.set_threshold(50_000, 20, 20)
     futures: list[asyncio.Future[Any]] = [
         *map(asyncio.create_task, (*services, drain_on_request(), interrupted.wait())),
         callback_failure,

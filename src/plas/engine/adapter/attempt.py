@@ -5,7 +5,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from plas.engine.adapter.chunks import Completion
+from plas.engine.adapter.chunks import Chunk, Completion
 from plas.engine.adapter.requests import Conversation
 from plas.engine.cost_model import compute_service_s
 from plas.protocol.chat import build_output_segment
@@ -74,6 +74,14 @@ class Attempt:
         assert self.request is not None
         self.request.completion = Completion()
         self.queue_s += now - self._queued_at
+
+    def add_chunk(self, chunk: Chunk) -> None:
+        completion = self.completion
+        assert completion is not None
+        completion.add_chunk(chunk)
+        # A continuation would lack the reasoning, and the server could parse its text as such.
+        if completion.has_reasoning and not self._reported_length and not self.text:
+            self.can_continue = False
 
     def record_progress(self, now: float) -> None:
         self._max_wait_s = max(self._max_wait_s, now - self.progressed_at)

@@ -13,7 +13,7 @@ class FunctionDelta(msgspec.Struct):
 
 
 class ToolCallDelta(msgspec.Struct):
-    index: int = 0
+    index: int | None = None
     id: str | None = None
     function: FunctionDelta | None = None
 
@@ -56,6 +56,7 @@ class Completion(msgspec.Struct):
     text: str = ""
     tool_calls: dict[int, ToolCall] = {}
     delta_count: int = 0
+    has_reasoning: bool = False
     usage: Usage | None = None
     finish_reason: str | None = None
 
@@ -67,7 +68,9 @@ class Completion(msgspec.Struct):
             self.text += delta.content or ""
             for tool_call_delta in delta.tool_calls or ():
                 self._add_tool_call_delta(tool_call_delta)
-            if delta.content or delta.tool_calls or delta.reasoning_content or delta.reasoning:
+            is_reasoning = bool(delta.reasoning_content or delta.reasoning)
+            self.has_reasoning |= is_reasoning
+            if delta.content or delta.tool_calls or is_reasoning:
                 self.delta_count += 1
 
     def count_tokens(self) -> int:
@@ -79,7 +82,7 @@ class Completion(msgspec.Struct):
         return msgspec.json.encode(tool_calls) if tool_calls else b""
 
     def _add_tool_call_delta(self, delta: ToolCallDelta) -> None:
-        tool_call = self.tool_calls.setdefault(delta.index, ToolCall("", FunctionCall("", "")))
+        tool_call = self.tool_calls.setdefault(delta.index or 0, ToolCall("", FunctionCall("", "")))
         tool_call.id = delta.id or tool_call.id
         if delta.function is not None:
             tool_call.function.name = delta.function.name or tool_call.function.name

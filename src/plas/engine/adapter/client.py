@@ -18,6 +18,7 @@ BUSY_RETRY_INTERVAL_S = 1.0
 BUSY_STATUSES = (429, 503)
 MAX_BUSY_RESPONSE_COUNT = 30
 INVALID_REQUEST_STATUSES = (400, 413, 422)
+TRUNCATING_FINISH_REASONS = ("abort", "error")
 MAX_EVENT_BYTES = 1 << 22
 MAX_ERROR_CHARACTERS = 500
 
@@ -126,7 +127,10 @@ class ServerClient:
                 chunk = _chunk_decoder.decode(value)
                 if chunk.error is not None:
                     raise _convert_error_event(chunk.error)
-                is_finished |= any(choice.finish_reason for choice in chunk.choices)
+                for choice in chunk.choices:
+                    if choice.finish_reason in TRUNCATING_FINISH_REASONS:
+                        raise ServerError(f"finish_reason is {choice.finish_reason!r}")
+                    is_finished |= bool(choice.finish_reason)
                 on_chunk(chunk)
         if not is_finished:
             raise ServerError("the stream ended without a finish_reason")

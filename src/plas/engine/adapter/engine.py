@@ -98,7 +98,7 @@ class ServerEngine:
         completion = attempt.completion
         assert completion is not None
         earlier_token_count = completion.count_tokens()
-        completion.add_chunk(chunk)
+        attempt.add_chunk(chunk)
         if completion.count_tokens() > earlier_token_count:
             attempt.record_progress(now)
             if earlier_token_count < QUANTUM_TOKENS <= completion.count_tokens():
