@@ -16,8 +16,10 @@ from plas.cluster.config import ClusterConfig, ConfigError
 from plas.cluster.data_directory import lock_cluster, sync_directory
 from plas.cluster.ports import join_address
 from plas.cluster.security import build_credentials, check_listen_address
+from plas.store.backup import back_up_member, back_up_sqlite
 from plas.store.connect import get_sqlite_address
 from plas.store.interface import Layout, StoreRefusedError, StoreUnavailableError
+from plas.store.member.context import MemberContext
 from plas.store.replication import REPLICATED_STORE
 from plas.store.sqlite_server import serve_sqlite
 
@@ -30,6 +32,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--config", type=Path, required=True, help="the fleet's TOML file")
     parser.add_argument("--cell", type=int, default=0, help="index of the cell (default: 0)")
     parser.add_argument("--data-dir", type=Path, required=True, help="directory for the data")
+    parser.add_argument(
+        "--backup-to",
+        type=Path,
+        metavar="DIR",
+        help="copy the running store into this new data directory, and exit",
+    )
     back_end = parser.add_mutually_exclusive_group()
     back_end.add_argument(
         "--listen",
@@ -46,17 +54,32 @@ def run(arguments: argparse.Namespace) -> int:
     if config.cells[arguments.cell].store == REPLICATED_STORE and not arguments.member:
         raise ConfigError(f"cell {arguments.cell} has a replicated store, so --member is required")
     os.umask(0o077)
-    with lock_cluster(arguments.data_dir) as lock_fd:
-        try:
-            arguments.data_dir.chmod(0o700)
-            sync_directory(arguments.data_dir.resolve().parent)
-            if arguments.member:
-                uvloop.run(_run_member(config, arguments, lock_fd))
-            else:
-                uvloop.run(_run_sqlite(config, arguments))
-        except (OSError, StoreRefusedError, StoreUnavailableError) as error:
-            raise ConfigError(f"cannot run the store in {arguments.data_dir}: {error}") from error
+    try:
+        if arguments.backup_to:
+            _back_up(config, arguments)
+        else:
+            _serve(config, arguments)
+    except (OSError, StoreRefusedError, StoreUnavailableError) as error:
+        raise ConfigError(f"store in {arguments.data_dir}: {error}") from error
     return 0
+
+
+def _back_up(config: ClusterConfig, arguments: argparse.Namespace) -> None:
+    if arguments.member:
+        context = MemberContext(config, arguments.cell, arguments.member, arguments.data_dir)
+        back_up_member(context, arguments.backup_to)
+    else:
+        back_up_sqlite(arguments.data_dir, arguments.backup_to)
+
+
+def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
+    with lock_cluster(arguments.data_dir) as lock_fd:
+        arguments.data_dir.chmod(0o700)
+        sync_directory(arguments.data_dir.resolve().parent)
+        if arguments.member:
+            uvloop.run(_run_member(config, arguments, lock_fd))
+        else:
+            uvloop.run(_run_sqlite(config, arguments))
 
 
 async def _run_sqlite(config: ClusterConfig, arguments: argparse.Namespace) -> None:
@@ -75,10 +98,10 @@ async def _run_sqlite(config: ClusterConfig, arguments: argparse.Namespace) -> N
 async def _run_member(config: ClusterConfig, arguments: argparse.Namespace, lock_fd: int) -> None:
     if missing := [name for name in MEMBER_PACKAGES if find_spec(name) is None]:
         raise ConfigError(f"--member requires {missing}; install plas with the extra [postgres]")
-    from plas.store.member.context import MemberContext
     from plas.store.member.supervisor import MemberSupervisor
 
-    context = MemberContext(config, arguments.cell, arguments.member, arguments.data_dir, lock_fd)
+    context = MemberContext(config, arguments.cell, arguments.member, arguments.data_dir)
+    context.inherited_fds.append(lock_fd)
     check_listen_address(config, join_address(context.member.host, context.member.status_port))
     supervisor = MemberSupervisor(context)
     running = asyncio.create_task(supervisor.run())

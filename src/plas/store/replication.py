@@ -10,6 +10,7 @@ REPLICATED_STORE = "postgres"
 """The value of `store` in a cell whose store consists of its `store_members`."""
 MEMBER_COUNT = 3
 CLIENT_ROLE = "plas"
+REPLICATION_ROLE = "replicator"
 DATABASE = "plas"
 
 

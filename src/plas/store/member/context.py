@@ -12,6 +12,7 @@ from plas.store.replication import derive_credential, get_members, get_tls_param
 TICK_S = 0.1
 LOOPBACK = "127.0.0.1"
 SUPERUSER = "postgres"
+POSTGRES_SUBDIRECTORY = Path("member", "postgres")
 IS_ROOT = os.geteuid() == 0
 UNPRIVILEGED_ID = 65534
 """The user and group `nobody`, under which the servers of a supervisor that is root run."""
@@ -33,9 +34,7 @@ def find_program(name: str) -> Path:
 
 
 class MemberContext:
-    def __init__(
-        self, config: ClusterConfig, cell: int, name: str, data_directory: Path, lock_fd: int
-    ) -> None:
+    def __init__(self, config: ClusterConfig, cell: int, name: str, data_directory: Path) -> None:
         self.config = config
         self.cell = cell
         self.members = {member.name: member for member in get_members(config, cell)}
@@ -43,12 +42,13 @@ class MemberContext:
             raise ConfigError(f"--member is {name!r}, expected one of {list(self.members)}")
         self.member = self.members[name]
         self.peers = [member for member in self.members.values() if member.name != name]
-        self.lock_fd = lock_fd
+        self.inherited_fds: list[int] = []
+        """Held by every reaper, so the directory stays locked until all servers have ended."""
         self.postgres_bin_directory = find_program("initdb").parent
         self.etcd_program = find_program("etcd")
         self.log_directory = data_directory.resolve() / "logs"
-        self.state_directory = data_directory.resolve() / "member"
-        self.postgres_directory = self.state_directory / "postgres"
+        self.postgres_directory = data_directory.resolve() / POSTGRES_SUBDIRECTORY
+        self.state_directory = self.postgres_directory.parent
         self.run_directory = self.state_directory / "run"
         """Holds only files that each start recreates."""
         self.certificate_path = self.run_directory / "member.pem"

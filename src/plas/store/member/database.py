@@ -16,11 +16,11 @@ from psycopg.rows import namedtuple_row
 from plas.cluster.config import StoreMemberSettings
 from plas.cluster.data_directory import sync_directory, write_json
 from plas.store.member.context import SUPERUSER, MemberContext
-from plas.store.member.patroni import REPLICATION_ROLE, format_standby_names
+from plas.store.member.patroni import format_standby_names
 from plas.store.member.processes import MemberError, run_to_completion
 from plas.store.member.reaper import end_processes
 from plas.store.member.status import DatabaseStatus, Position
-from plas.store.replication import CLIENT_ROLE, DATABASE
+from plas.store.replication import CLIENT_ROLE, DATABASE, REPLICATION_ROLE
 
 PROBE_TIMEOUT_S = 1.0
 

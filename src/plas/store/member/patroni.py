@@ -11,8 +11,8 @@ import msgspec
 from plas.cluster.config import ConfigError
 from plas.cluster.ports import join_address
 from plas.store.member.context import LOOPBACK, SUPERUSER, MemberContext
+from plas.store.replication import REPLICATION_ROLE
 
-REPLICATION_ROLE = "replicator"
 SCOPE = "plas"
 LEADER_KEY = f"/service/{SCOPE}/leader"
 CONFIG_KEY = f"/service/{SCOPE}/config"

@@ -55,7 +55,7 @@ async def run_process(
             stdout=log_file,
             stderr=log_file,
             env={**environment, "HOME": str(context.run_directory), "LC_ALL": "C.UTF-8"},
-            pass_fds=[context.lock_fd],
+            pass_fds=context.inherited_fds,
             start_new_session=True,
             umask=0o077,
         )

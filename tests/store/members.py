@@ -1,0 +1,46 @@
+"""Observes the members of a replicated store through their status ports."""
+
+import asyncio
+from contextlib import suppress
+
+from plas.cluster.security import build_credentials
+from plas.protocol import rpc
+from plas.store.member.status import MemberStatus
+from tests.store.servers import WAIT_TIMEOUT_S, StoreProcess, StoreServers
+
+
+async def read_status(servers: StoreServers, name: str) -> MemberStatus | None:
+    [member] = [member for member in servers.members if member.name == name]
+    queue: asyncio.Queue[MemberStatus] = asyncio.Queue()
+    with suppress(OSError):
+        connection = await rpc.connect(
+            f"{member.host}:{member.status_port}",
+            build_credentials(servers.config, 0),
+            MemberStatus,
+            lambda _connection, statuses: queue.put_nowait(statuses[-1]),
+            lambda _connection: None,
+        )
+        try:
+            return await asyncio.wait_for(queue.get(), 5)
+        finally:
+            connection.close()
+    return None
+
+
+async def wait_for_redundancy(servers: StoreServers) -> list[StoreProcess]:
+    """Wait until all members have caught up. Return the primary, then the standbys."""
+    async with asyncio.timeout(WAIT_TIMEOUT_S):
+        while True:
+            statuses = await asyncio.gather(*(read_status(servers, n) for n in servers.processes))
+            ready = [s for s in statuses if s and s.is_caught_up and s.etcd.has_quorum]
+            primaries = [s for s in ready if s.database.is_confirmed_primary()]
+            standbys = [
+                status
+                for primary in primaries
+                for status in ready
+                if status.database.is_following(primary)
+                and f'"{status.name}"' in primary.database.standby_names
+            ]
+            if len(standbys) == 2:
+                return [servers.processes[status.name] for status in primaries + standbys]
+            await asyncio.sleep(0.1)

@@ -1,0 +1,160 @@
+"""The PostgreSQL client against a server that the user supplies."""
+
+import asyncio
+import signal
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack
+
+import psutil
+import psycopg
+import pytest
+
+from plas.cluster.config import ConfigError
+from plas.store.interface import (
+    CommitStatus,
+    Layout,
+    ProgramStatus,
+    Read,
+    ReadKind,
+    StoreRefusedError,
+    StoreUnavailableError,
+)
+from plas.store.postgres import PostgresStore
+from plas.store.postgres_pool import split_hosts
+from tests.store.postgres_server import PASSWORD, PostgresServer
+from tests.store.servers import HOST, LAYOUT, wait_until
+from tests.store.writer import build_batch, open_and_acquire, retry_until_available
+
+pytestmark = pytest.mark.anyio
+
+WAITING_BACKENDS = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+
+
+@pytest.fixture
+async def store(postgres: PostgresServer) -> AsyncIterator[PostgresStore]:
+    store = PostgresStore(postgres.url, 0)
+    await open_and_acquire(store)
+    yield store
+    await store.close()
+
+
+async def read_refusal(url: str) -> str:
+    store = PostgresStore(url, 0)
+    with pytest.raises(StoreRefusedError) as refusal:
+        await retry_until_available(lambda: store.open(LAYOUT))
+    await store.close()
+    return str(refusal.value)
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("fsync", "off"),
+        ("full_page_writes", "off"),
+        ("synchronous_commit", "off"),
+        ("synchronous_commit", "local"),
+        ("synchronous_commit", "remote_write"),
+    ],
+)
+async def test_unsafe_setting_stops_commits_and_starts(
+    postgres: PostgresServer, store: PostgresStore, name: str, value: str
+) -> None:
+    postgres.change_setting(name, value)
+    with pytest.raises(StoreUnavailableError, match=name):
+        await store.commit([build_batch(1)])
+    assert f"{name} is '{value}'" in await read_refusal(postgres.url)
+
+
+async def test_several_hosts_require_synchronous_standbys(postgres: PostgresServer) -> None:
+    address = f"{HOST}:{postgres.port}"
+    url = postgres.url.replace(address, f"{address},{address}")
+    assert "synchronous_standby_names is ''" in await read_refusal(url)
+    assert postgres.execute("SELECT FROM pg_namespace WHERE nspname = 'plas_cell_0'") == []
+
+
+async def test_asynchronous_standby_is_refused(postgres: PostgresServer) -> None:
+    with psycopg.connect(postgres.url, replication="true", application_name="standby"):
+        assert "synchronous_standby_names" in await read_refusal(postgres.url)
+
+
+async def test_wrong_password_and_database_are_refused(postgres: PostgresServer) -> None:
+    refusal = await read_refusal(postgres.url.replace(PASSWORD, "wrong-password"))
+    assert "password authentication failed" in refusal
+    assert "wrong-password" not in refusal
+    assert "does not exist" in await read_refusal(f"{postgres.url}_other")
+
+
+async def test_cancelled_replication_wait_is_never_acknowledged(
+    postgres: PostgresServer, store: PostgresStore
+) -> None:
+    postgres.change_setting("synchronous_standby_names", "absent")
+    await asyncio.sleep(0.5)  # The checkpointer, not the session, applies this setting.
+    batch = build_batch(1, programs=[("p", ProgramStatus.LIVE, b"")])
+    for _ in range(2):  # The repeated batch is stored on the primary, but must wait all the same.
+        commit = asyncio.create_task(store.commit([batch]))
+        await wait_until(
+            lambda: postgres.execute(f"SELECT pg_cancel_backend(pid) {WAITING_BACKENDS}")
+        )
+        with pytest.raises(StoreUnavailableError, match="synchronous replication"):
+            await commit
+        assert postgres.execute("SELECT key FROM plas_cell_0.programs") == [("p",)]
+    postgres.change_setting("synchronous_standby_names", "")
+    assert (await store.commit([batch]))[0].status is CommitStatus.COMMITTED
+
+
+async def test_client_that_stops_reading_holds_no_lock(
+    postgres: PostgresServer, store: PostgresStore
+) -> None:
+    prompts = [("p", index, bytes(4_000_000)) for index in range(8)]
+    await store.commit([build_batch(1, programs=[("p", ProgramStatus.LIVE, b"")], prompts=prompts)])
+    read = build_batch(2, reads=[Read(ReadKind.PROMPTS, "p")])
+    commit = asyncio.create_task(store.commit([read]))
+    await asyncio.sleep(0)
+    # These calls block the event loop, so the client reads none of the 32 MB reply.
+    while not postgres.execute("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'ClientWrite'"):
+        pass
+    locked_rows = "SELECT commit_number FROM plas_cell_0.shards WHERE shard = 0 FOR UPDATE NOWAIT"
+    assert postgres.execute(locked_rows) == [(2,)]
+    await asyncio.gather(commit, return_exceptions=True)
+
+
+async def test_silent_server_fails_operations(
+    postgres: PostgresServer, store: PostgresStore
+) -> None:
+    postmaster = psutil.Process(postgres.process.pid)
+    async with AsyncExitStack() as stack:
+        for process in (postmaster, *postmaster.children()):
+            process.send_signal(signal.SIGSTOP)
+            stack.callback(process.send_signal, signal.SIGCONT)
+        with pytest.raises(StoreUnavailableError):
+            await store.commit([build_batch(1)])
+    [outcome] = await retry_until_available(lambda: store.commit([build_batch(1)]))
+    assert outcome.status is CommitStatus.COMMITTED
+
+
+async def test_emptied_database_reports_missing_commits(
+    postgres: PostgresServer, store: PostgresStore
+) -> None:
+    await store.commit([build_batch(1)])
+    postgres.reset()
+    [outcome] = await retry_until_available(lambda: store.commit([build_batch(2)]))
+    assert outcome.status is CommitStatus.COMMIT_MISSING
+
+
+async def test_cells_share_a_database_and_open_concurrently(postgres: PostgresServer) -> None:
+    cells = [0, 0, 0, 1, 1, 1]
+    stores = [PostgresStore(postgres.url, cell) for cell in cells]
+    await asyncio.gather(*(s.open(Layout(c, 2, 1)) for s, c in zip(stores, cells, strict=True)))
+    acquisitions = [await store.acquire_shard(0, 0, 1) is not None for store in stores]
+    await asyncio.gather(*(store.close() for store in stores))
+    assert acquisitions == [True, False, False, True, False, False]
+
+
+def test_url_is_split_by_host() -> None:
+    assert split_hosts("postgresql://u:a,b@one,[::1]:6/db?sslmode=require") == [
+        "postgresql://u:a,b@one/db?sslmode=require",
+        "postgresql://u:a,b@[::1]:6/db?sslmode=require",
+    ]
+    assert split_hosts("postgresql:///db?host=/run") == ["postgresql:///db?host=/run"]
+    with pytest.raises(ConfigError, match="before the path"):
+        split_hosts("postgresql:///db?host=one,two")
