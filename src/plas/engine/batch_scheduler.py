@@ -74,7 +74,12 @@ class BatchScheduler:
         free_tokens = self.capacity_tokens - self.cache.used_tokens - self.held_output_tokens
         if free_tokens < len(self.running):
             free_tokens = self._make_room(now)
-        step_count = self._plan_chunks(now) if self.prefilling else 0
+        step_count = 0
+        if self.prefilling:
+            candidates, budget_tokens, max_steps = self.policy.plan_prefill(
+                self.prefilling, batch, now
+            )
+            step_count = min(self._plan_chunks(candidates, budget_tokens) or max_steps, max_steps)
         if (due := batch.find_next_due()) is not None:
             decode_steps = min(due[0], (free_tokens - len(batch.chunks)) // batch.decode_count)
             if not step_count or decode_steps < step_count:
@@ -156,6 +161,8 @@ class BatchScheduler:
     def _has_room(self, sequence: Sequence) -> bool:
         # A margin for growth, so that the next step does not preempt the sequence again.
         margin_tokens = GROWTH_STEPS * len(self.running) + 1
+        if self.running:
+            margin_tokens += self.policy.get_reserved_tokens(sequence, self.running[-1])
         room_tokens = self.capacity_tokens - self.cache.pinned_tokens - self.held_output_tokens
         needed_tokens = sequence.get_context_tokens() - sequence.held_output_tokens + margin_tokens
         return (
@@ -169,8 +176,9 @@ class BatchScheduler:
         sequence.node = node = self.cache.pin(
             dispatch.prompt, dispatch.prompt_tokens, sequence.owner
         )
-        if sequence.is_context_complete and node.cached_end < node.end_tokens:
-            sequence.is_context_complete = False
+        if sequence.is_context_complete:
+            cached_tokens = self.cache.find_frontier(node).cached_end
+            sequence.is_context_complete = cached_tokens == node.end_tokens
         sequence.position = 0
         self.held_output_tokens += sequence.output_tokens - sequence.held_output_tokens
         sequence.held_output_tokens = sequence.output_tokens
@@ -225,10 +233,9 @@ class BatchScheduler:
                 sequence.cached_tokens = position
         return frontier
 
-    def _plan_chunks(self, now: float) -> int:
+    def _plan_chunks(self, candidates: list[Sequence], budget_tokens: int) -> int:
         """Set `batch.chunks`, and return the number of steps in which they repeat."""
         batch = self.batch
-        candidates, budget_tokens = self.policy.plan_prefill(self.prefilling, batch, now)
         budget_tokens = min(budget_tokens, self.policy.token_budget - batch.decode_count)
         frontiers = []
         for sequence in candidates:

@@ -159,7 +159,7 @@ class PrefixCache:
         return None
 
     def evict(self, token_count: int) -> list[Owner]:
-        """Free `token_count` tokens, or all unpinned ones. Return the owners that lost a node."""
+        """Free `token_count` tokens, or all unpinned ones. Return the owners left with none."""
         owners = []
         while token_count > 0 and (node := self.get_next_victim()) is not None:
             freed_tokens = min(token_count, node.cached_end - node.start_tokens)
@@ -167,9 +167,10 @@ class PrefixCache:
             self.used_tokens -= freed_tokens
             token_count -= freed_tokens
             if node.cached_end == node.start_tokens:
-                if node.owner is not None:
-                    owners.append(node.owner)
+                owner = node.owner
                 parent = self._remove(node)
+                if owner is not None and owner not in self._nodes_by_owner:
+                    owners.append(owner)
                 if parent is not self.root and not parent.ref_count and not parent.children:
                     self._push(parent)
         return owners

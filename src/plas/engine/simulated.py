@@ -244,7 +244,7 @@ class SimulatedEngine:
             self.next_event_at = now + batch.compute_duration_s(step_count)
             if scheduler.next_promotion_at < self.next_event_at:
                 self._cut_steps(scheduler.next_promotion_at)
-        if now >= self._next_status_at or not self.sequences:
+        if now >= self._next_status_at or scheduler.evicted_owners or not self.sequences:
             self._report_status(now)
 
     def _replan(self, now: float) -> None:
@@ -284,12 +284,15 @@ class SimulatedEngine:
     def _report_status(self, now: float) -> None:
         scheduler = self.scheduler
         self._next_status_at = now + STATUS_INTERVAL_S
+        running_tokens = sum([sequence.dispatch.prompt_tokens for sequence in scheduler.running])
         self.reports.append(
             EngineStatus(
                 self.spec.engine,
                 scheduler.cache.used_tokens + scheduler.held_output_tokens,
                 len(scheduler.running),
                 len(scheduler.waiting),
+                scheduler.cache.pinned_tokens / running_tokens if running_tokens else 1.0,
+                scheduler.evicted_owners,
             )
         )
         scheduler.evicted_owners = []

@@ -151,6 +151,10 @@ class EngineStatus(Report):
     used_cache_tokens: int
     running_count: int
     waiting_count: int
+    unshared_ratio: float = 1.0
+    """Cache tokens of the running calls over their context tokens: below 1 if they share."""
+    evicted_programs: list[tuple[str, str]] = []
+    """Tenant and ID of each program that has lost its last context since the previous status."""
 
 
 class EngineJoined(Message):

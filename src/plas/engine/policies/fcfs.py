@@ -1,6 +1,7 @@
 """First come, first served with LRU eviction: a stock engine, and the base of other policies."""
 
 import math
+import sys
 from typing import Annotated, TypeVar
 
 import msgspec
@@ -64,11 +65,15 @@ class FcfsPolicy:
         """Rank the context of a sequence that stops running. The lowest is evicted first."""
         return now
 
+    def get_reserved_tokens(self, sequence: Sequence, last_running: Sequence) -> int:
+        """Return how much of the cache must stay unpinned for `sequence` to start."""
+        return 0
+
     def plan_prefill(
         self, prefilling: list[Sequence], batch: Batch, now: float
-    ) -> tuple[list[Sequence], int]:
-        """Choose among `prefilling`, which is in rank order, and limit their tokens per step.
+    ) -> tuple[list[Sequence], int, int]:
+        """Return which of `prefilling` to serve, their tokens per step, and for how many steps.
 
-        The limit can be 0 only while `batch` has a decoding sequence.
+        `prefilling` is in rank order. The tokens can be 0 only while `batch` is decoding.
         """
-        return prefilling, self.token_budget
+        return prefilling, self.token_budget, sys.maxsize

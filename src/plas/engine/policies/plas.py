@@ -1,36 +1,97 @@
-"""The engine side of `plas`: promotion first, then least attained service."""
+"""The engine side of `plas`: least attained service, with steps paced by young programs' slack.
+
+Every decoding sequence waits for the whole step, so queue order alone cannot keep a short program
+fast. The shard marks the call of a young program with `Dispatch.hints`: a slowdown target, and the
+program's slack, which is how much more delay it can take before it exceeds that target. Old
+programs' prefills get only the step time that leaves every young program within its target. As
+each call starts with a prefill, that also limits how many old calls decode.
+"""
 
 import math
+import sys
+from typing import Annotated
 
-from plas.engine.cost_model import PS_PER_US
-from plas.engine.policies.fcfs import PROMOTION_QUANTUM_TOKENS, FcfsPolicy
+import msgspec
+
+from plas.engine.batch import Batch
+from plas.engine.cost_model import (
+    PS_PER_S,
+    PS_PER_US,
+    STEP_OVERHEAD_S,
+    compute_decode_ps,
+    compute_prefill_ps,
+)
+from plas.engine.policies.fcfs import (
+    PROMOTION_QUANTUM_TOKENS,
+    BatchParameters,
+    FcfsPolicy,
+    read_parameters,
+)
 from plas.engine.sequence import Sequence
 from plas.protocol.engines import EngineSpec
 from plas.protocol.settings import PolicySettings
 
 PROMOTED_LEVEL = -1
+OLD_LEVEL = 64
 FIRST_LEVEL_US = 250_000
+"""Each further level of attained service is twice as wide."""
+QUANTUM_TOKENS = 4096
+"""A call keeps its level for this much output. If its own prefill demoted it, large prompts would
+evict each other before their first token."""
+OVERDUE_RATIO = 1.15
+"""A promoted prefill ignores the pacing once it has waited this multiple of the threshold."""
+PACING_STEPS = 16
+"""A paced plan is revised after this many steps, and spends slack over twice as many."""
+
+
+class PlasEngineParameters(BatchParameters, frozen=True):
+    initial_slack_s: Annotated[float, msgspec.Meta(ge=0)] = 0.3
+    max_debt_s: Annotated[float, msgspec.Meta(ge=0)] = 1.0
+    """A young call makes up for at most this much delay beyond its target."""
+    promoted_chunk_tokens: Annotated[int, msgspec.Meta(ge=1)] = 64
+    """What a promoted prefill gets per step when young programs have no slack."""
+    reserve_share: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.1
+    """Old calls leave this share of the cache to the contexts of programs between two calls."""
+    young_retention_s: Annotated[float, msgspec.Meta(ge=0)] = 5.0
+    """A young program's context is evicted as if it had been used this much later."""
 
 
 class PlasEnginePolicy(FcfsPolicy):
+    parameters_type = PlasEngineParameters
+
     def __init__(self, spec: EngineSpec, settings: PolicySettings) -> None:
         super().__init__(spec, settings)
+        self._parameters = read_parameters(settings, PlasEngineParameters)
         self._promotion_threshold_s = settings.promotion_threshold_s
+        self._reserved_tokens = int(self._parameters.reserve_share * spec.cache_tokens)
+        self._deadlines: dict[Sequence, tuple[float, float]] = {}
+        """Output token n of a young call is due at the first value plus n times the second."""
+        self._token_interval_s = 0.0
 
     def add_sequence(self, sequence: Sequence, now: float) -> None:
+        dispatch, parameters = sequence.dispatch, self._parameters
+        if dispatch.hints:
+            target, slack_s = dispatch.hints
+            alone_s = STEP_OVERHEAD_S + compute_decode_ps(dispatch.prompt_tokens, 1) / PS_PER_S
+            self._token_interval_s = interval_s = target * alone_s
+            slack_s = max(slack_s + parameters.initial_slack_s, -parameters.max_debt_s)
+            deadline = now + slack_s - sequence.output_tokens * interval_s
+            self._deadlines[sequence] = (deadline, interval_s)
         self.review_sequence(sequence, now)
 
     def review_sequence(self, sequence: Sequence, now: float) -> None:
         attained_us = sequence.attained_service_us + sequence.service_ps // PS_PER_US
-        sequence.level = level = (attained_us // FIRST_LEVEL_US).bit_length()
-        sequence.rank = (level, sequence.arrival_index)
-        level_end_us = FIRST_LEVEL_US << level
-        sequence.review_service_ps = (level_end_us - sequence.attained_service_us) * PS_PER_US
-        sequence.review_output_tokens = math.inf
+        level = (attained_us // FIRST_LEVEL_US).bit_length()
+        sequence.review_output_tokens = sequence.output_tokens + QUANTUM_TOKENS
+        sequence.level = level if sequence.dispatch.hints else OLD_LEVEL + level
+        sequence.rank = (sequence.level, sequence.arrival_index)
 
     def update_service(self, sequence: Sequence, now: float) -> None:
         if sequence.level != PROMOTED_LEVEL:
             self.review_sequence(sequence, now)
+
+    def remove_sequence(self, sequence: Sequence, now: float) -> None:
+        self._deadlines.pop(sequence, None)
 
     def get_promotion_time(self, sequence: Sequence, now: float) -> float:
         if sequence.level == PROMOTED_LEVEL:
@@ -40,5 +101,40 @@ class PlasEnginePolicy(FcfsPolicy):
     def promote_sequence(self, sequence: Sequence, now: float) -> None:
         sequence.level = PROMOTED_LEVEL
         sequence.rank = (PROMOTED_LEVEL, sequence.wait_started_at)
-        sequence.review_service_ps = math.inf
         sequence.review_output_tokens = sequence.output_tokens + PROMOTION_QUANTUM_TOKENS
+
+    def get_eviction_key(self, sequence: Sequence, is_final: bool, now: float) -> float:
+        return now + self._parameters.young_retention_s if sequence.dispatch.hints else now
+
+    def get_reserved_tokens(self, sequence: Sequence, last_running: Sequence) -> int:
+        """Without a reserve, deferred old calls pin the whole cache, and every follow-up misses."""
+        is_old = sequence.level >= OLD_LEVEL or last_running.level >= OLD_LEVEL
+        return self._reserved_tokens if is_old else 0
+
+    def plan_prefill(
+        self, prefilling: list[Sequence], batch: Batch, now: float
+    ) -> tuple[list[Sequence], int, int]:
+        first = prefilling[0]
+        is_promoted = first.level == PROMOTED_LEVEL
+        if (
+            is_promoted
+            and now - first.wait_started_at > OVERDUE_RATIO * self._promotion_threshold_s
+        ):
+            return [first], self.token_budget, sys.maxsize
+        if young := [sequence for sequence in prefilling if sequence.dispatch.hints]:
+            return young, self.token_budget, PACING_STEPS
+        step_index = batch.step_index
+        deadlines = [
+            deadline + interval_s * (sequence.output_tokens + step_index - sequence.settled_step)
+            for sequence, (deadline, interval_s) in self._deadlines.items()
+            if sequence.decode_event
+        ]
+        if not deadlines:
+            return prefilling, self.token_budget, sys.maxsize
+        slack_s = max(min(deadlines) - now, -self._parameters.max_debt_s)
+        step_s = self._token_interval_s + slack_s / (2 * PACING_STEPS)
+        spare_ps = (step_s * batch.speed - STEP_OVERHEAD_S) * PS_PER_S
+        spare_ps -= compute_decode_ps(batch.context_tokens, 1, batch.decode_count)
+        budget_tokens = int(spare_ps / compute_prefill_ps(first.position, 1))
+        min_tokens = self._parameters.promoted_chunk_tokens if is_promoted else 0
+        return prefilling, max(budget_tokens, min_tokens), PACING_STEPS

@@ -10,13 +10,14 @@ from plas.engine.policies.registry import ENGINE_POLICIES
 from plas.protocol.settings import Limits, PolicySettings
 from plas.scheduler.policies.baselines import autellix, fcfs, fcfs_admission, thunderagent
 from plas.scheduler.policies.interface import Dispatcher, Policy
-from plas.scheduler.policies.plas import PlasPolicy
+from plas.scheduler.policies.plas.parameters import PlasParameters
+from plas.scheduler.policies.plas.policy import PlasPolicy
 
 PolicyFactory = Callable[[PolicySettings, Limits, Dispatcher], Policy]
 
 # Each policy, and the structs of the parameters that it reads in the scheduler.
 _POLICIES: dict[str, tuple[PolicyFactory, *tuple[type[msgspec.Struct], ...]]] = {
-    "plas": (PlasPolicy,),
+    "plas": (PlasPolicy, PlasParameters),
     "fcfs": (fcfs.CacheAwarePolicy, fcfs.CacheAwareParameters),
     "fcfs-admission": (fcfs_admission.StickyAdmissionPolicy, fcfs_admission.AdmissionParameters),
     "autellix": (autellix.PinnedRoutingPolicy, autellix.PinnedRoutingParameters),

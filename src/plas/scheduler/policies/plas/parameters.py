@@ -1,0 +1,42 @@
+"""The parameters of `plas` in the scheduler. journal/scheduling.md has the measurements."""
+
+from typing import Annotated
+
+import msgspec
+
+from plas.protocol.settings import PositiveFloat
+
+NonNegativeFloat = Annotated[float, msgspec.Meta(ge=0)]
+Slowdown = Annotated[float, msgspec.Meta(ge=1)]
+
+
+class PlasParameters(msgspec.Struct, frozen=True):
+    """Watermarks are shares of an engine's capacity. Queue loads are shares of the fleet's time."""
+
+    young_call_count: Annotated[int, msgspec.Meta(ge=0)] = 20
+    """A program is young until more than this many of its calls have become runnable."""
+    young_service_ratio: PositiveFloat = 1.5
+    """It is also old once it has attained this multiple of that many average calls' service."""
+
+    min_slowdown_target: Slowdown = 2.1
+    """The slowdown at which engines hold young programs while the cache has room."""
+    slowdown_target: Slowdown = 2.7
+    """The same while the cache is full, so that deferred work loses its context."""
+    overload_slowdown_target: Slowdown = 3.5
+    """The same at `max_queue_load`."""
+
+    restore_watermark: PositiveFloat = 0.6
+    """A call with no cached context binds only to an engine below this."""
+    pause_watermark: PositiveFloat = 0.72
+    """Above this, cached calls wait in the shard's queue, those with small contexts first."""
+    pause_range: PositiveFloat = 0.1
+    """How far above `pause_watermark` a context of average size is paused."""
+    idle_grace_s: NonNegativeFloat = 4.0
+    """A context counts towards its engine's load for this long after its call."""
+    move_horizon_steps: NonNegativeFloat = 100.0
+    """A cached call moves if this many faster steps repay its recompute."""
+
+    max_queue_load: PositiveFloat = 0.3
+    """Refuse every new program once promoting the queued calls takes this share of the time."""
+    fair_share_range: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.4
+    """A tenant far above its fair share is refused this much below the limits."""
