@@ -102,7 +102,7 @@ class Sequence(msgspec.Struct, gc=False, eq=False):
             build_output_segment(self.text, tool_calls),
             "tool_calls" if tool_calls else finish_reason,
             self.cached_tokens,
-            now - self.arrived_at - self.queue_s,
+            now - self.arrived_at,
             self.queue_s,
             self.max_wait_s,
             self.was_promoted,
