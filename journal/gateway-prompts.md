@@ -67,3 +67,20 @@ is new. That cost about 900 µs at 60k tokens, against 490 for the first chat va
 Raw spans cannot work for Messages clients that move `cache_control` to the newest message, since
 that changes the bytes of old ones. Responses could use them; `previous_response_id` avoids the cost
 altogether.
+
+## In a whole cluster
+
+`plas peers cpu --duration-s 10 --variant peer --variant chat`, one run each, at a load average of 50
+to 80. No system was busy at these rates, and the runs preceded the scheduler's longer commit interval.
+
+| Prompt tokens | Calls/s of plas | Gateway, µs | Scheduler, µs | sglang-router, µs | Ratio |
+|---|---|---|---|---|---|
+| 2k | 1,378 | 266 | 177 | 857 | 0.52 |
+| 60k | 193 | 880 | 680 | 2,847 | 0.55 |
+| 250k | 41 | 2,347 | 2,792 | 8,014 | 0.64 |
+
+The gateway costs up to three times its figure above. At 60k tokens and 330 calls/s its profile has
+28% in the event loop and socket reads, 12% in socket writes and 12% in compression, which includes
+each program's first, wholly new prompt. No other line exceeds 6%. Most requests wake the process
+alone, so I attribute the difference to cold caches and unshared system calls; I did not confirm
+that with hardware counters.
