@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -31,6 +32,7 @@ async def wait_until(condition: Callable[[], object]) -> None:
 
 class StoreProcess:
     def __init__(self, config_path: Path, data_directory: Path, *arguments: str) -> None:
+        self.name = data_directory.name
         self.data_directory = data_directory
         self.log_path = data_directory.with_suffix(".log")
         self.command = [sys.executable, "-m", "plas", "store", "--config", str(config_path)]
@@ -56,8 +58,12 @@ class StoreProcess:
         _, *descendants = self.list_processes()
         self.process.kill()
         self.process.wait()
-        _, survivors = psutil.wait_procs(descendants, WAIT_TIMEOUT_S)
-        assert not survivors
+        deadline = time.monotonic() + WAIT_TIMEOUT_S
+        for process in descendants:
+            with suppress(psutil.NoSuchProcess):
+                while process.status() != psutil.STATUS_ZOMBIE:
+                    assert time.monotonic() < deadline
+                    time.sleep(0.01)
 
     def stop(self) -> int:
         self.process.send_signal(signal.SIGTERM)

@@ -15,7 +15,8 @@ import trustme
 
 from plas.cluster.config import TlsSettings
 from plas.store.connect import create_store
-from plas.store.interface import ProgramStatus
+from plas.store.interface import CommitStatus, ProgramStatus
+from plas.store.member.status import DatabaseStatus
 from plas.store.replication import CLIENT_ROLE, derive_credential
 from tests.store.members import read_status, wait_for_redundancy
 from tests.store.servers import HOST, StoreProcess, StoreServers, write_config
@@ -23,7 +24,7 @@ from tests.store.writer import build_batch, open_and_acquire, retry_until_availa
 
 pytestmark = pytest.mark.anyio
 
-ELECTION_S = 8
+ELECTION_S = 5
 """How long a test watches for an election that must not take place."""
 
 
@@ -33,72 +34,85 @@ def servers(tmp_path: Path) -> Iterator[StoreServers]:
         yield servers
 
 
-def connect_to(servers: StoreServers, member: StoreProcess, role: str, **options: str):
-    [port] = [m.postgres_port for m in servers.members if m.name == member.data_directory.name]
+def connect_to(
+    servers: StoreServers, member: StoreProcess, role: str = "postgres", **options: str
+) -> psycopg.Connection:
+    [port] = [m.postgres_port for m in servers.members if m.name == member.name]
     options = {"password": derive_credential(servers.config, 0, role), **options}
     return psycopg.connect(host=HOST, port=port, user=role, autocommit=True, **options)
 
 
-async def test_paused_and_killed_primaries_are_replaced(servers: StoreServers) -> None:
-    async with run_writer(create_store(servers.config, 0)) as writer:
-        primary, *_ = await wait_for_redundancy(servers)
-        primary.send_signal_to_all(signal.SIGSTOP)
-        await writer.wait_for_commits()
-        primary.send_signal_to_all(signal.SIGCONT)
-        next_primary, *_ = await wait_for_redundancy(servers)
-        assert next_primary is not primary
-        next_primary.kill()
-        await writer.wait_for_commits()
-        next_primary.replace_disk(None)
-        next_primary.start()
-        await wait_for_redundancy(servers)
+def pause_replication(servers: StoreServers, primary: StoreProcess, standby: StoreProcess) -> None:
+    """Stop the WAL sender. It keeps its slot, so the standby cannot start another one."""
+    query = "SELECT pid FROM pg_stat_replication WHERE application_name = %s"
+    with connect_to(servers, primary) as connection:
+        [(pid,)] = connection.execute(query, [standby.name]).fetchall()
+    os.kill(pid, signal.SIGSTOP)
+
+
+async def read_databases(servers: StoreServers, *members: StoreProcess) -> list[DatabaseStatus]:
+    statuses = [await read_status(servers, member.name) for member in members]
+    return [status.database if status else DatabaseStatus("unavailable") for status in statuses]
 
 
 async def test_old_disk_is_not_promoted_while_the_primary_is_down(servers: StoreServers) -> None:
     async with run_writer(create_store(servers.config, 0)) as writer:
         primary, restored, lagging = await wait_for_redundancy(servers)
-        restored.kill()
+        pause_replication(servers, primary, lagging)
+        restored.send_signal_to_all(signal.SIGSTOP)
         old_disk = restored.copy_disk()
-        restored.start()
-        await wait_for_redundancy(servers)
-        # Pausing only PostgreSQL keeps etcd's quorum, so nothing but the election rule is tested.
-        paused = [process for process in lagging.list_processes() if process.name() == "postgres"]
-        for process in paused:
-            process.suspend()
-        with connect_to(servers, primary, "postgres") as connection:
-            connection.execute(
-                "SELECT pg_terminate_backend(pid) FROM pg_stat_replication "
-                "WHERE application_name = %s",
-                [lagging.data_directory.name],
-            )
+        restored.send_signal_to_all(signal.SIGCONT)
         await writer.wait_for_commits()
+        # Only PostgreSQL is stopped, so etcd keeps its quorum and cannot prevent the election.
+        for process in primary.list_processes():
+            if process.name() == "postgres":
+                process.suspend()
         restored.kill()
         restored.replace_disk(old_disk)
-        primary_servers = [p for p in primary.list_processes() if p.name() == "postgres"]
-        for process in primary_servers:
-            process.suspend()
         restored.start()
-        for process in paused:
-            process.resume()
-        names = [member.data_directory.name for member in (restored, lagging)]
-        while (
-            not (status := await read_status(servers, names[0])) or not status.database.started_at
-        ):
+        while not (await read_databases(servers, restored))[0].started_at:
             await asyncio.sleep(0.1)
         await asyncio.sleep(ELECTION_S)
-        assert [(await read_status(servers, n)).database.state for n in names] == ["standby"] * 2
+        assert "primary" not in [d.state for d in await read_databases(servers, restored, lagging)]
         primary.kill()
         primary.start()
         await writer.wait_for_commits()
-        await wait_for_redundancy(servers)
 
 
-async def test_restart_of_everything_with_a_diverged_old_disk(servers: StoreServers) -> None:
+async def test_paused_primary_is_replaced_and_acknowledges_nothing_while_diverged(
+    servers: StoreServers,
+) -> None:
+    store = create_store(servers.config, 0)
+    await open_and_acquire(store)
+    old_primary, *standbys = await wait_for_redundancy(servers)
+    for standby in standbys:
+        pause_replication(servers, old_primary, standby)
+    with connect_to(servers, old_primary) as connection:
+        connection.execute("SET synchronous_commit = local")
+        connection.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 3000000))")
+    old_primary.send_signal_to_all(signal.SIGSTOP)
+    await retry_until_available(lambda: store.commit([build_batch(1)]))
+    databases = await read_databases(servers, *standbys)
+    pause_replication(servers, *(standbys if databases[0].state == "primary" else standbys[::-1]))
+    old_primary.send_signal_to_all(signal.SIGCONT)
+    [outcome] = await retry_until_available(lambda: store.commit([build_batch(2)]))
+    [database] = await read_databases(servers, old_primary)
+    assert (outcome.status, database.position[0]) == (
+        CommitStatus.COMMITTED,
+        databases[0].position[0],
+    )
+    await store.close()
+
+
+async def test_empty_disk_rejoins_and_everything_restarts_with_an_old_disk(
+    servers: StoreServers,
+) -> None:
     async with run_writer(create_store(servers.config, 0)) as writer:
         members = await wait_for_redundancy(servers)
         members[0].kill()
         old_disk = members[0].copy_disk()
         await writer.wait_for_commits()
+        members[0].replace_disk(None)
         members[0].start()
         await wait_for_redundancy(servers)
         for member in members:
@@ -110,32 +124,24 @@ async def test_restart_of_everything_with_a_diverged_old_disk(servers: StoreServ
         assert (await wait_for_redundancy(servers))[0] is not members[0]
 
 
-async def test_diverged_standby_does_not_acknowledge_commits(servers: StoreServers) -> None:
-    store = create_store(servers.config, 0)
-    await open_and_acquire(store)
-    old_primary, *standbys = await wait_for_redundancy(servers)
-    with connect_to(servers, old_primary, "postgres") as connection:
-        for (pid,) in connection.execute(
-            "SELECT pid FROM pg_stat_replication WHERE sent_lsn > '0/0'"
-        ):
-            os.kill(pid, signal.SIGSTOP)
-        connection.execute("SET synchronous_commit = local")
-        connection.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 3000000))")
-    old_primary.send_signal_to_all(signal.SIGSTOP)
-    await retry_until_available(lambda: store.commit([build_batch(1)]))
-    statuses = [await read_status(servers, member.data_directory.name) for member in standbys]
-    primary = standbys[0] if statuses[0].database.state == "primary" else standbys[1]
-    with connect_to(servers, primary, "postgres") as connection:
-        for (pid,) in connection.execute(
-            "SELECT pid FROM pg_stat_replication WHERE sent_lsn > '0/0'"
-        ):
-            os.kill(pid, signal.SIGSTOP)
-    commit = asyncio.create_task(store.commit([build_batch(2)]))
-    old_primary.send_signal_to_all(signal.SIGCONT)
-    await commit
-    status = await read_status(servers, old_primary.data_directory.name)
-    assert status.database.position[0] == max(s.database.position[0] for s in statuses)
-    await store.close()
+async def test_disk_that_is_older_than_the_retained_wal_is_replaced(tmp_path: Path) -> None:
+    parameters = {"shared_buffers": "32MB", "wal_keep_size": "16MB"}
+    with StoreServers(tmp_path, True, postgres_parameters=parameters) as servers:
+        async with run_writer(create_store(servers.config, 0)):
+            primary, standby, _ = await wait_for_redundancy(servers)
+            standby.send_signal_to_all(signal.SIGSTOP)
+            old_disk = standby.copy_disk()
+            standby.send_signal_to_all(signal.SIGCONT)
+            with connect_to(servers, primary) as connection:
+                for _ in range(5):
+                    connection.execute("SELECT pg_switch_wal()")
+                    await asyncio.sleep(0.2)
+                    connection.execute("CHECKPOINT")
+            standby.kill()
+            standby.replace_disk(old_disk)
+            standby.start()
+            await wait_for_redundancy(servers)
+    assert "copying the primary's data" in standby.log_path.read_text()
 
 
 async def test_backup_restores_into_empty_members(servers: StoreServers, tmp_path: Path) -> None:

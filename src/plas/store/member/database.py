@@ -51,6 +51,7 @@ class Database:
     def __init__(self, context: MemberContext) -> None:
         self._context = context
         self._directory = context.postgres_directory
+        self.pid_path = self._directory / "postmaster.pid"
         self._promotion_path = context.state_directory / "promotion.json"
         self._connection: psycopg.AsyncConnection[Any] | None = None
         self._probe: asyncio.Task[DatabaseStatus] | None = None
@@ -104,12 +105,11 @@ class Database:
 
     def _end_orphaned_server(self) -> None:
         """End a server whose reaper was killed, and remove the lock file of an earlier one."""
-        pid_path = self._directory / "postmaster.pid"
         with suppress(OSError, ValueError, psutil.Error):
-            process = psutil.Process(int(pid_path.read_text().partition("\n")[0]))
+            process = psutil.Process(int(self.pid_path.read_text().partition("\n")[0]))
             if process.name() == "postgres" and process.cwd() == str(self._directory):
                 end_processes([process, *process.children()])
-        pid_path.unlink(missing_ok=True)
+        self.pid_path.unlink(missing_ok=True)
 
     def record_promotion(self, position: Position) -> None:
         if self._promoted_at is None:

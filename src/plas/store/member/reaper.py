@@ -9,6 +9,7 @@ import ctypes
 import os
 import signal
 import sys
+import time
 from contextlib import suppress
 
 import psutil
@@ -25,8 +26,11 @@ def end_processes(processes: list[psutil.Process]) -> None:
             is_postgres = process.name() == "postgres"
             process.send_signal(signal.SIGQUIT if is_postgres else signal.SIGKILL)
             process.resume()
-    for process in psutil.wait_procs(processes, QUIT_TIMEOUT_S)[1]:
+    deadline = time.monotonic() + QUIT_TIMEOUT_S
+    for process in processes:
         with suppress(psutil.NoSuchProcess):
+            while process.status() != psutil.STATUS_ZOMBIE and time.monotonic() < deadline:
+                time.sleep(0.005)
             process.kill()
 
 
@@ -48,6 +52,9 @@ def run_command(parent_pid: int, command: list[str]) -> int:
     finally:
         while descendants := psutil.Process().children(recursive=True):
             end_processes(descendants)
+            with suppress(ChildProcessError):
+                while os.waitpid(-1, os.WNOHANG)[0]:
+                    pass
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ from plas.store.member.failover import Failover
 
 CHECK_INTERVAL_S = 0.25
 RESTART_CHECK_COUNT = 20
-DISCARD_CHECK_COUNT = 60
+DISCARD_CHECK_COUNT = 40
 MIN_STARTUP_AGE_S = 2.0
 """A younger startup process can belong to a server that fails and is restarted in a loop."""
 
@@ -35,8 +35,13 @@ async def wait_for_stall(failover: Failover, database: Database, patroni_pid: in
             is_same_database = local.system_id in (0, primary.database.system_id)
             is_stalled = is_same_database and not local.is_following(primary)
         state = local.position, primary and primary.name
-        is_idle = is_stalled and state == previous_state and not _is_recovering(patroni_pid)
-        previous_state, idle_count = state, idle_count + 1 if is_idle else 0
+        if not is_stalled or state != previous_state:
+            previous_state, idle_count = state, 0
+        elif _is_recovering(patroni_pid):
+            # Not a reset: a process that only polls for WAL is also seen running at times.
+            idle_count = max(idle_count - 2, 0)
+        else:
+            idle_count += 1
         if primary is None:
             if idle_count >= RESTART_CHECK_COUNT:
                 return Stall.CANNOT_START

@@ -66,11 +66,12 @@ class MemberSupervisor:
     async def drain(self) -> None:
         """Shut PostgreSQL down cleanly, so that its next start needs no crash recovery."""
         self._is_draining = True
-        if (patroni := self._patroni) is not None:
-            patroni.terminate()
+        if self._patroni is not None and self._patroni.poll() is None:
+            self._patroni.terminate()
             with suppress(TimeoutError):
                 async with asyncio.timeout(DRAIN_TIMEOUT_S):
-                    await wait_until(lambda: patroni.poll() is not None)
+                    # Patroni itself can take longer, if etcd has no quorum.
+                    await wait_until(lambda: not self._database.pid_path.exists())
 
     async def _repeat(self, step: Callable[[], Awaitable[None]]) -> None:
         while not self._is_draining:
