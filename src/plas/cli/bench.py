@@ -55,6 +55,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--store", default="sqlite", metavar="sqlite|postgres|URL", help="default: %(default)s"
     )
+    parser.add_argument("--config", type=Path, metavar="FILE", help="as for `plas up`")
     add_api_arguments(parser)
     parser.add_argument(
         "--data-dir",
@@ -90,6 +91,7 @@ def run(arguments: argparse.Namespace) -> int:
         "--time-scale": arguments.time_scale,
         "--store": arguments.store,
         "--shards": shard_count,
+        "--config": arguments.config,
         "--retention-s": arguments.retention_s,
         **{option: getattr(arguments, option[2:].replace("-", "_")) for option in UP_OPTIONS},
     }
