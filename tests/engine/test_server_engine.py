@@ -143,6 +143,7 @@ def test_promoted_call_preempts_after_a_quantum_and_the_output_continues():
     harness.generate(0, 4)
     result = harness.complete(0, Usage(300, 4))
     assert (result.text, result.decode_tokens) == ("x" * (QUANTUM_TOKENS + 4), QUANTUM_TOKENS + 4)
+    assert result.prompt_tokens == 300 - QUANTUM_TOKENS
     assert result.service_us > compute_call_service_us(10, 0, 1000)
 
 

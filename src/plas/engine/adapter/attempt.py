@@ -100,8 +100,11 @@ class Attempt:
         if usage is not None:
             cached_tokens = usage.get_cached_tokens()
             self.prefill_tokens += usage.prompt_tokens - cached_tokens
-            if not self.text:  # The prompt of a continuation includes output.
-                self._prompt_tokens, self._cached_tokens = usage.prompt_tokens, cached_tokens
+            if self._prompt_tokens is None:
+                # The prompt of a continuation ends with the earlier output.
+                earlier_tokens = self.dispatch.sampling.max_tokens - request.max_tokens
+                self._prompt_tokens = max(1, usage.prompt_tokens - earlier_tokens)
+                self._cached_tokens = min(cached_tokens, self._prompt_tokens)
             if is_complete:
                 service_us = compute_call_service_us(
                     usage.prompt_tokens, cached_tokens, usage.completion_tokens

@@ -1,0 +1,63 @@
+# The engine host
+
+Figures are from a 32-core AMD EPYC VM that other work kept at a load average of 30 to 80.
+
+## One timer, and how often it may fire
+
+**Problem.** One process has to run 500 engines at real speed on one core. At the peak of `swing`
+that is over 3,000 calls/s, so the budget is about 300 µs per call.
+
+Engines never tick. Each names its next event, `EngineGroup` keeps a heap of them, and the host has
+one timer for the earliest. The first version fired that timer whenever an event was due, and also
+flushed after every incoming frame. A profile at 2,000 calls/s put 30% of the samples in the event
+loop and the kernel and 13% in writing frames, against about 30% in the engines.
+
+The change: every flush goes through the one timer, which fires at most every 4 ms. Same workload
+file (`steady`, 500 engines, load 0.99), one run each, one after the other:
+
+| Calls/s | Flush at once, µs per call | Every 4 ms |
+|---|---|---|
+| 1,040 | 420 | 370 |
+| 1,750 | 291 | 273 |
+| 2,100 | 304 | 268 |
+| 2,350 | 285 | 237 |
+
+That is 6 to 17%, less than the profile suggested: on a loaded machine the wakeups were already
+merging, with a mean lag of 2.5 ms. The cost is 2 ms of added latency on average, which the time
+scale multiplies. The benefit to schedulers, which receive fewer frames, was not measured.
+
+Standalone engines have a timer each and no minimum interval, because each reply is its own write.
+
+## Rebalancing without a coordinator
+
+**Problem.** A shard's programs can use only its engines, so a lost or added host must not leave the
+shards uneven. All hosts see the same counts at the same time, and a drain takes up to a minute.
+
+| Rule | 200 hosts of one engine, 2 moves needed | 10 hosts of 30 engines, 75 needed |
+|---|---|---|
+| Act as soon as counts differ | 26 drains (52), 60 s | 93 (98), 110 s |
+| Wait for 8 s of stable counts | 26 (75), 70 s | 93 (96), 115 s |
+| Act with a probability that sums to 0.25 per second over the cell | 2 (2), 55 s | 75 (75), 70 s |
+| Both (chosen) | 2 (2), 68 s | 75 (90), 205 s |
+
+Median drains, the most of 20 seeds in parentheses, and the median time until balance, with drains of
+1 to 60 s: `PYTHONPATH=. python journal/experiments/rebalancing_variants.py`.
+
+I expected the wait to stop the herd, and it does nothing for that: every host's wait ends in the
+same second. The probability stops it. The wait stays for another reason. A new owner announces a
+count of 0 until its hosts attach, and a restarting host is missing for seconds; neither should move
+an engine and its cache. It makes a large correction three times slower, because each finished drain
+restarts it.
+
+Two details came from reasoning, not from runs:
+
+- Schedulers announce draining engines separately. If they vanished from the total, each drain would
+  lower the even share and start further drains.
+- The destination is chosen when the drain ends. A drain that proves needless returns the engine to
+  its own shard.
+
+## The ledger
+
+The ledger is written from outgoing frames and from a scan twice a second, and not by the engines, so
+it costs nothing when it is off. A result that waits for an owner is in no frame and no longer in an
+engine, so the scan includes unacknowledged results.
