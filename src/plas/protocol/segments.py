@@ -28,5 +28,9 @@ def build_namespace_segment(tenant: str) -> bytes:
     return build_segment(f"namespace:{tenant}", b"")
 
 
+def list_token_counts(segments: bytes) -> memoryview:
+    return memoryview(segments).cast("I")[2::3]
+
+
 def count_tokens(segments: bytes) -> int:
-    return sum(memoryview(segments).cast("I")[2::3])
+    return sum(list_token_counts(segments))

@@ -40,6 +40,8 @@ QUANTUM_TOKENS = 4096
 evict each other before their first token."""
 OVERDUE_RATIO = 1.15
 """A promoted prefill ignores the pacing once it has waited this multiple of the threshold."""
+YOUNG_STEP_RATIO = 2
+"""A young prefill takes at most this many paced steps' time per step."""
 PACING_STEPS = 16
 """A paced plan is revised after this many steps, and spends slack over twice as many."""
 
@@ -48,7 +50,7 @@ class PlasEngineParameters(BatchParameters, frozen=True):
     initial_slack_s: Annotated[float, msgspec.Meta(ge=0)] = 0.3
     max_debt_s: Annotated[float, msgspec.Meta(ge=0)] = 1.0
     """A young call makes up for at most this much delay beyond its target."""
-    promoted_chunk_tokens: Annotated[int, msgspec.Meta(ge=1)] = 64
+    promoted_chunk_tokens: Annotated[int, msgspec.Meta(ge=1)] = 128
     """What a promoted prefill gets per step when young programs have no slack."""
     reserve_share: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.1
     """Old calls leave this share of the cache to the contexts of programs between two calls."""
@@ -122,7 +124,7 @@ class PlasEnginePolicy(FcfsPolicy):
         ):
             return [first], self.token_budget, sys.maxsize
         if young := [sequence for sequence in prefilling if sequence.dispatch.hints]:
-            return young, self.token_budget, PACING_STEPS
+            return self._plan_young_prefill(young, batch)
         step_index = batch.step_index
         deadlines = [
             deadline + interval_s * (sequence.output_tokens + step_index - sequence.settled_step)
@@ -138,3 +140,14 @@ class PlasEnginePolicy(FcfsPolicy):
         budget_tokens = int(spare_ps / compute_prefill_ps(first.position, 1))
         min_tokens = self._parameters.promoted_chunk_tokens if is_promoted else 0
         return prefilling, max(budget_tokens, min_tokens), PACING_STEPS
+
+    def _plan_young_prefill(
+        self, young: list[Sequence], batch: Batch
+    ) -> tuple[list[Sequence], int, int]:
+        """A long cold prompt must not stall the other young calls for its whole prefill."""
+        if len(self._deadlines) == 1:
+            return young, self.token_budget, PACING_STEPS
+        if len(young) > 1:
+            young.sort(key=lambda sequence: sequence.get_context_tokens() - sequence.position)
+        step_ps = YOUNG_STEP_RATIO * self._token_interval_s * batch.speed * PS_PER_S
+        return young, max(int(step_ps / compute_prefill_ps(young[0].position, 1)), 1), PACING_STEPS

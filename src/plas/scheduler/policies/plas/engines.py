@@ -65,6 +65,8 @@ class EnginePool:
     def __init__(self) -> None:
         self.loads: list[EngineLoad] = []
         self.by_name: dict[str, EngineLoad] = {}
+        self.least_loaded: EngineLoad | None = None
+        """As of the last `update_least_loaded`."""
         self._cursor = 0
 
     @staticmethod
@@ -89,11 +91,17 @@ class EnginePool:
             if self.by_name.get(engine.spec.name) is load:
                 del self.by_name[engine.spec.name]
 
+    def update_least_loaded(self) -> None:
+        self.least_loaded = min(self.loads, key=get_step_s, default=None)
+
     def sample_candidates(self) -> list[EngineLoad]:
-        """Return the next engines in rotation."""
+        """Return the next engines in rotation, and the least loaded one."""
         loads = self.loads
         if len(loads) <= CANDIDATE_COUNT:
             return loads
         self._cursor = start = (self._cursor + CANDIDATE_COUNT) % len(loads)
         candidates = loads[start : start + CANDIDATE_COUNT]
-        return candidates + loads[: CANDIDATE_COUNT - len(candidates)]
+        candidates += loads[: CANDIDATE_COUNT - len(candidates)]
+        if self.least_loaded is not None and self.least_loaded.is_usable:
+            candidates.append(self.least_loaded)
+        return candidates

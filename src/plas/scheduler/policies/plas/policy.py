@@ -7,36 +7,27 @@ holds calls in its own queue, and refuses new programs when promoting that queue
 
 import math
 
-from plas.engine.cost_model import (
-    MAX_NUM_SEQS,
-    MAX_STEP_TOKENS,
-    PS_PER_S,
-    STEP_OVERHEAD_S,
-    compute_decode_ps,
-    compute_prefill_ps,
-    compute_prefill_us,
-)
-from plas.engine.policies.fcfs import PROMOTION_QUANTUM_TOKENS, read_parameters
-from plas.engine.policies.plas import OVERDUE_RATIO
+from plas.engine.cost_model import compute_prefill_us
+from plas.engine.policies.fcfs import read_parameters
 from plas.protocol.engines import EngineStatus, Finished, ReleaseContext
 from plas.protocol.settings import Limits, PolicySettings
 from plas.scheduler.policies.interface import Dispatcher
+from plas.scheduler.policies.plas.admission import QueueLoad, TenantDemand
+from plas.scheduler.policies.plas.bounds import compute_worst_case_bound_s
 from plas.scheduler.policies.plas.call_queue import CallQueue
 from plas.scheduler.policies.plas.contexts import ContextTracker
-from plas.scheduler.policies.plas.engines import EngineLoad, EnginePool, get_step_s
-from plas.scheduler.policies.plas.fair_share import TenantDemand
+from plas.scheduler.policies.plas.engines import EngineLoad, EnginePool
 from plas.scheduler.policies.plas.parameters import PlasParameters
+from plas.scheduler.policies.plas.placement import Placement
 from plas.scheduler.state import EngineHandle, OpenCall, Program
 
 SCHEDULE_INTERVAL_S = 0.4
 RETRY_AFTER_S = 15.0
 AVERAGE_WEIGHT = 0.0005
 """Of one call in the moving averages of traffic."""
-MIN_MOVE_GAIN_S = 0.004
-"""A smaller difference between two engines' step times is noise."""
 TARGET_OCCUPANCY_RANGE = (0.35, 0.7)
 """Mean occupancies over which the target rises from its minimum to `slowdown_target`."""
-TARGET_QUEUE_LOAD_RANGE = (0.15, 0.3)
+TARGET_QUEUE_LOAD_RANGE = (0.21, 0.25)
 """Queue loads over which it rises further, to `overload_slowdown_target`."""
 
 
@@ -53,13 +44,13 @@ class PlasPolicy:
         self._pool = EnginePool()
         self._contexts = ContextTracker(self._pool, parameters.idle_grace_s)
         self._queue = CallQueue()
+        self._placement = Placement(parameters, self._pool)
         self._demand = TenantDemand()
+        # The averages start from a typical coding agent's call.
         self._mean_prompt_tokens = 20_000.0
-        self._mean_service_us = settings.grant_us / 2
+        self._mean_service_us = 125_000.0
         self._next_schedule_at = -math.inf
-        self._least_loaded: EngineLoad | None = None
-        self.queue_load = 0.0
-        """The share of the engines' time that it takes to keep promoting the waiting calls."""
+        self.queue_load = QueueLoad(settings.promotion_threshold_s)
         self.slowdown_target = parameters.min_slowdown_target
 
     def add_engine(self, engine: EngineHandle, now: float) -> None:
@@ -68,7 +59,6 @@ class PlasPolicy:
 
     def remove_engine(self, engine: EngineHandle, now: float) -> None:
         self._pool.remove_engine(engine)
-        self._least_loaded = None
 
     def update_engine(self, engine: EngineHandle, status: EngineStatus, now: float) -> None:
         load = self._pool.get_load(engine)
@@ -79,7 +69,7 @@ class PlasPolicy:
     def check_admission(self, tenant: str, prompt_tokens: int, now: float) -> float | None:
         parameters = self._parameters
         usage = max(
-            self.queue_load / parameters.max_queue_load,
+            self.queue_load.projected / parameters.max_queue_load,
             len(self._contexts.programs) / self._get_program_limit(),
         )
         if usage < 1 - parameters.fair_share_range * self._demand.compute_excess(tenant):
@@ -105,17 +95,17 @@ class PlasPolicy:
         self._mean_prompt_tokens += AVERAGE_WEIGHT * (call.prompt_tokens - self._mean_prompt_tokens)
         is_young = self._is_young(program)
         load = cached = self._contexts.find_cached_engine(call)
-        if cached is None:
-            if self._queue.get_first(is_young) is None:
-                load = self._find_room(is_young)
-        elif self._should_pause(call, cached, is_young):
-            load = None
-        elif self._should_move(call, cached):
-            load = self._least_loaded
+        if cached is not None:
+            load = self._placement.place_cached(call, cached, is_young, self._mean_prompt_tokens)
+        elif self._queue.get_first(is_young) is None:
+            load = self._placement.find_room(call, is_young)
         if load is not None:
             self._bind(call, load, cached, is_young, now)
             return
-        cost_us = compute_prefill_us(0, call.prompt_tokens) + int(self._mean_service_us)
+        # The siblings of a fan-out share one recompute of their parent's context.
+        shared_tokens = call.parent_tokens if program.scheduled_count > 1 else 0
+        cost_us = compute_prefill_us(shared_tokens, call.prompt_tokens - shared_tokens)
+        cost_us += int(self._mean_service_us)
         # Young programs queue only if they alone overload the fleet. Finishing the earliest first
         # then keeps the fewest contexts alive.
         key = program.admitted_at if is_young else call.wait_started_at
@@ -144,29 +134,25 @@ class PlasPolicy:
         self._next_schedule_at = now + SCHEDULE_INTERVAL_S
         self._contexts.expire_idle(now)
         self._demand.advance(now)
-        if not self._pool.loads:
-            self.queue_load = 0.0
-            return
-        if self._queue:
+        if self._queue and self._pool.loads:
             self._promote_overdue(now)
             self._restore_queued(True, now)
             for load in self._pool.loads:
                 self._resume_paused(load, now)
             self._restore_queued(False, now)
-        self._measure_load()
+        self._pool.update_least_loaded()
+        self.queue_load.update(self._queue.cost_us, self._pool.loads, now)
+        self._update_slowdown_target()
 
     def get_worst_case_bound_s(self) -> float:
-        """All of the shard's calls are promoted first, on one engine, in the longest steps."""
-        context_tokens = self._limits.context_tokens
+        # Programs that return from idle, or whose engines have failed, can exceed the limit.
         program_count = max(self._get_program_limit(), len(self._contexts.programs))
-        call_count = program_count * self._limits.concurrent_calls_per_program
-        step_count = math.ceil(context_tokens / (MAX_STEP_TOKENS - MAX_NUM_SEQS))
-        step_ps = compute_prefill_ps(context_tokens, MAX_STEP_TOKENS)
-        step_ps += MAX_NUM_SEQS * compute_decode_ps(context_tokens, 1)
-        speed = min((load.handle.spec.speed for load in self._pool.loads), default=1.0)
-        step_s = (STEP_OVERHEAD_S + step_ps / PS_PER_S) / speed
-        quantum_s = (step_count + PROMOTION_QUANTUM_TOKENS) * step_s
-        return OVERDUE_RATIO * self._promotion_threshold_s + call_count * quantum_s
+        return compute_worst_case_bound_s(
+            self._promotion_threshold_s,
+            program_count * self._limits.concurrent_calls_per_program,
+            self._limits.context_tokens,
+            min((load.handle.spec.speed for load in self._pool.loads), default=1.0),
+        )
 
     def _get_program_limit(self) -> int:
         return self._limits.live_programs_per_engine * max(len(self._pool.loads), 1)
@@ -178,35 +164,6 @@ class PlasPolicy:
         return (
             len(program.history) + program.scheduled_count <= call_limit
             and program.attained_service_us < service_limit_us
-        )
-
-    def _has_room(self, load: EngineLoad, is_young: bool) -> bool:
-        """A young call takes the room of old ones, which the engine then pauses or preempts."""
-        return load.get_occupancy(is_young) < self._parameters.restore_watermark
-
-    def _find_room(self, is_young: bool) -> EngineLoad | None:
-        for load in sorted(self._pool.sample_candidates(), key=get_step_s):
-            if self._has_room(load, is_young):
-                return load
-        return None
-
-    def _should_pause(self, call: OpenCall, load: EngineLoad, is_young: bool) -> bool:
-        """A paused context is recomputed at each promotion, so the small ones are paused first."""
-        parameters = self._parameters
-        excess = load.get_occupancy(is_young) - parameters.pause_watermark
-        return (
-            excess > 0
-            and excess * self._mean_prompt_tokens > parameters.pause_range * call.prompt_tokens
-            and not call.program.policy_state.bound_count
-        )
-
-    def _should_move(self, call: OpenCall, load: EngineLoad) -> bool:
-        target = self._least_loaded
-        if target is None or (gain_s := load.step_s - target.step_s) < MIN_MOVE_GAIN_S:
-            return False
-        recompute_s = compute_prefill_ps(0, call.parent_tokens) / PS_PER_S
-        return gain_s * self._parameters.move_horizon_steps > recompute_s and self._has_room(
-            target, False
         )
 
     def _promote_overdue(self, now: float) -> None:
@@ -232,35 +189,25 @@ class PlasPolicy:
 
     def _restore_queued(self, is_young: bool, now: float) -> None:
         while (call := self._queue.get_first(is_young)) is not None:
-            if (load := self._find_room(is_young)) is None:
+            if (load := self._placement.find_room(call, is_young)) is None:
                 return
             cached = self._contexts.find_cached_engine(call)
             if cached is not None and (
-                call.program.policy_state.bound_count or self._has_room(cached, is_young)
+                call.program.policy_state.bound_count or self._placement.has_room(cached, is_young)
             ):
                 load = cached
             self._bind_queued(call, load, now)
 
-    def _measure_load(self) -> None:
+    def _update_slowdown_target(self) -> None:
+        """Short steps cost throughput, so the target rises with the price of deferring work."""
         parameters, loads = self._parameters, self._pool.loads
-        self._least_loaded = min(loads, key=get_step_s)
-        cost_us = self._queue.cost_us
-        occupancy = total_speed = 0.0
-        for load in loads:
-            engine_occupancy = load.get_occupancy()
-            occupancy += engine_occupancy / len(loads)
-            total_speed += load.handle.spec.speed
-            if engine_occupancy > 1:
-                # The contexts that do not fit wait in the engine, and are promoted there.
-                call_us = compute_prefill_us(0, load.context_tokens // load.context_count)
-                cost_us += int(load.context_count * (1 - 1 / engine_occupancy) * call_us)
-        self.queue_load = cost_us / 1e6 / self._promotion_threshold_s / total_speed
-        low, middle = parameters.min_slowdown_target, parameters.slowdown_target
+        occupancy = sum(map(EngineLoad.get_occupancy, loads)) / max(len(loads), 1)
         self.slowdown_target = (
-            low
-            + (middle - low) * _interpolate(occupancy, *TARGET_OCCUPANCY_RANGE)
-            + (parameters.overload_slowdown_target - middle)
-            * _interpolate(self.queue_load, *TARGET_QUEUE_LOAD_RANGE)
+            parameters.min_slowdown_target
+            + (parameters.slowdown_target - parameters.min_slowdown_target)
+            * _interpolate(occupancy, *TARGET_OCCUPANCY_RANGE)
+            + (parameters.overload_slowdown_target - parameters.slowdown_target)
+            * _interpolate(self.queue_load.projected, *TARGET_QUEUE_LOAD_RANGE)
         )
 
     def _dequeue(self, call: OpenCall) -> None:
@@ -284,6 +231,7 @@ class PlasPolicy:
     ) -> None:
         program = call.program
         self._contexts.bind_call(call, load, is_young)
+        self._placement.record_binding(call, load)
         cached_tokens = call.parent_tokens if load is cached else 0
         hints: tuple[float, ...] = ()
         if is_young:

@@ -1,0 +1,75 @@
+"""Refusal of new programs when promoted work stops fitting, the most demanding tenant first."""
+
+import math
+
+from plas.engine.cost_model import compute_prefill_us
+from plas.scheduler.policies.plas.engines import EngineLoad
+
+TREND_WINDOWS_S = (10.0, 60.0)
+"""The queue load's trend is the difference of its moving averages over these two windows."""
+TREND_WEIGHT = 2.0
+"""It projects the trend by 100 s, about as long as a new program takes to reach the queue."""
+DEMAND_WINDOW_S = 120.0
+MAX_EXCESS_SHARE = 0.4
+"""A tenant that exceeds an equal share by this much of all demand is the first to be refused."""
+
+
+class QueueLoad:
+    """The share of the engines' time that it takes to promote each waiting call once per threshold.
+
+    At 1 the progress bound is lost. Long before that, the recomputes displace useful work.
+    """
+
+    def __init__(self, promotion_threshold_s: float) -> None:
+        self.projected = 0.0
+        self._promotion_threshold_s = promotion_threshold_s
+        self._averages = [0.0, 0.0]
+        self._updated_at = -math.inf
+
+    def update(self, queued_cost_us: float, loads: list[EngineLoad], now: float) -> None:
+        cost_us, total_speed = queued_cost_us, 0.0
+        for load in loads:
+            total_speed += load.handle.spec.speed
+            if (occupancy := load.get_occupancy()) > 1:
+                # The contexts that do not fit wait in the engine, and are promoted there.
+                call_us = compute_prefill_us(0, load.context_tokens // load.context_count)
+                cost_us += load.context_count * (1 - 1 / occupancy) * call_us
+        # Without engines there is an outage, not an overload.
+        current = cost_us / 1e6 / self._promotion_threshold_s / total_speed if loads else 0.0
+        elapsed_s, self._updated_at = now - self._updated_at, now
+        self._averages = recent, earlier = [
+            current + (average - current) * math.exp(-elapsed_s / window_s)
+            for average, window_s in zip(self._averages, TREND_WINDOWS_S, strict=True)
+        ]
+        self.projected = current + TREND_WEIGHT * max(min(recent, current) - earlier, 0.0)
+
+
+class TenantDemand:
+    """Service received, or asked for and refused, in the current and the previous window."""
+
+    def __init__(self) -> None:
+        self._current_us: dict[str, float] = {}
+        self._previous_us: dict[str, float] = {}
+        self._current_total_us = 0.0
+        self._previous_total_us = 0.0
+        self._window_end_at = -math.inf
+
+    def add_demand(self, tenant: str, service_us: float) -> None:
+        self._current_us[tenant] = self._current_us.get(tenant, 0.0) + service_us
+        self._current_total_us += service_us
+
+    def advance(self, now: float) -> None:
+        if now >= self._window_end_at:
+            self._window_end_at = now + DEMAND_WINDOW_S
+            self._previous_us, self._current_us = self._current_us, {}
+            self._previous_total_us, self._current_total_us = self._current_total_us, 0.0
+
+    def compute_excess(self, tenant: str) -> float:
+        """Return 0 for a tenant within an equal share, and up to 1 for one far above it."""
+        demand_us = self._current_us.get(tenant, 0.0) + self._previous_us.get(tenant, 0.0)
+        if not demand_us:
+            return 0.0
+        share = demand_us / (self._current_total_us + self._previous_total_us)
+        equal_share = 1 / max(len(self._current_us), len(self._previous_us))
+        # Squared, so that the largest of many ordinary tenants keeps nearly the whole limit.
+        return min(max(share - equal_share, 0.0) / MAX_EXCESS_SHARE, 1.0) ** 2

@@ -1,0 +1,26 @@
+"""The progress bound that the limits alone prove. docs/scheduling.md has the derivation."""
+
+import math
+
+from plas.engine.cost_model import (
+    MAX_NUM_SEQS,
+    MAX_STEP_TOKENS,
+    PS_PER_S,
+    STEP_OVERHEAD_S,
+    compute_decode_ps,
+    compute_prefill_ps,
+)
+from plas.engine.policies.fcfs import PROMOTION_QUANTUM_TOKENS
+from plas.engine.policies.plas import OVERDUE_RATIO
+
+
+def compute_worst_case_bound_s(
+    promotion_threshold_s: float, call_count: int, context_tokens: int, speed: float
+) -> float:
+    """All `call_count` calls get their promotion first, on one engine, in the longest steps."""
+    step_ps = compute_prefill_ps(context_tokens, MAX_STEP_TOKENS)
+    step_ps += MAX_NUM_SEQS * compute_decode_ps(context_tokens, 1)
+    step_s = (STEP_OVERHEAD_S + step_ps / PS_PER_S) / speed
+    prefill_steps = math.ceil(context_tokens / (MAX_STEP_TOKENS - MAX_NUM_SEQS))
+    quantum_s = (prefill_steps + PROMOTION_QUANTUM_TOKENS) * step_s
+    return OVERDUE_RATIO * promotion_threshold_s + call_count * quantum_s
