@@ -78,7 +78,7 @@ class GetCall(Request):
 
 
 class CancelCall(Request):
-    """The reply is not final while the call has unfinished dependencies, whose results precede it."""
+    """The reply is not final while the call has unfinished dependencies."""
 
     call_id: str
 
