@@ -28,6 +28,8 @@ class Scenario(msgspec.Struct, frozen=True):
     streams: tuple[Stream, ...] = (Stream(),)
     period_s: float = 2400.0
     period_count: int = 4
+    drain_s: float = 4800.0
+    """How long the run continues after the last arrival."""
     engine_speeds: tuple[float, ...] = ()
 
 
@@ -69,10 +71,12 @@ SCENARIOS: dict[str, Scenario] = {
                 )
             ),
         ),
+        drain_s=14_400.0,
     ),
     "hour-long": Scenario(
         "3% of the programs make about 270 calls over an hour",
         (Stream(load_share=0.62), Stream(_HOUR_LONG_PROGRAMS, load_share=0.38)),
+        drain_s=14_400.0,
     ),
     "equal-length": Scenario(
         "every program makes 20 calls",

@@ -12,7 +12,6 @@ from plas.bench.workload import ScoringWindow, WorkloadError, WorkloadMetadata, 
 
 REFERENCE_LOAD = 0.55
 MAX_PROGRAM_COUNT = 50_000_000
-_DRAIN_S = 4800.0
 
 
 class GeneratedWorkload:
@@ -34,6 +33,7 @@ class GeneratedWorkload:
         scenario = SCENARIOS[scenario_name]
         self._period_s = period_s or scenario.period_s
         self.duration_s = duration_s or self._period_s * scenario.period_count
+        self._drain_s = scenario.drain_s
         self._seed = seed
         self._streams = list(scenario.streams)
         if is_steady:
@@ -57,7 +57,7 @@ class GeneratedWorkload:
         return ScoringWindow(
             period_s if duration_s >= 2 * period_s else 0.0,
             duration_s - period_s if duration_s >= 3 * period_s else duration_s,
-            duration_s + _DRAIN_S,
+            duration_s + self._drain_s,
         )
 
     def generate_programs(self) -> Iterator[WorkloadProgram]:
