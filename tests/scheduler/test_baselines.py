@@ -1,58 +1,9 @@
 """Each baseline follows its published rules."""
 
-from itertools import count
-
 import pytest
 
-from plas.protocol.engines import EngineSpec, ReleaseContext, Sampling
-from plas.protocol.segments import count_tokens, pack_segment
-from plas.protocol.settings import Limits, PolicySettings
-from plas.scheduler.policies.registry import create_policy
-from plas.scheduler.records import CallRecord
-from plas.scheduler.state import EngineHandle, OpenCall, Program
-
-
-class Fleet:
-    """Plays the shard for a policy. Each engine caches 100,000 tokens."""
-
-    def __init__(self, name, engine_count, **parameters):
-        self.policy = create_policy(
-            PolicySettings(name=name, parameters=parameters), Limits(), self
-        )
-        self.now = 0.0
-        self.programs, self.bound_engines, self.commands = {}, {}, []
-        self._hashes = count(1000)
-        for index in range(engine_count):
-            self.policy.add_engine(EngineHandle(EngineSpec(index, f"e{index}", 100_000), 1), 0.0)
-
-    def start_attempt(self, call, engine, now, prefill_us=0, hints=()):
-        self.bound_engines[call] = engine
-        call.program.last_engine = engine.spec.name
-
-    def send_command(self, engine, command):
-        self.commands.append(command)
-
-    def submit_call(self, program_id, new_tokens, parent=None, prefix_tokens=0):
-        if program_id not in self.programs:
-            self.programs[program_id] = Program(program_id, "t", program_id, self.now, self.now)
-            self.policy.add_program(self.programs[program_id], self.now)
-        context = parent.prompt if parent else pack_segment(1, prefix_tokens)
-        prompt = context + pack_segment(next(self._hashes), new_tokens)
-        record = CallRecord("c", 1, 0, 0, None, True, (), b"", Sampling(10), self.now)
-        call = OpenCall(self.programs[program_id], record, prompt, count_tokens(prompt))
-        call.parent_tokens, call.wait_started_at = parent.prompt_tokens if parent else 0, self.now
-        self.policy.enqueue_call(call, self.now)
-        return call
-
-    def finish_call(self, call):
-        self.policy.release_call(call, self.bound_engines[call], None, self.now)
-
-    def run_pass(self, now):
-        self.now = now
-        self.policy.schedule(now)
-
-    def get_engine_index(self, call):
-        return self.bound_engines[call].spec.engine if call in self.bound_engines else None
+from plas.protocol.engines import ReleaseContext
+from tests.scheduler.policy_harness import Fleet
 
 
 def test_fcfs_follows_a_long_prefix_match_until_the_load_is_imbalanced():

@@ -1,0 +1,54 @@
+"""The `plas` engine policy holds young programs at their slowdown target."""
+
+import pytest
+
+from plas.engine.cost_model import compute_alone_s
+from tests.engine.driver import EngineDriver
+
+OLD_US = 60_000_000
+
+
+def measure_slowdown(driver, hints):
+    """Run one call of 1,000 output tokens beside 20 cold prefills of old programs."""
+    attempt_id = driver.submit(0, 2000, 1000, hints=hints)
+    for _ in range(20):
+        driver.submit(0.1, 40_000, 50, OLD_US)
+    driver.run()
+    assert len(driver.results) == 21
+    return driver.finish_times[attempt_id] / compute_alone_s(2000, 0, 1000)
+
+
+@pytest.mark.parametrize("target", [1.5, 2.0, 2.5])
+def test_old_prefills_use_the_slack_of_a_young_call_and_no_more(target):
+    assert measure_slowdown(EngineDriver(), (target, 0.0)) == pytest.approx(target, abs=0.06)
+
+
+def test_slack_from_earlier_calls_lets_old_prefills_run_at_full_speed():
+    assert measure_slowdown(EngineDriver(), (1.5, 100.0)) > 2.8
+
+
+def test_promoted_prefill_keeps_the_bound_when_young_calls_have_no_slack():
+    driver = EngineDriver(promotion_threshold_s=10, initial_slack_s=0)
+    for _ in range(40):
+        driver.submit(0, 100, 4000, hints=(1.0, -1.0))
+    attempt_id = driver.submit(1, 200_000, 10, OLD_US)
+    driver.run()
+    result = driver.results[attempt_id]
+    assert result.was_promoted
+    assert 10 < result.max_wait_s < 11.5 + compute_alone_s(200_000, 0, 1)
+
+
+def test_short_young_prompt_overtakes_a_long_cold_one():
+    driver = EngineDriver()
+    driver.submit(0, 200_000, 10, hints=(2.5, 0.0))
+    attempt_id = driver.submit(0.5, 300, 10, hints=(2.5, 0.0))
+    driver.run()
+    assert driver.finish_times[attempt_id] < 1.5
+
+
+def test_deferred_old_calls_leave_room_for_contexts_between_calls():
+    driver = EngineDriver(cache_tokens=100_000)
+    for _ in range(20):
+        driver.submit(0, 9000, 100, OLD_US)
+    driver.run(until_s=0.5)
+    assert 80_000 < driver.engine.get_load()[2] <= 90_500
