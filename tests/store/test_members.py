@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import socket
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -104,6 +105,26 @@ async def test_paused_primary_is_replaced_and_acknowledges_nothing_while_diverge
     await store.close()
 
 
+async def test_interrupted_rewind_does_not_block_the_next_election(servers: StoreServers) -> None:
+    async with run_writer(create_store(servers.config, 0)) as writer:
+        old_primary, *standbys = await wait_for_redundancy(servers)
+        old_primary.kill()
+        await writer.wait_for_commits()
+        old_primary.start()
+        while not (old_primary.data_directory / "member" / "rewinding").exists():
+            await asyncio.sleep(0.001)
+        for member in (old_primary, *standbys):
+            member.kill()
+        # pg_rewind overwrites the WAL, without which PostgreSQL cannot start.
+        for path in old_primary.data_directory.glob("member/postgres/pg_wal/0*"):
+            path.unlink()
+        (old_primary.data_directory / "member" / "rewinding").touch()
+        for member in (old_primary, *standbys):
+            member.start()
+        await writer.wait_for_commits()
+        await wait_for_redundancy(servers)
+
+
 async def test_empty_disk_rejoins_and_everything_restarts_with_an_old_disk(
     servers: StoreServers,
 ) -> None:
@@ -200,6 +221,8 @@ def test_bad_member_configuration_names_its_cause(servers: StoreServers) -> None
     assert "--member is required" in read_error(member.command[:-2])
     assert "expected one of ['a', 'b', 'c']" in read_error([*member.command[:-1], "d"])
     assert "requires `initdb` on PATH" in read_error(member.command, PATH="")
+    with socket.create_server((HOST, servers.members[0].postgres_port)):
+        assert "already in use" in read_error(member.command)
     for settings, expected_error in [
         ({"secret": ""}, "requires `secret`"),
         ({"postgres_parameters": {"fsync": "off"}}, "cannot set ['fsync']"),

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+import socket
 from collections.abc import Callable
 from pathlib import Path
 
@@ -51,6 +52,8 @@ class MemberContext:
         self.state_directory = self.postgres_directory.parent
         self.run_directory = self.state_directory / "run"
         """Holds only files that each start recreates."""
+        self.rewind_marker_path = self.state_directory / "rewinding"
+        """Exists from the start of pg_rewind until it succeeds. Meanwhile the data is unusable."""
         self.certificate_path = self.run_directory / "member.pem"
         """The member's key and certificate for etcd and Patroni."""
         self.authority_path = self.run_directory / "authority.pem"
@@ -72,8 +75,20 @@ class MemberContext:
         if self.postgres_directory.exists():
             self.postgres_directory.chmod(0o700)
 
-    def write_private_file(self, path: Path, content: bytes) -> Path:
-        path.touch(mode=0o600)
+    def check_ports(self) -> None:
+        """Fail at once on a port that a server would only fail to bind again and again."""
+        member = self.member
+        for host, port in (
+            (member.host, member.postgres_port),
+            (member.host, member.etcd_peer_port),
+            (LOOPBACK, member.etcd_client_port),
+            (LOOPBACK, member.patroni_port),
+        ):
+            family = socket.AF_INET6 if ":" in host else socket.AF_INET
+            socket.create_server((host, port), family=family).close()
+
+    def write_private_file(self, path: Path, content: bytes, mode: int = 0o600) -> Path:
+        path.touch(mode)
         path.write_bytes(content)
         self._transfer_ownership(path)
         return path

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import signal
 import sys
 from collections.abc import Iterable
 from contextlib import suppress
@@ -15,7 +16,7 @@ from psycopg.rows import namedtuple_row
 
 from plas.cluster.config import StoreMemberSettings
 from plas.cluster.data_directory import sync_directory, write_json
-from plas.store.member.context import SUPERUSER, MemberContext
+from plas.store.member.context import SUPERUSER, MemberContext, wait_until
 from plas.store.member.patroni import format_standby_names
 from plas.store.member.processes import MemberError, run_to_completion
 from plas.store.member.reaper import end_processes
@@ -51,7 +52,7 @@ class Database:
     def __init__(self, context: MemberContext) -> None:
         self._context = context
         self._directory = context.postgres_directory
-        self.pid_path = self._directory / "postmaster.pid"
+        self._pid_path = self._directory / "postmaster.pid"
         self._promotion_path = context.state_directory / "promotion.json"
         self._connection: psycopg.AsyncConnection[Any] | None = None
         self._probe: asyncio.Task[DatabaseStatus] | None = None
@@ -90,11 +91,14 @@ class Database:
         with suppress(FileNotFoundError):
             self._directory.rename(discarded_directory)
         sync_directory(self._context.state_directory)
+        self._context.rewind_marker_path.unlink(missing_ok=True)
         self.confirm_promotion()
         await asyncio.to_thread(shutil.rmtree, discarded_directory, ignore_errors=True)
 
     def prepare_start(self) -> None:
-        self._end_orphaned_server()
+        if server := self._find_server():  # Its reaper was killed.
+            end_processes([server, *server.children()])
+        self._pid_path.unlink(missing_ok=True)
         # A member whose WAL has diverged cannot start once it has the history of a later timeline,
         # and without a primary to rewind from it would be missing from the election.
         paths = list((self._directory / "pg_wal").glob("[0-9A-F]*"))
@@ -103,13 +107,18 @@ class Database:
             if path.suffix == ".history" and path.stem > last_timeline:
                 path.unlink()
 
-    def _end_orphaned_server(self) -> None:
-        """End a server whose reaper was killed, and remove the lock file of an earlier one."""
+    async def shut_down(self) -> None:
+        if server := self._find_server():
+            with suppress(psutil.NoSuchProcess):
+                server.send_signal(signal.SIGINT)
+            await wait_until(lambda: not self._pid_path.exists())
+
+    def _find_server(self) -> psutil.Process | None:
         with suppress(OSError, ValueError, psutil.Error):
-            process = psutil.Process(int(self.pid_path.read_text().partition("\n")[0]))
+            process = psutil.Process(int(self._pid_path.read_text().partition("\n")[0]))
             if process.name() == "postgres" and process.cwd() == str(self._directory):
-                end_processes([process, *process.children()])
-        self.pid_path.unlink(missing_ok=True)
+                return process
+        return None
 
     def record_promotion(self, position: Position) -> None:
         if self._promoted_at is None:
@@ -121,10 +130,13 @@ class Database:
         sync_directory(self._context.state_directory)
         self._promoted_at = None
 
+    def is_rewinding(self) -> bool:
+        return self._context.rewind_marker_path.exists()
+
     async def read_status(self) -> DatabaseStatus:
         """Return a status that was read entirely after this call began."""
         # A query is never cancelled, because psycopg would wait for a stopped server to confirm.
-        if self._probe is None or self._probe.done():
+        if not self.is_rewinding() and (self._probe is None or self._probe.done()):
             self._probe = asyncio.create_task(self._query_status())
             await asyncio.wait([self._probe], timeout=PROBE_TIMEOUT_S)
             if self._probe.done():
@@ -138,7 +150,7 @@ class Database:
                 system_id = int.from_bytes(control_file.read(8), sys.byteorder)
         except FileNotFoundError:
             return DatabaseStatus("copying" if any(self._directory.glob("*")) else "empty")
-        is_copying = (self._directory / "backup_label").exists()
+        is_copying = self.is_rewinding() or (self._directory / "backup_label").exists()
         return DatabaseStatus(
             "copying" if is_copying else "unavailable", system_id, promoted_at=self._promoted_at
         )

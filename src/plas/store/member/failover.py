@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from contextlib import suppress
 
 from plas.store.member.context import TICK_S, MemberContext
 from plas.store.member.database import Database
@@ -48,7 +49,14 @@ class Failover:
 
     def find_primary(self) -> MemberStatus | None:
         peers = self._peers.get_statuses()
-        return next((peer for peer in peers if peer.database.is_confirmed_primary()), None)
+        primaries = [peer for peer in peers if peer.database.is_confirmed_primary()]
+        return max(primaries, key=lambda peer: peer.database.position, default=None)
+
+    async def is_leader(self, name: str) -> bool:
+        """A deposed primary can still run, but it does not hold the leader key."""
+        with suppress(MemberError):
+            return (await self._etcd_client.read_key(LEADER_KEY))[0] == name
+        return False
 
     async def publish_statuses(self) -> None:
         while True:
@@ -152,8 +160,7 @@ class Failover:
         elif primary is None or not database.is_following(primary):
             return
         elif self._catch_up_position is None:
-            # A deposed primary can still run, but it does not hold the leader key.
-            if (await self._etcd_client.read_key(LEADER_KEY))[0] == primary.name:
+            if await self.is_leader(primary.name):
                 self._catch_up_position = primary.database.position
         elif database.position >= self._catch_up_position:
             logger.info("caught up with the primary %s", primary.name)

@@ -76,7 +76,6 @@ def build_cluster_settings(context: MemberContext) -> dict[str, Any]:
         "member_slots_ttl": 0,
         "postgresql": {
             "use_pg_rewind": True,
-            "remove_data_directory_on_rewind_failure": True,
             "parameters": {**_TUNING_PARAMETERS, **overrides, **_REQUIRED_PARAMETERS},
         },
     }
@@ -117,6 +116,7 @@ def write_patroni_config(context: MemberContext, hook_socket_name: str) -> Path:
             "connect_address": postgres_address,
             "data_dir": str(context.postgres_directory),
             "bin_dir": str(context.postgres_bin_directory),
+            "bin_name": {"pg_rewind": str(_write_rewind_script(context))},
             "pgpass": str(context.run_directory / "pgpass"),
             "authentication": {
                 "superuser": {"username": SUPERUSER, **context.get_login(SUPERUSER)},
@@ -138,6 +138,23 @@ def write_patroni_config(context: MemberContext, hook_socket_name: str) -> Path:
     }
     path = context.run_directory / "patroni.yaml"
     return context.write_private_file(path, msgspec.json.encode(settings))
+
+
+def _write_rewind_script(context: MemberContext) -> Path:
+    """Wrap pg_rewind, which leaves no sign that it was interrupted."""
+    program = shlex.quote(str(context.postgres_bin_directory / "pg_rewind"))
+    marker = shlex.quote(str(context.rewind_marker_path))
+    directory = shlex.quote(str(context.state_directory))
+    script = f"""#!/bin/sh -e
+[ "$1" != --help ] || exec {program} --help
+set -C
+: > {marker}
+sync {directory}
+{program} "$@"
+rm {marker}
+sync {directory}
+"""
+    return context.write_private_file(context.run_directory / "pg_rewind", script.encode(), 0o700)
 
 
 def _write_tls_parameters(context: MemberContext) -> dict[str, str]:

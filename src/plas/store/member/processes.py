@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from pathlib import Path
 
+from plas.cluster.config import ConfigError
 from plas.store.member.context import IS_ROOT, UNPRIVILEGED_ID, MemberContext, wait_until
 
 # PostgreSQL refuses to run as root. The one capability that remains lets `nobody` reach the
@@ -22,6 +23,14 @@ _DROP_PRIVILEGES = (
     "--ambient-caps=-all,+dac_read_search",
     "--no-new-privs",
 )
+# A rewind or a base backup would otherwise wait for hours on a source that has lost power.
+_LIBPQ_DEFAULTS = b"""[plas]
+connect_timeout=5
+keepalives_idle=3
+keepalives_interval=1
+keepalives_count=5
+tcp_user_timeout=8000
+"""
 _OVERRIDING_VARIABLE_PREFIXES = ("PG", "PATRONI_", "ETCD_")
 
 
@@ -44,6 +53,10 @@ async def run_process(
         if not variable.upper().startswith(_OVERRIDING_VARIABLE_PREFIXES)
         and not variable.upper().endswith("_PROXY")
     }
+    service_path = context.run_directory / "pg_service.conf"
+    if not service_path.exists():
+        context.write_private_file(service_path, _LIBPQ_DEFAULTS)
+    environment |= {"PGSERVICEFILE": str(service_path), "PGSERVICE": "plas"}
     reaper = [sys.executable, "-P", "-m", "plas.store.member.reaper", str(os.getpid())]
     with (
         (context.log_directory / f"{name}.log").open("ab") as log_file,
@@ -73,7 +86,7 @@ async def run_to_completion(
     async with run_process(context, name, command, input_path) as process:
         await wait_until(lambda: process.poll() is not None)
     if process.returncode != 0:
-        raise MemberError(
+        raise ConfigError(
             f"{command[0]} exited with code {process.returncode}; "
             f"see {context.log_directory / name}.log"
         )

@@ -19,8 +19,12 @@ MIN_STARTUP_AGE_S = 2.0
 
 class Stall(Enum):
     CANNOT_START = "PostgreSQL does not start and there is no primary; restarting Patroni"
+    DEPOSED = "another member has become the primary; restarting Patroni"
     CANNOT_FOLLOW = "recovery makes no progress; copying the primary's data"
     UNCONFIRMED_TIMELINE = "no other member has this member's timeline; copying the primary's data"
+
+    def requires_copy(self) -> bool:
+        return self in (Stall.CANNOT_FOLLOW, Stall.UNCONFIRMED_TIMELINE)
 
 
 async def wait_for_stall(failover: Failover, database: Database, patroni_pid: int) -> Stall:
@@ -45,8 +49,11 @@ async def wait_for_stall(failover: Failover, database: Database, patroni_pid: in
         if primary is None:
             if idle_count >= RESTART_CHECK_COUNT:
                 return Stall.CANNOT_START
+        elif local.state == "primary":
+            if primary.database.position[0] > local.position[0]:
+                return Stall.DEPOSED
         elif is_stalled and (local.promoted_at or idle_count >= DISCARD_CHECK_COUNT):
-            if await database.can_connect(primary.name):
+            if await failover.is_leader(primary.name) and await database.can_connect(primary.name):
                 return Stall.UNCONFIRMED_TIMELINE if local.promoted_at else Stall.CANNOT_FOLLOW
             idle_count = 0
 

@@ -10,6 +10,7 @@ from contextlib import AsyncExitStack, suppress
 
 import msgspec
 
+from plas.cluster.config import ConfigError
 from plas.store.member.certificates import write_certificates
 from plas.store.member.context import TICK_S, MemberContext, wait_until
 from plas.store.member.database import Database
@@ -19,7 +20,7 @@ from plas.store.member.failover import Failover
 from plas.store.member.patroni import CONFIG_KEY, build_cluster_settings, write_patroni_config
 from plas.store.member.peers import Peers
 from plas.store.member.processes import MemberError, run_process
-from plas.store.member.stalls import Stall, wait_for_stall
+from plas.store.member.stalls import wait_for_stall
 
 RESTART_DELAY_S = 0.5
 DRAIN_TIMEOUT_S = 30.0
@@ -34,6 +35,8 @@ class MemberSupervisor:
         self._hook_socket_name = f"plas-promotion-{secrets.token_hex(8)}"
         self._peers = Peers(context)
         self._database = Database(context)
+        self._database.prepare_start()
+        context.check_ports()
         context.prepare_directories()
         write_certificates(context)
         self._patroni_config_path = write_patroni_config(context, self._hook_socket_name)
@@ -55,13 +58,16 @@ class MemberSupervisor:
                 self._failover.answer_promotion_hook, f"\0{self._hook_socket_name}"
             )
             stack.callback(hook_server.close)
-            async with asyncio.TaskGroup() as tasks:
-                for peer in self._context.peers:
-                    tasks.create_task(self._peers.follow_peer(peer))
-                tasks.create_task(self._failover.publish_statuses())
-                tasks.create_task(self._failover.run_elections())
-                tasks.create_task(self._repeat(self._etcd.run_session))
-                tasks.create_task(self._repeat(self._run_patroni))
+            try:
+                async with asyncio.TaskGroup() as tasks:
+                    for peer in self._context.peers:
+                        tasks.create_task(self._peers.follow_peer(peer))
+                    tasks.create_task(self._failover.publish_statuses())
+                    tasks.create_task(self._failover.run_elections())
+                    tasks.create_task(self._repeat(self._etcd.run_session))
+                    tasks.create_task(self._repeat(self._run_patroni))
+            except* ConfigError as errors:
+                raise errors.exceptions[0] from None
 
     async def drain(self) -> None:
         """Shut PostgreSQL down cleanly, so that its next start needs no crash recovery."""
@@ -70,8 +76,8 @@ class MemberSupervisor:
             self._patroni.terminate()
             with suppress(TimeoutError):
                 async with asyncio.timeout(DRAIN_TIMEOUT_S):
-                    # Patroni itself can take longer, if etcd has no quorum.
-                    await wait_until(lambda: not self._database.pid_path.exists())
+                    # Patroni does not get to this while it waits for an etcd without quorum.
+                    await self._database.shut_down()
 
     async def _repeat(self, step: Callable[[], Awaitable[None]]) -> None:
         while not self._is_draining:
@@ -108,7 +114,7 @@ class MemberSupervisor:
         if not is_stalled:
             raise MemberError(f"Patroni ended; see {self._context.log_directory / 'patroni.log'}")
         logger.warning("%s", stall.result().value)
-        if stall.result() is not Stall.CANNOT_START:
+        if stall.result().requires_copy():
             await self._database.discard()
 
     async def _prepare_data(self) -> None:
