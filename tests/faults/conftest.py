@@ -24,14 +24,11 @@ class Fleet:
         messages = [{"role": "user", "content": "continue " * 20}]
         return CallRequest(messages, parent, (), output_tokens, Simulation(output_tokens))
 
-    def wait_until(self, condition, description):
-        wait_until(condition, TIMEOUT_S, description)
-
     def wait_for_health(self):
-        self.wait_until(self.nodes.is_healthy, "every node serves")
+        wait_until(self.nodes.is_healthy, "every node serves")
 
     def wait_for_output(self, program_id, call_id):
-        self.wait_until(
+        wait_until(
             lambda: self.client.get_call(program_id, call_id, 0.1).usage.output_tokens > 0,
             f"call {call_id} has output",
         )

@@ -3,6 +3,7 @@
 import asyncio
 import signal
 
+from plas.bench.chaos.nodes import wait_until
 from plas.cluster.config import load_config
 from plas.cluster.security import build_credentials
 from plas.protocol import rpc
@@ -37,7 +38,7 @@ def test_long_program_keeps_its_exact_total_through_failovers_and_idleness(start
     fleet = start_fleet("--time-scale", 20, "--config", config_path)
 
     def wait_for_idleness():
-        fleet.wait_until(
+        wait_until(
             lambda: fleet.nodes.fetch_status()["live_program_count"] == 0, "the program is idle"
         )
 

@@ -29,7 +29,7 @@ class Bounds(Record):
     grant_us: int
 
 
-class Outage(Record, frozen=True):
+class Outage(Record, eq=False):
     """An injected fault, from its start until the cluster served again."""
 
     kind: str

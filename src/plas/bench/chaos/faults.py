@@ -12,7 +12,7 @@ from pathlib import Path
 
 import psutil
 
-from plas.bench.chaos.nodes import Node, Nodes
+from plas.bench.chaos.nodes import REPLICA_TITLE, Node, Nodes, wait_until
 from plas.bench.chaos.sandbox import FROM_NODE, TO_NODE, Sandbox, clear_directory, copy_directory
 from plas.cluster.config import ConfigError
 
@@ -66,6 +66,23 @@ class Injector:
         """Kill the node without letting its peers see their connections close."""
         with self._nodes.suspend_restarts(), self.partition(node):
             node.kill()
+            yield
+
+    @contextmanager
+    def kill_twice(self, node: Node) -> Iterator[None]:
+        """Kill the primary, and then its successor while the first one rewinds to follow it."""
+        nodes = self._nodes
+
+        def is_rejoining() -> bool:
+            (restarted,) = (other for other in nodes.list_nodes("store") if other.name == node.name)
+            return restarted.has_process(f"pg_rewind|pg_basebackup|{REPLICA_TITLE}")
+
+        with self.kill(node):
+            wait_until(lambda: bool(nodes.list_targets("primary")), "a replica is promoted")
+        wait_until(is_rejoining, f"{node.name} starts to rejoin")
+        with nodes.suspend_restarts():
+            for primary in nodes.list_targets("primary"):
+                primary.kill()
             yield
 
     @contextmanager
@@ -154,6 +171,7 @@ def _list_faults() -> Iterator[Fault]:
             yield build("machine-loss", Injector.lose_machine)
             yield build("full-disk", Injector.fill_disk, duration_s=10.0)
             yield Fault(target, "empty-disk", Injector.empty_disk, 0.0, needs_replicas=True)
+    yield Fault("primary", "kill-twice", Injector.kill_twice, 2.0, needs_replicas=True)
     build = partial(Fault, needs_replicas=True, prepare=Injector.save_disk)
     yield build("primary", "old-disk", Injector.restore_old_disk, 0.0)
     yield build("replica", "old-disk", Injector.restore_old_disk, _DURATIONS_S["primary"])

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import time
 from collections.abc import Callable, Iterator
@@ -17,18 +18,24 @@ from plas.cluster.local import LocalCluster
 from plas.cluster.status_client import create_status_client, fetch_cluster_status
 
 POLL_INTERVAL_S = 0.1
+RECOVERY_TIMEOUT_S = 180.0
 LEDGER_TAIL_BYTES = 32 * 1024
+# PostgreSQL's process titles show a member's role without a connection to it.
+PRIMARY_TITLE = r"^postgres: .*walwriter"
+REPLICA_TITLE = r"^postgres: .*walreceiver +streaming"
 
 
 class RecoveryError(Exception):
     """The cluster did not return to full service."""
 
 
-def wait_until(condition: Callable[[], bool], timeout_s: float, description: str) -> None:
-    deadline = time.monotonic() + timeout_s
+def wait_until(condition: Callable[[], bool], description: str) -> None:
+    deadline = time.monotonic() + RECOVERY_TIMEOUT_S
     while not condition():
         if time.monotonic() > deadline:
-            raise RecoveryError(f"timed out after {timeout_s:g} s waiting until {description}")
+            raise RecoveryError(
+                f"timed out after {RECOVERY_TIMEOUT_S:g} s waiting until {description}"
+            )
         time.sleep(POLL_INTERVAL_S)
 
 
@@ -63,7 +70,7 @@ class ProcessTree:
         for process in processes:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.kill()
-        wait_until(lambda: not any(map(_is_running, processes)), 30.0, f"{self.name} has ended")
+        wait_until(lambda: not any(map(_is_running, processes)), f"{self.name} has ended")
 
 
 class Node(ProcessTree):
@@ -84,10 +91,9 @@ class Node(ProcessTree):
             {(socket.laddr.port, socket.raddr.port) for socket in sockets if socket.raddr},
         )
 
-    def count_replicas(self) -> int:
-        """Return how many replicas stream from this node, by PostgreSQL's process titles."""
+    def has_process(self, title_pattern: str) -> bool:
         titles = self._inspect_processes(lambda process: " ".join(process.cmdline()))
-        return sum("walsender" in title and "streaming" in title for title in titles)
+        return any(re.search(title_pattern, title) for title in titles)
 
 
 def _is_running(process: psutil.Process) -> bool:
@@ -120,7 +126,9 @@ class Nodes:
             owners = {shard["owner"] for shard in self.fetch_status()["shards"]}
             return [node for node in self.list_nodes("scheduler") if node.name in owners]
         stores = self.list_nodes("store")
-        primaries = [node for node in stores if not self.is_replicated or node.count_replicas()]
+        primaries = [
+            node for node in stores if not self.is_replicated or node.has_process(PRIMARY_TITLE)
+        ]
         return primaries if target == "primary" else [n for n in stores if n not in primaries]
 
     def count_probe_lines(self, host: Node) -> int:
@@ -139,12 +147,12 @@ class Nodes:
             statuses = [self.fetch_status(url) for url in self.gateway_urls]
         except httpx.HTTPError:
             return False
-        stores = self.list_nodes("store")
         return (
             all(status["engine_count"] == self._engine_count for status in statuses)
             and not any(status["unavailable_shard_count"] for status in statuses)
             and all(node.list_sockets()[0] for node in self.list_nodes("scheduler"))
-            and max(node.count_replicas() for node in stores) == len(stores) - 1
+            and len(self.list_targets("primary")) == 1
+            and all(node.has_process(REPLICA_TITLE) for node in self.list_targets("replica"))
         )
 
     @contextlib.contextmanager

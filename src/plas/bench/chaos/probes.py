@@ -75,10 +75,11 @@ class Probes:
     async def _submit_call(self, recorder: ProgramRecorder, call_index: int) -> bool:
         call_id, tokens = f"c{call_index}", self._output_tokens
         # Odd calls extend their parent. Even calls start a new prompt, which any engine can take.
-        dependencies = (f"c{call_index - 1}",) if call_index else ()
+        previous_id = f"c{call_index - 1}"
+        dependencies = (previous_id,) if call_index else ()
         request = CallRequest(
             [{"role": "user", "content": f"{recorder.program_id} {call_id}"}],
-            parent=dependencies[0] if call_index % 2 else None,
+            parent=previous_id if call_index % 2 else None,
             depends_on=dependencies,
             max_tokens=tokens,
             simulation=Simulation(tokens),

@@ -19,7 +19,6 @@ from plas.bench.history import HistoryWriter, Outage
 from plas.cluster.local import LocalCluster
 
 FIRST_GROUP_ID = 61000
-RECOVERY_TIMEOUT_S = 180.0
 DRAIN_TIMEOUT_S = 600.0
 
 
@@ -68,7 +67,6 @@ class FaultDriver:
             healthy_at = time.time()
             wait_until(
                 lambda: min(self._probes.progressed_at) > healthy_at,
-                RECOVERY_TIMEOUT_S,
                 "every probe has made progress",
             )
         finally:
@@ -98,7 +96,7 @@ class FaultDriver:
         return candidates[int(draw * len(candidates))]
 
     def _wait_for_health(self) -> None:
-        wait_until(self._nodes.is_healthy, RECOVERY_TIMEOUT_S, "every node serves again")
+        wait_until(self._nodes.is_healthy, "every node serves again")
 
 
 def _mount_store_disks(cluster: LocalCluster, sandbox: Sandbox) -> None:
