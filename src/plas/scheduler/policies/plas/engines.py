@@ -17,6 +17,8 @@ from plas.scheduler.state import EngineHandle, OpenCall
 
 CANDIDATE_COUNT = 16
 """A placement compares this many engines, so its cost does not grow with the shard."""
+MAX_CONTEXT_COUNT = 1.5 * MAX_NUM_SEQS
+"""At the watermarks, this share of contexts fills the batch, which needs no headroom."""
 STATUS_SMOOTHING = 0.3
 
 
@@ -55,7 +57,7 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
         else:
             count, tokens = self.context_count, self.context_tokens
         cache_share = tokens * self.unshared_ratio / self.handle.spec.cache_tokens
-        return cache_share if cache_share * MAX_NUM_SEQS > count else count / MAX_NUM_SEQS
+        return max(cache_share, count / MAX_CONTEXT_COUNT)
 
 
 get_step_s = attrgetter("step_s")

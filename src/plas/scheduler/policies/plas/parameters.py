@@ -15,7 +15,7 @@ class PlasParameters(msgspec.Struct, frozen=True):
 
     young_call_count: Annotated[int, msgspec.Meta(ge=0)] = 20
     """A program is young until more than this many of its calls have become runnable."""
-    young_service_ratio: PositiveFloat = 1.0
+    young_service_ratio: PositiveFloat = 2.5
     """It is also old once it has attained this multiple of that many average calls' service."""
 
     min_slowdown_target: Slowdown = 2.1
@@ -40,7 +40,7 @@ class PlasParameters(msgspec.Struct, frozen=True):
     affinity_horizon_steps: NonNegativeFloat = 100.0
     """A call without a parent follows its prefix unless this many faster steps repay it."""
 
-    max_queue_load: PositiveFloat = 0.28
+    max_queue_load: PositiveFloat = 0.3
     """Refuse every new program once the projected queue load reaches this."""
     fair_share_range: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.4
     """A tenant far above its fair share is refused this much below the limits."""
