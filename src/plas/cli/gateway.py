@@ -5,7 +5,6 @@ SIGTERM stops accepting requests and exits once the open ones are answered. SIGI
 
 import argparse
 import asyncio
-import gc
 import logging
 import signal
 from pathlib import Path
@@ -14,6 +13,7 @@ import uvloop
 
 from plas.cli.node_config import load_node_config
 from plas.cluster.config import ClusterConfig
+from plas.cluster.garbage_collection import configure_garbage_collector
 from plas.gateway.server import build_gateway, listen, serve
 
 DEFAULT_ADDRESS = "127.0.0.1:8000"
@@ -49,9 +49,7 @@ async def _run_gateway(config: ClusterConfig, arguments: argparse.Namespace) -> 
     addresses = arguments.listen or [DEFAULT_ADDRESS]
     await listen(gateway, addresses, arguments.reuse_port)
     logger.info("listening on %s", ", ".join(addresses))
-    # Requests are freed by reference counting, so frequent collections would find nothing.
-    gc.freeze()
-    gc.set_threshold(50_000, 20, 20)
+    configure_garbage_collector()
     # Freeing one large block makes glibc keep twice that much free heap. Otherwise it returns the
     # memory of each long prompt to the kernel, and the page faults double the cost of the next.
     bytes(HEAP_PRIMING_BYTES)

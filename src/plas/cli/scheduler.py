@@ -2,7 +2,6 @@
 
 import argparse
 import asyncio
-import gc
 import logging
 import signal
 import socket
@@ -12,6 +11,7 @@ import uvloop
 
 from plas.cli.node_config import load_node_config
 from plas.cluster.config import ClusterConfig, ConfigError
+from plas.cluster.garbage_collection import configure_garbage_collector
 from plas.cluster.security import build_credentials, check_listen_address
 from plas.protocol import rpc
 from plas.protocol.wire import ToScheduler
@@ -41,9 +41,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     config = load_node_config(arguments.config, arguments.cell)
     check_listen_address(config, arguments.listen)
-    # Program state is outside the collector, so frequent collections would find nothing.
-    gc.freeze()
-    gc.set_threshold(50_000, 20, 100)
+    configure_garbage_collector()
     try:
         uvloop.run(_serve(config, arguments))
     except (StoreRefusedError, CommitMissingError) as error:

@@ -1,11 +1,12 @@
 """Runs an engine host, or standalone engines, as the main job of a process."""
 
 import asyncio
-import gc
 import logging
 import signal
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any
+
+from plas.cluster.garbage_collection import configure_garbage_collector
 
 logger = logging.getLogger(__name__)
 
@@ -37,9 +38,7 @@ async def run_until_stopped(
     loop.add_signal_handler(signal.SIGTERM, terminated.set)
     loop.add_signal_handler(signal.SIGINT, interrupted.set)
     loop.set_exception_handler(handle_exception)
-    # Attempts are freed by reference counting, so frequent collections would find nothing.
-    gc.freeze()
-    gc.set_threshold(50_000, 20, 20)
+    configure_garbage_collector()
     futures: list[asyncio.Future[Any]] = [
         *map(asyncio.create_task, (*services, drain_on_request(), interrupted.wait())),
         callback_failure,

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import gc
 import multiprocessing
 import signal
 import time
@@ -14,6 +13,7 @@ import uvloop
 
 from plas.bench.prompt_text import build_corpus
 from plas.cluster.config import ConfigError
+from plas.cluster.garbage_collection import configure_garbage_collector
 
 Update = TypeVar("Update")
 
@@ -29,10 +29,7 @@ class WorkerLink(Generic[Update]):
 
     def wait_for_start(self) -> float:
         """Report that the worker is ready, and return the start time on the monotonic clock."""
-        # Reference counts free all per-call objects. A full collection over tens of thousands of
-        # waiting tasks would pause the loop, and the pause would count as the cluster's latency.
-        gc.freeze()
-        gc.set_threshold(50_000, 10, 100)
+        configure_garbage_collector()
         self._pipe.send(None)
         started_at: float = self._pipe.recv()
         return time.monotonic() + started_at - time.time()
