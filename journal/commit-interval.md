@@ -2,7 +2,8 @@
 
 At a few hundred calls a second per scheduler, a commit every 3 ms held one or two calls, and its fixed
 cost dominated the store's CPU. A long fixed interval would slow an idle cluster for nothing, so the
-interval follows the message rate: none below 200 messages/s, then the time for 64 messages, at most 10 ms.
+interval follows the message rate: none below 200 messages/s, then the time for 24 messages, at most 10 ms.
+(The figures below are from a target of 64; throughput.md says why it was lowered.)
 
 CPU µs per call, three alternating runs on a machine that was fully loaded by other work, which inflates
 every figure. The engine host did not change, so it shows the drift.

@@ -23,7 +23,7 @@ from plas.store.interface import (
 
 # Each commit has a fixed cost in CPU and disk flushes, so commits are spaced to hold this many
 # messages, within a limit on the added latency. See journal/commit-interval.md.
-TARGET_BATCH_MESSAGES = 64
+TARGET_BATCH_MESSAGES = 24
 MAX_COMMIT_INTERVAL_S = 0.010
 COMMIT_RETRY_INTERVAL_S = 0.05
 MAX_SILENT_TICKS = 24
