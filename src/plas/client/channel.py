@@ -13,11 +13,11 @@ from plas.client.connection import Connection, Endpoint
 from plas.client.errors import ApiError, PlasError, UnavailableError
 from plas.protocol.multiplex import Request, Response
 
-# A paused gateway is replaced after 0.6 to 0.7 s plus one round trip. Silence is counted in ticks,
+# A paused gateway is replaced after 0.4 to 0.6 s plus one round trip. Silence is counted in ticks,
 # so that a stall of the client's own event loop is not mistaken for it.
 TICK_INTERVAL_S = 0.1
 PING_AFTER_TICKS = 2
-FAILOVER_AFTER_TICKS = 7
+FAILOVER_AFTER_TICKS = 5
 MAX_FRAME_BODY_BYTES = 256 * 1024
 """A frame is sent once its bodies pass this size, so that the gateway can start on it."""
 
