@@ -1,0 +1,1 @@
+"""An outside check of the promises that shares no code with `plas`. See `__main__.py`."""

@@ -1,0 +1,136 @@
+"""Runs `plas up` as a child process, and kills or pauses its processes."""
+
+import asyncio
+import contextlib
+import json
+import random
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import aiohttp
+import psutil
+
+from .recorder import API_KEYS
+
+# A fault is an action and the roles of which it hits one process each.
+FAULTS = (
+    ("kill", "gateway"),
+    ("kill", "scheduler"),
+    ("kill", "engine"),
+    ("kill", "store"),
+    ("pause", "gateway"),
+    ("pause", "scheduler"),
+    ("pause", "engine"),
+    ("pause", "store"),
+    ("terminate", "gateway"),
+    ("terminate", "scheduler"),
+    ("terminate", "engine"),
+    ("kill", "scheduler", "engine"),
+    ("kill", "scheduler", "store"),
+    ("pause", "scheduler", "engine"),
+    ("pause", "scheduler", "store"),
+    ("restart-all",),
+)
+RECOVERY_TIMEOUT_S = 180
+
+
+class Cluster:
+    def __init__(self, directory: Path, settings: str, *arguments: str) -> None:
+        self.data_directory = directory / "data"
+        config = directory / "settings.toml"
+        config.write_text(settings)
+        self._command = [sys.executable, "-m", "plas", "up", "--port", "0", "--ledger"]
+        self._command += ["--data-dir", str(self.data_directory), "--config", str(config)]
+        self._command += arguments
+        self._log_path = directory / "up.log"
+
+    def __enter__(self) -> "Cluster":
+        self.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.process.terminate()
+        self.process.communicate()
+
+    def start(self) -> None:
+        with self._log_path.open("a") as log:
+            self.process = subprocess.Popen(self._command, stdout=subprocess.PIPE, stderr=log)
+        line = self.process.stdout.readline().decode()
+        if not line.startswith("ready "):
+            raise RuntimeError(f"`plas up` printed {line!r}; see {self._log_path}")
+        self.url = line.split()[1]
+
+    def list_processes(self, role: str) -> list[dict]:
+        processes = json.loads((self.data_directory / "cluster.json").read_text())["processes"]
+        return [process for process in processes if process["role"] == role]
+
+    def list_gateway_urls(self) -> list[str]:
+        addresses = [process["address"] for process in self.list_processes("gateway")]
+        return [address if "://" in address else f"http://{address}" for address in addresses]
+
+
+def _list_process_tree(pid: int | None) -> list[psutil.Process]:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        if pid:
+            return [root := psutil.Process(pid), *root.children(recursive=True)]
+    return []
+
+
+def _send_signal(processes: list[psutil.Process], signal_number: int) -> None:
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(signal_number)
+
+
+async def _wait_until_serving(urls: list[str]) -> None:
+    """Return once every gateway has had an answer from the store for programs of every shard."""
+    headers, timeout = {"x-api-key": API_KEYS["red"]}, aiohttp.ClientTimeout(total=1)
+    async with (
+        asyncio.timeout(RECOVERY_TIMEOUT_S),
+        aiohttp.ClientSession(headers=headers, timeout=timeout) as session,
+    ):
+        pending = [f"{url}/v1/programs/absent-{number}" for url in urls for number in range(12)]
+        while pending:
+            with contextlib.suppress(aiohttp.ClientError, OSError):
+                async with session.get(pending[-1]) as response:
+                    if response.status == 404:
+                        pending.pop()
+                        continue
+            await asyncio.sleep(0.1)
+
+
+async def inject_faults(cluster: Cluster, path: Path, duration_s: float, seed: int) -> None:
+    rng, deadline = random.Random(seed), time.monotonic() + duration_s
+    urls = cluster.list_gateway_urls()
+    faults: list[tuple[str, ...]] = []
+    with path.open("w", buffering=1) as output:
+        while time.monotonic() < deadline - 10:
+            await asyncio.sleep(rng.uniform(1, 5))
+            faults = faults or rng.sample(FAULTS, len(FAULTS))
+            action, *roles = faults.pop()
+            targets = [rng.choice(cluster.list_processes(role)) for role in roles]
+            processes = [p for target in targets for p in _list_process_tree(target["pid"])]
+            started_at = time.time()
+            if action == "restart-all":
+                targets = cluster.list_processes("engine")
+                _send_signal(_list_process_tree(cluster.process.pid), signal.SIGKILL)
+                cluster.process.communicate()
+                await asyncio.to_thread(cluster.start)
+            elif action == "pause":
+                _send_signal(processes, signal.SIGSTOP)
+                await asyncio.sleep(rng.choice([0.8, 2.8, 3.8, 4.3, 8]))
+                _send_signal(processes, signal.SIGCONT)
+            elif action == "terminate":
+                _send_signal(processes[:1], signal.SIGTERM)
+            else:
+                _send_signal(processes, signal.SIGKILL)
+            await _wait_until_serving(urls)
+            fault = {"kind": "-".join([action, *roles]), "started_at": started_at}
+            fault["ended_at"] = time.time()
+            # A drain must lose no attempt.
+            lost_targets = targets if action != "terminate" else []
+            fault["engine_hosts"] = [t["name"] for t in lost_targets if t["role"] == "engine"]
+            output.write(json.dumps(fault) + "\n")
