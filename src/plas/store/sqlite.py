@@ -100,7 +100,7 @@ class SqliteDatabase:
 
     def open(self, layout: Layout) -> None:
         with self.transaction():
-            if not self._execute("SELECT 1 FROM sqlite_schema WHERE name = 'layout'").fetchall():
+            if not self._execute("SELECT 1 FROM sqlite_master WHERE name = 'layout'").fetchall():
                 for statement in _SCHEMA.split(";"):
                     self._execute(statement)
                 self._execute(
@@ -190,10 +190,10 @@ class SqliteDatabase:
     def _write_batch(self, batch: Batch) -> CommitStatus:
         # A crash between a write and its fsync leaves that write visible but not durable. Raising
         # `write_count` forces an fsync of the log before a repeated batch is acknowledged.
+        shard = (batch.shard,)
+        self._execute("UPDATE shards SET write_count = write_count + 1 WHERE shard = ?", shard)
         [(epoch, commit_number)] = self._execute(
-            """UPDATE shards SET write_count = write_count + 1 WHERE shard = ?
-               RETURNING epoch, commit_number""",
-            (batch.shard,),
+            "SELECT epoch, commit_number FROM shards WHERE shard = ?", shard
         ).fetchall()
         if epoch > batch.epoch:
             return CommitStatus.FENCED

@@ -11,6 +11,8 @@ from plas.cluster.config import ClusterConfig, ConfigError
 from plas.store.replication import derive_credential, get_members, get_tls_parameters
 
 TICK_S = 0.1
+MIN_FREE_BYTES = 32 * 1024 * 1024
+"""Two WAL segments."""
 LOOPBACK = "127.0.0.1"
 SUPERUSER = "postgres"
 POSTGRES_SUBDIRECTORY = Path("member", "postgres")
@@ -74,6 +76,9 @@ class MemberContext:
             self._transfer_ownership(path)
         if self.postgres_directory.exists():
             self.postgres_directory.chmod(0o700)
+
+    def is_disk_full(self) -> bool:
+        return shutil.disk_usage(self.state_directory).free < MIN_FREE_BYTES
 
     def check_ports(self) -> None:
         """Fail at once on a port that a server would only fail to bind again and again."""

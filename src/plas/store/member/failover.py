@@ -32,6 +32,7 @@ class Failover:
         etcd: EtcdMember,
         etcd_client: EtcdClient,
     ) -> None:
+        self._context = context
         self._name = context.member.name
         self._peers = peers
         self._database = database
@@ -51,6 +52,10 @@ class Failover:
         peers = self._peers.get_statuses()
         primaries = [peer for peer in peers if peer.database.is_confirmed_primary()]
         return max(primaries, key=lambda peer: peer.database.position, default=None)
+
+    def can_peers_take_over(self) -> bool:
+        peers = self._peers.get_statuses()
+        return sum(p.is_caught_up and not p.is_disk_full for p in peers) == len(self._context.peers)
 
     async def is_leader(self, name: str) -> bool:
         """A deposed primary can still run, but it does not hold the leader key."""
@@ -119,6 +124,7 @@ class Failover:
             is_caught_up=self._is_caught_up,
             is_promoting=self._promoting_ticks > 0,
             lacks_primary=self._silent_ticks >= FAILOVER_TICKS,
+            is_disk_full=self._context.is_disk_full(),
         )
 
     def _count_ticks(self, database: DatabaseStatus) -> None:

@@ -23,7 +23,7 @@ _PROMOTION_HOOK = (
     "sys.exit(s.recv(1) != b'y')"
 )
 
-# journal/store.md has the measurements behind these.
+# docs/store.md explains those that an operator is likely to change.
 _TUNING_PARAMETERS: dict[str, str | int] = {
     "max_connections": 300,
     "shared_buffers": "1GB",

@@ -12,14 +12,15 @@ from plas.store.member.failover import Failover
 
 CHECK_INTERVAL_S = 0.25
 RESTART_CHECK_COUNT = 20
-DISCARD_CHECK_COUNT = 40
-MIN_STARTUP_AGE_S = 2.0
-"""A younger startup process can belong to a server that fails and is restarted in a loop."""
+DISCARD_CHECK_COUNT = 80
+MIN_PROCESS_AGE_S = 2.0
+"""A younger process can belong to a server that fails and is restarted in a loop."""
 
 
 class Stall(Enum):
     CANNOT_START = "PostgreSQL does not start and there is no primary; restarting Patroni"
     DEPOSED = "another member has become the primary; restarting Patroni"
+    DISK_FULL = "the disk is full; stopping PostgreSQL until there is free space"
     CANNOT_FOLLOW = "recovery makes no progress; copying the primary's data"
     UNCONFIRMED_TIMELINE = "no other member has this member's timeline; copying the primary's data"
 
@@ -33,6 +34,12 @@ async def wait_for_stall(failover: Failover, database: Database, patroni_pid: in
     while True:
         await asyncio.sleep(CHECK_INTERVAL_S)
         local, primary = failover.status.database, failover.find_primary()
+        if (
+            local.state == "primary"
+            and failover.status.is_disk_full
+            and failover.can_peers_take_over()
+        ):
+            return Stall.DISK_FULL
         if primary is None:
             is_stalled = local.state not in ("standby", "primary")
         else:
@@ -53,6 +60,8 @@ async def wait_for_stall(failover: Failover, database: Database, patroni_pid: in
             if primary.database.position[0] > local.position[0]:
                 return Stall.DEPOSED
         elif is_stalled and (local.promoted_at or idle_count >= DISCARD_CHECK_COUNT):
+            if failover.status.is_disk_full:
+                return Stall.DISK_FULL  # A copy would fail too, so the data is kept.
             if await failover.is_leader(primary.name) and await database.can_connect(primary.name):
                 return Stall.UNCONFIRMED_TIMELINE if local.promoted_at else Stall.CANNOT_FOLLOW
             idle_count = 0
@@ -66,9 +75,9 @@ def _is_recovering(patroni_pid: int) -> bool:
             if process.name() in ("pg_basebackup", "pg_rewind") or " --single " in title:
                 return True
             if (
-                ": startup" in title
+                (": startup" in title or ": checkpointer" in title)
                 and process.status() in (psutil.STATUS_RUNNING, psutil.STATUS_DISK_SLEEP)
-                and time.time() - process.create_time() > MIN_STARTUP_AGE_S
+                and time.time() - process.create_time() > MIN_PROCESS_AGE_S
             ):
                 return True
     return False

@@ -70,3 +70,4 @@ class MemberStatus(msgspec.Struct, frozen=True):
     """Since it started, the member has caught up with a primary, so its disk is not an old one."""
     is_promoting: bool
     lacks_primary: bool
+    is_disk_full: bool = False

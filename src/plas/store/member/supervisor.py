@@ -91,6 +91,9 @@ class MemberSupervisor:
     async def _run_patroni(self) -> None:
         self._database.prepare_start()
         await self._prepare_data()
+        if self._context.is_disk_full():
+            logger.error("waiting for free space in %s", self._context.state_directory)
+            await wait_until(lambda: not self._context.is_disk_full())
         await wait_until(lambda: self._etcd.status.has_quorum)
         etcd_status = self._etcd.status
         settings, revision = await self._etcd_client.read_key(CONFIG_KEY)
@@ -104,7 +107,7 @@ class MemberSupervisor:
                 # Patroni must not carry its view of one etcd cluster over to the next.
                 await wait_until(
                     lambda: (
-                        stall.done()
+                        (stall.done() and not self._is_draining)
                         or patroni.poll() is not None
                         or self._etcd.status is not etcd_status
                     )
