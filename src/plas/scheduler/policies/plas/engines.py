@@ -67,8 +67,7 @@ class EnginePool:
     def __init__(self) -> None:
         self.loads: list[EngineLoad] = []
         self.by_name: dict[str, EngineLoad] = {}
-        self.least_loaded: EngineLoad | None = None
-        """As of the last `update_least_loaded`."""
+        self._least_loaded: EngineLoad | None = None
         self._cursor = 0
 
     @staticmethod
@@ -94,7 +93,7 @@ class EnginePool:
                 del self.by_name[engine.spec.name]
 
     def update_least_loaded(self) -> None:
-        self.least_loaded = min(self.loads, key=get_step_s, default=None)
+        self._least_loaded = min(self.loads, key=get_step_s, default=None)
 
     def sample_candidates(self) -> list[EngineLoad]:
         """Return the next engines in rotation, and the least loaded one."""
@@ -104,6 +103,6 @@ class EnginePool:
         self._cursor = start = (self._cursor + CANDIDATE_COUNT) % len(loads)
         candidates = loads[start : start + CANDIDATE_COUNT]
         candidates += loads[: CANDIDATE_COUNT - len(candidates)]
-        if self.least_loaded is not None and self.least_loaded.is_usable:
-            candidates.append(self.least_loaded)
+        if self._least_loaded is not None and self._least_loaded.is_usable:
+            candidates.append(self._least_loaded)
         return candidates

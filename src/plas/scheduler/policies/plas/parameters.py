@@ -18,9 +18,9 @@ class PlasParameters(msgspec.Struct, frozen=True):
     young_service_ratio: PositiveFloat = 2.5
     """It is also old once it has attained this multiple of that many average calls' service."""
 
-    min_slowdown_target: Slowdown = 2.1
+    min_slowdown_target: Slowdown = 2.2
     """The slowdown at which engines hold young programs while the cache has room."""
-    slowdown_target: Slowdown = 2.7
+    slowdown_target: Slowdown = 2.72
     """The same while the cache is full, so that deferred work loses its context."""
     overload_slowdown_target: Slowdown = 6.0
     """The same when the queue load nears `max_queue_load`, where throughput matters most."""
@@ -35,8 +35,6 @@ class PlasParameters(msgspec.Struct, frozen=True):
     """How far above `pause_watermark` a context of average size is paused."""
     idle_grace_s: NonNegativeFloat = 4.0
     """A context counts towards its engine's load for this long after its call."""
-    move_horizon_steps: NonNegativeFloat = 30.0
-    """A cached call moves if this many faster steps repay its recompute."""
     affinity_horizon_steps: NonNegativeFloat = 100.0
     """A call without a parent follows its prefix unless this many faster steps repay it."""
 

@@ -6,13 +6,6 @@ from plas.scheduler.policies.plas.parameters import PlasParameters
 from plas.scheduler.policies.plas.prefix_index import PrefixIndex
 from plas.scheduler.state import OpenCall
 
-MIN_MOVE_GAIN_S = 0.004
-"""A smaller difference between two engines' step times is noise."""
-
-
-def _compute_recompute_s(token_count: int) -> float:
-    return compute_prefill_ps(0, token_count) / PS_PER_S
-
 
 class Placement:
     """A young call sees only the load of young programs, because it displaces the old ones."""
@@ -36,35 +29,27 @@ class Placement:
             candidates = sorted(
                 [*matches, *candidates],
                 key=lambda load: (
-                    load.step_s * horizon_steps - _compute_recompute_s(matches.get(load, 0))
+                    load.step_s * horizon_steps
+                    - compute_prefill_ps(0, matches.get(load, 0)) / PS_PER_S
                 ),
             )
         else:
             candidates = sorted(candidates, key=get_step_s)
         return next((load for load in candidates if self.has_room(load, is_young)), None)
 
-    def place_cached(
+    def should_pause(
         self, call: OpenCall, load: EngineLoad, is_young: bool, mean_prompt_tokens: float
-    ) -> EngineLoad | None:
-        """Keep the call on `load`, which has its context, move it, or return None to pause it."""
+    ) -> bool:
+        """Return whether a call whose context is cached on `load` must wait in the shard's queue.
+
+        From there it moves to another engine if one has room first.
+        """
+        if call.program.policy_state.bound_count:
+            return False  # A sibling call pins the context, so pausing would free nothing.
         parameters = self._parameters
         excess = load.get_occupancy(is_young) - parameters.pause_watermark
         # A paused context is recomputed at each promotion, so the small ones are paused first.
-        # Pausing frees nothing while a sibling call pins the context.
-        if (
-            excess * mean_prompt_tokens > parameters.pause_range * call.prompt_tokens
-            and not call.program.policy_state.bound_count
-        ):
-            return None
-        target = self._pool.least_loaded or load
-        gain_s = load.step_s - target.step_s
-        if (
-            gain_s > MIN_MOVE_GAIN_S
-            and gain_s * parameters.move_horizon_steps > _compute_recompute_s(call.parent_tokens)
-            and self.has_room(target, False)
-        ):
-            return target
-        return load
+        return excess * mean_prompt_tokens > parameters.pause_range * call.prompt_tokens
 
     def record_binding(self, call: OpenCall, load: EngineLoad) -> None:
         if not call.parent_tokens:

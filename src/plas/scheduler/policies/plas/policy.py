@@ -25,7 +25,7 @@ SCHEDULE_INTERVAL_S = 0.4
 RETRY_AFTER_S = 15.0
 AVERAGE_WEIGHT = 0.0005
 """Of one call in the moving averages of traffic."""
-TARGET_OCCUPANCY_RANGE = (0.35, 0.7)
+TARGET_OCCUPANCY_RANGE = (0.3, 0.65)
 """Mean occupancies over which the target rises from its minimum to `slowdown_target`."""
 TARGET_QUEUE_LOAD_RANGE = (0.21, 0.25)
 """Queue loads over which it rises further, to `overload_slowdown_target`."""
@@ -95,10 +95,11 @@ class PlasPolicy:
         self._mean_prompt_tokens += AVERAGE_WEIGHT * (call.prompt_tokens - self._mean_prompt_tokens)
         is_young = self._is_young(program)
         load = cached = self._contexts.find_cached_engine(call)
-        if cached is not None:
-            load = self._placement.place_cached(call, cached, is_young, self._mean_prompt_tokens)
-        elif self._queue.get_first(is_young) is None:
-            load = self._placement.find_room(call, is_young)
+        if cached is None:
+            if self._queue.get_first(is_young) is None:
+                load = self._placement.find_room(call, is_young)
+        elif self._placement.should_pause(call, cached, is_young, self._mean_prompt_tokens):
+            load = None
         if load is not None:
             self._bind(call, load, cached, is_young, now)
             return
