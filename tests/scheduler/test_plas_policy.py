@@ -173,6 +173,15 @@ def test_refusals_begin_with_the_greedy_tenant_and_end_with_the_queue():
     assert fleet.policy.check_admission("greedy", 1, 51) is None
 
 
+@pytest.mark.parametrize("engine_count", [0, 1])
+def test_burst_of_large_prompts_is_refused_before_the_next_pass(engine_count):
+    fleet = Fleet("plas", engine_count)
+    fleet.run_pass(0)
+    replies = [fleet.policy.check_admission("t", 60_000, 0) for _ in range(350)]
+    # Each prefill takes 1.34 s, and the limit is 0.3 of the threshold of 120 s.
+    assert replies.count(None) == 27
+
+
 def test_live_programs_are_capped_per_engine():
     fleet = Fleet("plas", 2, Limits(live_programs_per_engine=3))
     for index in range(6):

@@ -25,6 +25,17 @@ class QueueLoad:
         self._promotion_threshold_s = promotion_threshold_s
         self._averages = [0.0, 0.0]
         self._updated_at = -math.inf
+        self._total_speed = 0.0
+        self._admitted_us = 0
+
+    def add_admission(self, prompt_tokens: int) -> None:
+        """Count a new program at once, so that a burst cannot pass between two updates."""
+        self._admitted_us += compute_prefill_us(0, prompt_tokens)
+
+    def compute_with_admissions(self, min_engine_count: int) -> float:
+        """Return `projected` plus the programs that it does not include yet."""
+        total_speed = self._total_speed or min_engine_count
+        return self.projected + self._admitted_us / 1e6 / self._promotion_threshold_s / total_speed
 
     def update(self, queued_cost_us: float, loads: list[EngineLoad], now: float) -> None:
         cost_us, total_speed = queued_cost_us, 0.0
@@ -34,7 +45,10 @@ class QueueLoad:
                 # The contexts that do not fit wait in the engine, and are promoted there.
                 call_us = compute_prefill_us(0, load.context_tokens // load.context_count)
                 cost_us += load.context_count * (1 - 1 / occupancy) * call_us
-        # Without engines there is an outage, not an overload.
+        self._total_speed = total_speed
+        if loads:
+            self._admitted_us = 0
+        # Without engines there is an outage, not an overload, so only new programs count.
         current = cost_us / 1e6 / self._promotion_threshold_s / total_speed if loads else 0.0
         elapsed_s, self._updated_at = now - self._updated_at, now
         self._averages = recent, earlier = [

@@ -68,11 +68,14 @@ class PlasPolicy:
 
     def check_admission(self, tenant: str, prompt_tokens: int, now: float) -> float | None:
         parameters = self._parameters
+        program_count = len(self._contexts.programs)
+        min_engine_count = program_count // self._limits.live_programs_per_engine + 1
         usage = max(
-            self.queue_load.projected / parameters.max_queue_load,
-            len(self._contexts.programs) / self._get_program_limit(),
+            self.queue_load.compute_with_admissions(min_engine_count) / parameters.max_queue_load,
+            program_count / self._get_program_limit(),
         )
         if usage < 1 - parameters.fair_share_range * self._demand.compute_excess(tenant):
+            self.queue_load.add_admission(prompt_tokens)
             return None
         # A refused tenant would otherwise seem to ask for less, and shift refusals to the others.
         self._demand.add_demand(tenant, self._mean_service_us * parameters.young_call_count / 2)

@@ -1,0 +1,119 @@
+"""Measure the default policy under overload, in the simulator. docs/scheduling.md has the results.
+
+`burst` finds the highest of the given steady loads that has no refusal, then offers twice that for
+600 s and half of it afterwards. `tenant` counts refusals while one tenant offers half of all work.
+Refused programs leave in `burst`, and retry in `tenant`.
+"""
+
+import argparse
+import itertools
+from concurrent.futures import ProcessPoolExecutor
+
+from plas.bench.scenarios.generator import GeneratedWorkload
+from plas.bench.simulator.settings import SimulationSettings
+from plas.bench.simulator.shard import ShardSimulation, SimulationResult
+from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample
+from plas.bench.workload import ScoringWindow
+from plas.protocol.settings import PolicySettings
+
+ENGINE_COUNT = 16
+STEADY_DURATION_S = 7200
+BURST_START_S, BURST_END_S = 1800, 2400
+
+
+class RefusalError(Exception):
+    """Ends a steady run at its first refusal."""
+
+
+def create_simulation(
+    workload: GeneratedWorkload, threshold_s: float, drops_refused: bool, stop_s: float | None
+) -> ShardSimulation:
+    settings = SimulationSettings(
+        engine_count=ENGINE_COUNT,
+        policy=PolicySettings(promotion_threshold_s=threshold_s),
+        scoring=ScoringWindow(stop_s=stop_s),
+        drops_refused=drops_refused,
+    )
+    return ShardSimulation(workload, settings, 0)
+
+
+def compute_useful_load(result: SimulationResult, start_s: float, end_s: float) -> float:
+    samples = result.timeline[int(start_s / SAMPLE_INTERVAL_S) : int(end_s / SAMPLE_INTERVAL_S)]
+    return sum(sample.useful_service_s for sample in samples) / (end_s - start_s) / ENGINE_COUNT
+
+
+def raise_on_refusal(sample: Sample) -> None:
+    if sample.refusal_count:
+        raise RefusalError
+
+
+def measure_steady_load(seed: int, threshold_s: float, load: float) -> float | None:
+    """Return the useful load of the run's second half, or None if a program was refused."""
+    workload = GeneratedWorkload("steady", ENGINE_COUNT, load, seed, duration_s=STEADY_DURATION_S)
+    simulation = create_simulation(workload, threshold_s, True, STEADY_DURATION_S)
+    try:
+        result = simulation.run(raise_on_refusal)
+    except RefusalError:
+        return None
+    return compute_useful_load(result, STEADY_DURATION_S / 2, STEADY_DURATION_S)
+
+
+def measure_burst(seed: int, threshold_s: float, loads: list[float]) -> str:
+    label = f"seed {seed}, threshold {threshold_s:g} s"
+    for load in sorted(loads, reverse=True):
+        if (steady := measure_steady_load(seed, threshold_s, load)) is not None:
+            break
+    else:
+        return f"{label}: every load has refusals; add a lower one to --loads"
+    workload = GeneratedWorkload("overload-burst", ENGINE_COUNT, load, seed)
+    result = create_simulation(workload, threshold_s, True, None).run()
+    burst = compute_useful_load(result, BURST_START_S, BURST_END_S)
+    lowest = min(
+        compute_useful_load(result, start_s, start_s + 120)
+        for start_s in range(BURST_START_S, BURST_END_S + 1, 60)
+    )
+    refusal_ends_s = [
+        (index + 1) * SAMPLE_INTERVAL_S
+        for index, sample in enumerate(result.timeline)
+        if sample.refusal_count
+    ]
+    return (
+        f"{label}: steady load {load:g}{' (the highest tried)' if load == max(loads) else ''}, "
+        f"useful {steady:.3f}; in the burst {burst:.3f} ({burst / steady:.0%}), "
+        f"worst 120 s {lowest / steady:.0%}; "
+        f"longest wait {max(outcome.max_wait_s for outcome in result.outcomes):.0f} s; "
+        f"{sum(outcome.refusal_count for outcome in result.outcomes)} refused, the last by "
+        f"{max(refusal_ends_s, default=BURST_END_S) - BURST_END_S:+.0f} s from the burst's end"
+    )
+
+
+def measure_tenants(seed: int, threshold_s: float, load: float) -> str:
+    workload = GeneratedWorkload("greedy-tenant", ENGINE_COUNT, load, seed, duration_s=4800)
+    outcomes = create_simulation(workload, threshold_s, False, 5400).run().outcomes
+    counts = []
+    for name, is_greedy in (("greedy tenant", True), ("others", False)):
+        group = [item for item in outcomes if item.tenant.startswith("greedy") == is_greedy]
+        counts.append(f"{name} {sum(item.refusal_count > 0 for item in group)} of {len(group)}")
+    return f"seed {seed}, load {load:g}: programs refused at least once: {', '.join(counts)}"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("test", choices=["burst", "tenant"])
+    parser.add_argument("--loads", type=float, nargs="+", required=True)
+    parser.add_argument("--seeds", type=int, nargs="+", default=[0])
+    parser.add_argument("--promotion-threshold-s", type=float, default=120.0)
+    arguments = parser.parse_args()
+    measure = measure_burst if arguments.test == "burst" else measure_tenants
+    load_arguments = [arguments.loads] if arguments.test == "burst" else arguments.loads
+    with ProcessPoolExecutor(len(load_arguments) * len(arguments.seeds)) as executor:
+        futures = [
+            executor.submit(measure, seed, arguments.promotion_threshold_s, load_argument)
+            for load_argument, seed in itertools.product(load_arguments, arguments.seeds)
+        ]
+        for future in futures:
+            print(future.result(), flush=True)
+
+
+if __name__ == "__main__":
+    main()
