@@ -15,6 +15,8 @@ from plas.protocol.settings import PolicySettings
 PROMOTION_QUANTUM_TOKENS = 256
 """Output tokens for which a promoted call keeps top priority."""
 
+SequenceLimit = Annotated[int, msgspec.Meta(ge=1, le=MAX_NUM_SEQS)]
+TokenBudget = Annotated[int, msgspec.Meta(ge=MAX_NUM_SEQS, le=MAX_STEP_TOKENS)]
 ParametersT = TypeVar("ParametersT", bound=msgspec.Struct)
 
 
@@ -24,10 +26,8 @@ def read_parameters(settings: PolicySettings, parameters_type: type[ParametersT]
 
 
 class BatchParameters(msgspec.Struct, frozen=True):
-    max_num_seqs: Annotated[int, msgspec.Meta(ge=1, le=MAX_NUM_SEQS)] = MAX_NUM_SEQS
-    token_budget: Annotated[int, msgspec.Meta(ge=MAX_NUM_SEQS, le=MAX_STEP_TOKENS)] = (
-        MAX_STEP_TOKENS
-    )
+    max_num_seqs: SequenceLimit = MAX_NUM_SEQS
+    token_budget: TokenBudget = MAX_STEP_TOKENS
     """Prefill and decode tokens of one step."""
 
 
