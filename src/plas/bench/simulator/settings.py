@@ -22,7 +22,7 @@ class SimulationSettings(msgspec.Struct, frozen=True, kw_only=True):
     drops_refused: bool = False
     """Whether a refused program leaves instead of retrying."""
     stops_when_scored: bool = False
-    """End once every scored program has finished. The report is the same, and 20% cheaper.
+    """End once every scored program has finished. The report is the same, and takes less time.
 
     It is off for `plas simulate`, whose `--programs-out` lists the later programs too, and on for
     sweeps. See journal/simulator.md.

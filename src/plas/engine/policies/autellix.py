@@ -10,6 +10,8 @@ from plas.engine.policies.fcfs import (
     PROMOTION_QUANTUM_TOKENS,
     BatchParameters,
     FcfsPolicy,
+    SequenceLimit,
+    TokenBudget,
     read_parameters,
 )
 from plas.engine.sequence import Sequence
@@ -18,6 +20,10 @@ from plas.protocol.settings import PolicySettings, PositiveFloat, PositiveInt
 
 
 class AutellixParameters(BatchParameters, frozen=True):
+    """The paper gives no values. These come from the sweeps in journal/baselines.md."""
+
+    max_num_seqs: SequenceLimit = 32
+    token_budget: TokenBudget = 512
     level_count: PositiveInt = 8
     first_boundary_s: PositiveFloat = 0.25
     """Attained service at which the second level begins."""

@@ -22,8 +22,10 @@ _get_tokens = attrgetter("tokens")
 
 
 class ThunderAgentParameters(msgspec.Struct, frozen=True):
-    interval_s: PositiveFloat = 5.0
-    cache_share: PositiveFloat = 1.0
+    """Published with `interval_s` 5 and `cache_share` 1. See journal/baselines.md."""
+
+    interval_s: PositiveFloat = 0.25
+    cache_share: PositiveFloat = 0.75
     """The share of an engine's cache that counts as its capacity."""
     idle_decay: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.5
     """When resuming, a program in a tool for t seconds counts as its context times this ** t."""
@@ -32,6 +34,7 @@ class ThunderAgentParameters(msgspec.Struct, frozen=True):
 
 class MergedParameters(ThunderAgentParameters, frozen=True):
     interval_s: PositiveFloat = 0.5
+    cache_share: PositiveFloat = 1.0
     idle_decay: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0
 
 

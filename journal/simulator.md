@@ -1,0 +1,61 @@
+# The simulator
+
+## Problem
+
+Tuning a policy takes hundreds of runs, and one run of `swing` lasts 14,400 s. The target was 20,000
+calls per wall second, with results that a live cluster confirms.
+
+## Decision: drive the production cores
+
+`plas simulate` runs `Shard`, `EngineGroup` and `SimulatedEngine` unchanged, and only replaces sockets,
+the store and the clock. A separate step-level model would be several times faster, but each policy would
+be written twice, and the benchmark would measure code that nobody deploys. That option was not built.
+
+## Where the time goes
+
+The first version did 4,500 calls per CPU second on a busy machine. A profile of 13,225 calls showed 425
+Python function calls per model call and no hot spot: the largest function had 3% of the time.
+
+| Part | Share |
+|---|---|
+| Engine: steps, batch, prefix cache | about 45% |
+| Shard: requests, accounting, policy | about 28% |
+| Driver, clients and workload | about 15% |
+| Engine group: frames and the event heap | about 12% |
+
+So one core cannot reach 20,000 calls per second without compiling the cores or bypassing them.
+
+| Option | Result |
+|---|---|
+| One process per shard (kept) | Shards share nothing, so the results are identical to a serial run, which a test checks. Two shards: 4,483 to 6,904 calls/s on a 10 s run, start-up included |
+| Heartbeats every 30 model seconds, by giving the cores a time scale of 120 (kept) | Not timed by itself. The policy still runs every 0.25 s. Running calls report progress less often than live, which affects only the priority updates between the calls of a fan-out |
+| Stop when the last scored program has finished (kept for sweeps) | Same report, which a test checks. It saves only the part of the last period that follows that program's end |
+| Tune the garbage collector | A wrong guess: collections take 2.5% of the time, because the cores' structs are not tracked |
+| Commit every few model milliseconds instead of at every event | Not built. There are 2.4 commits per call, they take 4% of the time, and the delay would bias short calls |
+
+## The scoring window lives in the file
+
+A generated file is only meaningful with its engine count and scoring window, and the format has no
+header line. A second file would be lost when the workload is copied, and guessing from the last arrival
+is silent when it is wrong. So the first program carries an optional `metadata` field, which other
+readers ignore. If no program arrives in the window, as after `head`, everything is scored and the report
+shows the window that it used.
+
+## Calibrating the load
+
+The arrival rate is the load divided by the mean service of a program, whose distribution has a heavy
+tail. The estimate uses evenly spaced quantiles of the call count for about 150,000 calls, and gives
+2.114 s for `swing`. Arrivals stay Poisson, so a file's own load varies: seed 1 on 16 engines offers 0.542
+for a nominal 0.55.
+
+## Mistakes
+
+- One period is a cheap but misleading proxy for `swing`. With no arrivals after the peak, the backlog
+  drains freely. `autellix` with fixed-wait promotion scored 3.4 on one period and collapsed on four, and
+  `thunderagent-merged` scored 4.65 against 7.5.
+- The first `long-pauses` stopped 4,800 s after the last arrival, and 13 programs were unfinished under
+  every policy. That scenario and `hour-long` now drain for 14,400 s.
+- A workload cannot say that a new program's prefix is an earlier program's output, so an imported
+  conversation's latest history is always cold. The import keeps it in the prefix, because a router that
+  matches prefixes reuses all older history. That exposed a real gap: `plas` ignored prefix matches for
+  first calls, and its p99 was 16.6 where `fcfs` had 5.3.
