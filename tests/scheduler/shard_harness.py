@@ -9,6 +9,8 @@ from plas.protocol.engines import (
     EngineSpec,
     Finished,
     Hello,
+    Poll,
+    Polled,
     ReportFrame,
     Sampling,
     Snapshot,
@@ -118,7 +120,10 @@ class Harness:
         )
 
     def get_call(self, call_id):
-        return self.send(calls.GetCall, call_id)[0].call
+        replies = self.send(calls.GetCall, call_id)
+        for poll in self.host.take_commands(Poll):
+            self.host.report(Polled(poll.engine, poll.attempt_id))
+        return replies[0].call
 
     def get_service_us(self):
         return self.send(calls.GetProgram)[0].service_us

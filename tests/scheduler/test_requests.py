@@ -2,7 +2,7 @@ import pytest
 
 from plas.protocol import calls
 from plas.protocol.calls import Wait
-from plas.protocol.engines import Abort, Dispatch, Poll, Progress
+from plas.protocol.engines import Abort, Dispatch, Poll, Polled, Progress
 from plas.protocol.settings import Limits
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 
@@ -153,7 +153,18 @@ def test_late_subscriber_gets_the_text_from_the_start(harness):
     assert replies[3].call.text == "abcdefghijkl"
 
 
-def test_polling_a_running_call_asks_its_engine_for_progress(harness):
+def test_poll_of_a_running_call_gets_the_current_token_count(harness):
     harness.submit("c0")
-    assert harness.get_call("c0").status == "running"
-    assert harness.host.take_commands(Poll) == [Poll(0)]
+    replies = harness.send(calls.GetCall, "c0")
+    [poll] = harness.host.take_commands(Poll)
+    progress = Progress(0, poll.attempt_id, 20, 100, 2, 0, "abcdefgh")
+    harness.host.report(progress, Polled(0, poll.attempt_id))
+    assert [(reply.call.status, reply.call.output_tokens) for reply in replies] == [("running", 2)]
+    assert harness.get_stats().waiter_count == 0
+
+
+def test_poll_is_answered_without_a_silent_engine(harness):
+    harness.submit("c0")
+    replies = harness.send(calls.GetCall, "c0")
+    harness.advance(0.5)
+    assert [reply.call.status for reply in replies] == ["running"]

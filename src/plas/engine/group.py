@@ -18,6 +18,7 @@ from plas.protocol.engines import (
     HostCommand,
     HostReport,
     Poll,
+    Polled,
     Progress,
     ReportFrame,
     Snapshot,
@@ -26,7 +27,6 @@ from plas.protocol.settings import DISCONNECTED_HOST_LEASE_S, HOST_LEASE_S
 
 # In wall seconds: how stale the owner's count of a call's output tokens can be.
 PROGRESS_INTERVAL_S = 5.0
-POLLED_PROGRESS_INTERVAL_S = 0.1
 
 
 class EngineGroup:
@@ -247,10 +247,12 @@ class EngineGroup:
         if engine is None:
             return
         if isinstance(command, Poll):
-            engine.report_progress(now, POLLED_PROGRESS_INTERVAL_S * self._time_scale, False)
+            engine.report_progress(now, 0.0, streaming_only=False)
+            self.collect_reports(engine)
+            self._reports.append(Polled(command.engine, command.attempt_id))
         else:
             engine.handle_command(command, now)
-        self.collect_reports(engine)
+            self.collect_reports(engine)
 
     def _remove_engine(self, index: int) -> None:
         del self.engines[index]

@@ -125,6 +125,10 @@ class Progress(Work):
     """Work that must be granted at once, such as an uncached prefill."""
 
 
+CONTEXT_OVERFLOW_PREFIX = "context_limit_exceeded: "
+"""Starts the cause of a failure if the prompt exceeds the engine's context length."""
+
+
 class Finished(Work):
     outcome: Literal["completed", "aborted", "failed", "lost"]
     """`lost` charges the ceiling and retries the call. `failed` is final."""
@@ -166,7 +170,13 @@ class EngineDraining(Report):
 
 
 class Poll(Command):
-    """A client asked how far a call is, so report the progress of this engine's attempts."""
+    """A client asked how far an attempt is. Report any new progress, and then `Polled`."""
+
+    attempt_id: int
+
+
+class Polled(Report):
+    attempt_id: int
 
 
 class Drained(Command):
@@ -187,7 +197,7 @@ class Snapshot(Message):
 EngineCommand = Dispatch | Grant | SetService | Stream | Abort | ReleaseContext
 EngineReport = Progress | Finished | EngineStatus
 HostCommand = EngineCommand | Acknowledge | Drained | Poll
-HostReport = EngineReport | EngineJoined | EngineDraining | EngineFailed | Snapshot
+HostReport = EngineReport | EngineJoined | EngineDraining | EngineFailed | Snapshot | Polled
 
 
 class Hello(Message):

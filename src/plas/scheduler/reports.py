@@ -12,6 +12,7 @@ from plas.protocol.engines import (
     EngineStatus,
     Finished,
     HostReport,
+    Polled,
     Progress,
     Snapshot,
 )
@@ -50,6 +51,10 @@ class ReportHandler:
             self._handle_finished(link, report, now)
         elif isinstance(report, Progress):
             self._handle_progress(link, report, now)
+        elif isinstance(report, Polled):
+            attempt = link.attempts.get(report.attempt_id)
+            if attempt is not None and attempt.call is not None:
+                self._waiters.answer_polls(attempt.call)
         elif isinstance(report, Snapshot):
             self._reconcile(link, report, now)
         elif isinstance(report, EngineJoined):

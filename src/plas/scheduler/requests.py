@@ -157,11 +157,14 @@ class RequestHandler:
 
     def _watch_call(self, program: Program, call: OpenCall | CallSummary, waiter: Waiter) -> None:
         if isinstance(call, OpenCall):
+            if waiter.wait == Wait.NONE and call.attempt is not None:
+                record = call.attempt.record
+                self._attempts.command_attempt(call.attempt, Poll(record.engine, record.attempt_id))
+                self._waiters.add_poll(call, waiter)
+                return
             self._waiters.add_call_waiter(call, waiter)
             if waiter.wait == Wait.STREAM and not call.is_streaming:
                 self._attempts.start_streaming(call)
-            elif waiter.wait == Wait.NONE and call.attempt is not None:
-                self._attempts.command_attempt(call.attempt, Poll(call.attempt.record.engine))
             return
 
         def send_result(result: ReadResult, _now: float) -> None:

@@ -107,6 +107,7 @@ class Shard:
         self._ticked_at = now
         self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)
         self._reports.release_drained_engines()
+        self._waiters.tick()
         self.programs.evict_idle(now)
 
     def expire_programs(self, updated_before_unix_s: int) -> None:

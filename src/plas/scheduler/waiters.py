@@ -28,6 +28,8 @@ class Waiters:
     def __init__(self, commits: CommitQueue) -> None:
         self.count = 0
         self._commits = commits
+        self._new_polls: dict[OpenCall, None] = {}
+        self._overdue_polls: dict[OpenCall, None] = {}
 
     def add_call_waiter(self, call: OpenCall, waiter: Waiter) -> None:
         if waiter.wait != Wait.FINAL:
@@ -39,6 +41,26 @@ class Waiters:
         if waiter.wait != Wait.NONE:
             self.count += 1
             call.waiters = [*(call.waiters or ()), waiter]
+
+    def add_poll(self, call: OpenCall, waiter: Waiter) -> None:
+        """Hold a request for the state of a running call until its engine has reported."""
+        self.count += 1
+        call.waiters = [*(call.waiters or ()), waiter]
+        self._new_polls[call] = None
+
+    def answer_polls(self, call: OpenCall) -> None:
+        waiters = call.waiters or []
+        call.waiters = [waiter for waiter in waiters if waiter.wait != Wait.NONE]
+        for waiter in waiters:
+            if waiter.wait == Wait.NONE:
+                self.count -= 1
+                self.add_call_waiter(call, waiter)
+
+    def tick(self) -> None:
+        """Answer from the last report if an engine has not answered a poll within a whole tick."""
+        for call in self._overdue_polls:
+            self.answer_polls(call)
+        self._overdue_polls, self._new_polls = self._new_polls, {}
 
     def add_result_waiter(self, program: Program, waiter: Waiter, after_sequence: int) -> None:
         self.count += 1
