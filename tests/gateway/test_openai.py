@@ -171,3 +171,22 @@ def test_errors_have_the_openai_codes(client, task):
 
 def test_models_are_listed(client):
     assert [model.id for model in client.models.list()] == ["plas"]
+
+
+def test_conversation_can_start_like_one_whose_program_has_ended(client, http, task):
+    def start_conversation():
+        response = client.responses.with_raw_response.create(
+            model="simulated", input=[task], extra_body=SHORT_OUTPUT
+        )
+        return response.headers["x-program-id"], response.parse().id
+
+    program_ids = []
+    for _ in range(3):
+        program_id, response_id = start_conversation()
+        follow_up = client.responses.with_raw_response.create(
+            model="simulated", input="more", previous_response_id=response_id
+        )
+        assert follow_up.headers["x-program-id"] == program_id
+        assert http.delete(f"/v1/programs/{program_id}").is_success
+        program_ids.append(program_id)
+    assert len(set(program_ids)) == 3

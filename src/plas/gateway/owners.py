@@ -20,8 +20,6 @@ from plas.protocol.routing import locate_program
 UNAVAILABLE_RETRY_AFTER_S = 0.5
 CLOCK_RESOLUTION_S = 0.002
 FINAL_STATUSES = frozenset(("completed", "cancelled", "failed"))
-# A wrong guess of the base also changes `body_hash`, so a resubmission can look like a reused ID.
-BASE_ERROR_CODES = ("base_unknown", "call_id_reused")
 
 logger = logging.getLogger(__name__)
 
@@ -173,7 +171,7 @@ class Owners:
     def _release_buffer(self, operation: Operation, request_count: int = 0) -> None:
         self._add_usage(operation.queue.cell_usage, -request_count, -operation.buffered_bytes)
         operation.buffered_bytes = 0
-        operation.submit_whole_prompt = None
+        operation.resubmissions = None
 
     def _check_deadlines(self, operation: Operation) -> None:
         now = self._loop.time() + CLOCK_RESOLUTION_S
@@ -236,7 +234,7 @@ class Owners:
         operation.connection = None
         if error.code == "not_owner":  # The next owner's announcement triggers the resend.
             operation.unconfirmed_since = operation.unconfirmed_since or self._loop.time()
-        elif error.code in BASE_ERROR_CODES and (submit := operation.submit_whole_prompt):
+        elif operation.resubmissions and (submit := operation.resubmissions.get(error.code)):
             self.cancel(operation)
             try:
                 submit()

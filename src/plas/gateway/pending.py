@@ -18,8 +18,8 @@ class Operation(ABC):
     """One request to a shard, from its first send to `handle_reply` or `handle_error`."""
 
     request: Request | GetStats
-    submit_whole_prompt: Callable[[], None] | None = None
-    """Starts a replacement if `Submit.base_key` is wrong. It holds the client's whole body."""
+    resubmissions: dict[str, Callable[[], None]] | None = None
+    """By error code: submits the call in another form, which avoids that error."""
     buffered_bytes = 0
     """The size of what is kept only for a resend."""
     send_count = 0

@@ -21,6 +21,7 @@ from plas.protocol.settings import Limits
 
 MAX_MESSAGE_COUNT = 20_000
 COMPRESSION_LEVEL = 1
+DERIVED_ID_PREFIX = "prompt-"
 
 EncodedMessage = bytes | memoryview | msgspec.Raw
 
@@ -149,7 +150,7 @@ def derive_program_id(tenant: str, call: CallInput) -> str:
         hasher.update(encoded_message)
         if decode_json(_message_decoder, encoded_message, f"`messages[{index}]`").role == "user":
             break
-    return f"prompt-{hasher.hexdigest()}"
+    return DERIVED_ID_PREFIX + hasher.hexdigest()
 
 
 def check_message_count(message_count: int) -> None:

@@ -6,12 +6,7 @@ from typing import Annotated, Generic, Literal, TypeVar
 
 import msgspec
 
-from plas.gateway.compatible.delivery import (
-    CompletionRequest,
-    Renderer,
-    resolve_program_id,
-    submit_call,
-)
+from plas.gateway.compatible.delivery import CompletionRequest, Renderer
 from plas.gateway.compatible.errors import encode_openai_error
 from plas.gateway.compatible.history import (
     MIN_BODY_BYTES,
@@ -20,6 +15,7 @@ from plas.gateway.compatible.history import (
     detect_separator,
 )
 from plas.gateway.compatible.models import DEFAULT_MODEL, ModelName
+from plas.gateway.compatible.submission import resolve_program_id, submit_call
 from plas.gateway.context import Gateway
 from plas.gateway.errors import decode_json
 from plas.gateway.native_bodies import Output, Timing, build_output, build_timing

@@ -1,25 +1,17 @@
-"""Submits a call of a compatible API and delivers its result, whole or as a stream."""
+"""Delivers the result of a call of a compatible API, whole or as a stream."""
 
 import asyncio
 from abc import ABC, abstractmethod
-from collections.abc import Callable
 
 import msgspec
 
 from plas.gateway.context import Gateway
-from plas.gateway.identifiers import (
-    CALL_ID_HEADERS,
-    PROGRAM_ID_HEADERS,
-    check_id,
-    find_header_id,
-    generate_call_id,
-    is_sdk_retry,
-)
 from plas.gateway.pending import Operation
-from plas.gateway.prompts import CallInput, derive_program_id
+from plas.gateway.prompts import CallInput
 from plas.http.exchange import Exchange, HttpError
 from plas.protocol import calls
-from plas.protocol.calls import Call, Wait
+from plas.protocol.calls import Call
+from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX
 
 # A retry by an SDK would join the same final call.
 _NO_RETRY = b"x-should-retry: false\r\n"
@@ -47,6 +39,9 @@ class Renderer(ABC):
     @abstractmethod
     def render_stream_error(self, error: HttpError) -> bytes: ...
 
+    def set_program_id(self, program_id: str) -> None:  # noqa: B027
+        """Called before rendering, for a format whose response names the program."""
+
     def translate_error(self, error: HttpError) -> HttpError:
         return error
 
@@ -70,8 +65,10 @@ class Completion(Operation):
             self._deliver_result(call)
             return
         message = f"call {call.call_id!r} has status {call.status}: {call.error}"
-        status = 502 if call.status == "failed" else 422
-        self.handle_error(HttpError(status, f"call_{call.status}", message, headers=_NO_RETRY))
+        status, code = 502 if call.status == "failed" else 422, f"call_{call.status}"
+        if call.error and call.error.startswith(CONTEXT_OVERFLOW_PREFIX):
+            status, code = 413, "context_limit_exceeded"  # Agents compact their context on this.
+        self.handle_error(HttpError(status, code, message, headers=_NO_RETRY))
 
     def handle_error(self, error: HttpError) -> None:
         request = self.request
@@ -155,51 +152,6 @@ class StreamedCompletion(Completion):
     def _send_keep_alive(self) -> None:
         self._exchange.write(self._renderer.render_keep_alive())
         self._schedule_keep_alive()
-
-
-def resolve_program_id(
-    exchange: Exchange, tenant: str, call: CallInput, body_program_id: str | None
-) -> str:
-    return (
-        find_header_id(exchange.headers, PROGRAM_ID_HEADERS)
-        or (body_program_id and check_id(body_program_id, "`prompt_cache_key`"))
-        or derive_program_id(tenant, call)
-    )
-
-
-def submit_call(
-    gateway: Gateway,
-    exchange: Exchange,
-    tenant: str,
-    program_id: str,
-    request: CompletionRequest,
-    decode_whole_request: Callable[[], CompletionRequest] | None = None,
-) -> None:
-    """`decode_whole_request` is required if `request` has messages that were not parsed."""
-    given_call_id = find_header_id(exchange.headers, CALL_ID_HEADERS)
-    call_id = given_call_id or generate_call_id()
-    is_retry = given_call_id is None and is_sdk_retry(exchange.headers)
-    body_bytes = len(exchange.body)
-
-    def start_operation(request: CompletionRequest, is_incremental: bool) -> tuple[Operation, int]:
-        submit = gateway.prompts.build_submit(
-            tenant, program_id, call_id, request.call, is_incremental
-        )
-        submit.is_retry = is_retry
-        submit.wait = Wait.STREAM if request.is_streaming else Wait.CURRENT_AND_FINAL
-        operation_type = StreamedCompletion if request.is_streaming else Completion
-        operation = operation_type(gateway, exchange, request.renderer)
-        operation.buffered_bytes = body_bytes
-        gateway.owners.start(operation, gateway.owners.locate(submit), submit)
-        exchange.on_disconnect = operation.handle_disconnect
-        return operation, submit.base_key
-
-    def submit_whole_prompt() -> None:
-        start_operation(decode_whole_request() if decode_whole_request else request, False)
-
-    operation, base_key = start_operation(request, request.call.parent is None)
-    if base_key:
-        operation.submit_whole_prompt = submit_whole_prompt
 
 
 def _build_divergence_error() -> HttpError:

@@ -4,14 +4,10 @@ from typing import Literal
 
 import msgspec
 
-from plas.gateway.compatible.delivery import (
-    CompletionRequest,
-    Renderer,
-    resolve_program_id,
-    submit_call,
-)
+from plas.gateway.compatible.delivery import CompletionRequest, Renderer
 from plas.gateway.compatible.errors import encode_anthropic_error
 from plas.gateway.compatible.messages_request import MessagesRequest, translate_request
+from plas.gateway.compatible.submission import resolve_program_id, submit_call
 from plas.gateway.context import Gateway
 from plas.gateway.errors import decode_json
 from plas.gateway.prompts import count_prompt_tokens

@@ -5,12 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from plas.gateway.compatible.delivery import (
-    CompletionRequest,
-    Renderer,
-    resolve_program_id,
-    submit_call,
-)
+from plas.gateway.compatible.delivery import CompletionRequest, Renderer
 from plas.gateway.compatible.responses_request import (
     FunctionChoice,
     ResponseId,
@@ -19,6 +14,7 @@ from plas.gateway.compatible.responses_request import (
     decode_response_id,
     translate_request,
 )
+from plas.gateway.compatible.submission import resolve_program_id, submit_call
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error, decode_json
 from plas.gateway.identifiers import PROGRAM_ID_HEADERS, find_header_id
@@ -90,8 +86,8 @@ _encode = msgspec.json.Encoder().encode
 
 
 class ResponseRenderer(Renderer):
-    def __init__(self, request: ResponsesRequest, program_id: str, preamble_hash: str) -> None:
-        self._id = ResponseId(program_id, "", preamble_hash)
+    def __init__(self, request: ResponsesRequest, preamble_hash: str) -> None:
+        self._id = ResponseId("", "", preamble_hash)
         self._response = Response(
             "",
             int(time.time()),
@@ -144,6 +140,9 @@ class ResponseRenderer(Renderer):
         self._response.status = "failed"
         self._response.error = {"code": "server_error", "message": f"{error.code}: {error.message}"}
         return self._render_event("failed", response=self._response)
+
+    def set_program_id(self, program_id: str) -> None:
+        self._id.program_id = program_id
 
     def translate_error(self, error: HttpError) -> HttpError:
         return build_previous_response_error() if error.code == "unknown_dependency" else error
@@ -211,6 +210,6 @@ def create_response(gateway: Gateway, exchange: Exchange) -> None:
                 f"`previous_response_id` belongs to program {previous.program_id!r}, "
                 f"but a header names program {program_id!r}"
             )
-    renderer = ResponseRenderer(body, program_id, preamble_hash)
+    renderer = ResponseRenderer(body, preamble_hash)
     request = CompletionRequest(call, renderer, bool(body.stream))
     submit_call(gateway, exchange, tenant, program_id, request)
