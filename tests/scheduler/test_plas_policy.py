@@ -6,8 +6,10 @@ from collections import Counter
 
 import pytest
 
+from plas.cluster.config import ConfigError
 from plas.protocol.engines import EngineStatus, Finished, ReleaseContext
-from plas.protocol.settings import Limits
+from plas.protocol.settings import Limits, PolicySettings
+from plas.scheduler.policies.registry import check_policy_settings
 from tests.scheduler.policy_harness import Fleet
 
 OLD_US = 60_000_000
@@ -180,6 +182,13 @@ def test_burst_of_large_prompts_is_refused_before_the_next_pass(engine_count):
     replies = [fleet.policy.check_admission("t", 60_000, 0) for _ in range(350)]
     # Each prefill takes 1.34 s, and the limit is 0.3 of the threshold of 120 s.
     assert replies.count(None) == 27
+
+
+def test_progress_bound_sets_the_drain_time():
+    assert PolicySettings().get_drain_time_s() == 120
+    assert PolicySettings(progress_bound_s=150).get_drain_time_s() == 30
+    with pytest.raises(ConfigError, match="progress_bound_s=100 must exceed"):
+        check_policy_settings(PolicySettings(progress_bound_s=100))
 
 
 def test_live_programs_are_capped_per_engine():

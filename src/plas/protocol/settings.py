@@ -27,6 +27,14 @@ class PolicySettings(Settings, frozen=True):
     def get_progress_bound_s(self) -> float:
         return self.progress_bound_s or 2 * self.promotion_threshold_s
 
+    def get_drain_time_s(self) -> float:
+        """Return the time in which engines must serve all promoted calls.
+
+        That is before the bound, and before the same calls are promoted again.
+        """
+        threshold_s = self.promotion_threshold_s
+        return min(threshold_s, self.get_progress_bound_s() - threshold_s)
+
 
 class Limits(Settings, frozen=True):
     context_tokens: PositiveInt = 262_144

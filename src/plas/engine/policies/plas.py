@@ -38,12 +38,16 @@ FIRST_LEVEL_US = 250_000
 QUANTUM_TOKENS = 4096
 """A call keeps its level for this much output. If its own prefill demoted it, large prompts would
 evict each other before their first token."""
-OVERDUE_RATIO = 1.15
-"""A promoted prefill ignores the pacing once it has waited this multiple of the threshold."""
+PACED_DRAIN_SHARE = 0.15
+"""A promoted prefill is paced for this share of the drain time, and then runs at full speed."""
 YOUNG_STEP_RATIO = 2
 """A young prefill takes at most this many paced steps' time per step."""
 PACING_STEPS = 16
 """A paced plan is revised after this many steps, and spends slack over twice as many."""
+
+
+def compute_overdue_wait_s(settings: PolicySettings) -> float:
+    return settings.promotion_threshold_s + PACED_DRAIN_SHARE * settings.get_drain_time_s()
 
 
 class PlasEngineParameters(BatchParameters, frozen=True):
@@ -65,6 +69,7 @@ class PlasEnginePolicy(FcfsPolicy):
         super().__init__(spec, settings)
         self._parameters = read_parameters(settings, PlasEngineParameters)
         self._promotion_threshold_s = settings.promotion_threshold_s
+        self._overdue_wait_s = compute_overdue_wait_s(settings)
         self._reserved_tokens = int(self._parameters.reserve_share * spec.cache_tokens)
         self._deadlines: dict[Sequence, tuple[float, float]] = {}
         """Output token n of a young call is due at the first value plus n times the second."""
@@ -118,10 +123,7 @@ class PlasEnginePolicy(FcfsPolicy):
     ) -> tuple[list[Sequence], int, int]:
         first = prefilling[0]
         is_promoted = first.level == PROMOTED_LEVEL
-        if (
-            is_promoted
-            and now - first.wait_started_at > OVERDUE_RATIO * self._promotion_threshold_s
-        ):
+        if is_promoted and now - first.wait_started_at > self._overdue_wait_s:
             return [first], self.token_budget, sys.maxsize
         if young := [sequence for sequence in prefilling if sequence.dispatch.hints]:
             return self._plan_young_prefill(young, batch)

@@ -36,6 +36,11 @@ def check_policy_settings(settings: PolicySettings) -> None:
     name = settings.name
     if name not in _POLICIES:
         raise ConfigError(f"unknown policy {name!r}; the policies are {', '.join(POLICY_NAMES)}")
+    if settings.get_drain_time_s() <= 0:
+        raise ConfigError(
+            f"progress_bound_s={settings.progress_bound_s} must exceed "
+            f"promotion_threshold_s={settings.promotion_threshold_s}"
+        )
     known_names: set[str] = set()
     for parameters_type in (*_POLICIES[name][1:], ENGINE_POLICIES[name].parameters_type):
         known_names.update(parameters_type.__struct_fields__)

@@ -15,14 +15,14 @@ MAX_EXCESS_SHARE = 0.4
 
 
 class QueueLoad:
-    """The share of the engines' time that it takes to promote each waiting call once per threshold.
+    """The engine time that it takes to promote each waiting call once, over `drain_time_s`.
 
     At 1 the progress bound is lost. Long before that, the recomputes displace useful work.
     """
 
-    def __init__(self, promotion_threshold_s: float) -> None:
+    def __init__(self, drain_time_s: float) -> None:
         self.projected = 0.0
-        self._promotion_threshold_s = promotion_threshold_s
+        self._drain_time_s = drain_time_s
         self._averages = [0.0, 0.0]
         self._updated_at = -math.inf
         self._total_speed = 0.0
@@ -35,7 +35,7 @@ class QueueLoad:
     def compute_with_admissions(self, min_engine_count: int) -> float:
         """Return `projected` plus the programs that it does not include yet."""
         total_speed = self._total_speed or min_engine_count
-        return self.projected + self._admitted_us / 1e6 / self._promotion_threshold_s / total_speed
+        return self.projected + self._admitted_us / 1e6 / self._drain_time_s / total_speed
 
     def update(self, queued_cost_us: float, loads: list[EngineLoad], now: float) -> None:
         cost_us, total_speed = queued_cost_us, 0.0
@@ -49,7 +49,7 @@ class QueueLoad:
         if loads:
             self._admitted_us = 0
         # Without engines there is an outage, not an overload, so only new programs count.
-        current = cost_us / 1e6 / self._promotion_threshold_s / total_speed if loads else 0.0
+        current = cost_us / 1e6 / self._drain_time_s / total_speed if loads else 0.0
         elapsed_s, self._updated_at = now - self._updated_at, now
         self._averages = recent, earlier = [
             current + (average - current) * math.exp(-elapsed_s / window_s)

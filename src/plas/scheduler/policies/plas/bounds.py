@@ -11,11 +11,12 @@ from plas.engine.cost_model import (
     compute_prefill_ps,
 )
 from plas.engine.policies.fcfs import PROMOTION_QUANTUM_TOKENS
-from plas.engine.policies.plas import OVERDUE_RATIO
+from plas.engine.policies.plas import compute_overdue_wait_s
+from plas.protocol.settings import PolicySettings
 
 
 def compute_worst_case_bound_s(
-    promotion_threshold_s: float, call_count: int, context_tokens: int, speed: float
+    settings: PolicySettings, call_count: int, context_tokens: int, speed: float
 ) -> float:
     """All `call_count` calls get their promotion first, on one engine, in the longest steps."""
     step_ps = compute_prefill_ps(context_tokens, MAX_STEP_TOKENS)
@@ -23,4 +24,4 @@ def compute_worst_case_bound_s(
     step_s = (STEP_OVERHEAD_S + step_ps / PS_PER_S) / speed
     prefill_steps = math.ceil(context_tokens / (MAX_STEP_TOKENS - MAX_NUM_SEQS))
     quantum_s = (prefill_steps + PROMOTION_QUANTUM_TOKENS) * step_s
-    return OVERDUE_RATIO * promotion_threshold_s + call_count * quantum_s
+    return compute_overdue_wait_s(settings) + call_count * quantum_s

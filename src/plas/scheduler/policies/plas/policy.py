@@ -38,7 +38,7 @@ def _interpolate(value: float, low: float, high: float) -> float:
 class PlasPolicy:
     def __init__(self, settings: PolicySettings, limits: Limits, dispatcher: Dispatcher) -> None:
         self._parameters = parameters = read_parameters(settings, PlasParameters)
-        self._promotion_threshold_s = settings.promotion_threshold_s
+        self._settings = settings
         self._limits = limits
         self._dispatcher = dispatcher
         self._pool = EnginePool()
@@ -50,7 +50,7 @@ class PlasPolicy:
         self._mean_prompt_tokens = 20_000.0
         self._mean_service_us = 125_000.0
         self._next_schedule_at = -math.inf
-        self.queue_load = QueueLoad(settings.promotion_threshold_s)
+        self.queue_load = QueueLoad(settings.get_drain_time_s())
         self.slowdown_target = parameters.min_slowdown_target
 
     def add_engine(self, engine: EngineHandle, now: float) -> None:
@@ -152,7 +152,7 @@ class PlasPolicy:
         # Programs that return from idle, or whose engines have failed, can exceed the limit.
         program_count = max(self._get_program_limit(), len(self._contexts.programs))
         return compute_worst_case_bound_s(
-            self._promotion_threshold_s,
+            self._settings,
             program_count * self._limits.concurrent_calls_per_program,
             self._limits.context_tokens,
             min((load.handle.spec.speed for load in self._pool.loads), default=1.0),
@@ -173,7 +173,7 @@ class PlasPolicy:
     def _promote_overdue(self, now: float) -> None:
         """The engine sees from `Dispatch.waited_s` that the call is promoted."""
         while (call := self._queue.get_longest_waiting()) is not None:
-            if now - call.wait_started_at < self._promotion_threshold_s:
+            if now - call.wait_started_at < self._settings.promotion_threshold_s:
                 return
             load = self._contexts.find_cached_engine(call)
             load = load or min(self._pool.sample_candidates(), key=EngineLoad.get_occupancy)
