@@ -41,6 +41,9 @@ an adapter is cut off.
 - **An aborted response looked complete.** SGLang's protocol has the finish reason `abort`, and the
   adapter mapped every unknown reason to `stop`. It would have committed a truncated answer. Found
   by reading SGLang's `protocol.py`; it is now a lost attempt.
+- **A call that fit was failed.** vLLM refuses a prompt plus `max_tokens` beyond its context instead
+  of lowering `max_tokens`, and the adapter does not know the prompt's true size. It now repeats the
+  request without `max_tokens`. Found in review.
 - **Text after reasoning was checkpointed.** A continuation would lack the reasoning. Such text is
   now withheld until the call ends.
 

@@ -9,6 +9,7 @@ from aiohttp import web
 
 TOKEN_INTERVAL_S = 0.002
 CACHED_TOKENS = 3
+CONTEXT_TOKENS = 100_000
 TOOL_CALL_DELTAS = [
     {"id": "call_1", "function": {"name": "read_file"}},
     {"function": {"arguments": '{"path": '}},
@@ -66,7 +67,7 @@ class MockServer:
         await runner.cleanup()
 
     async def _list_models(self, _request: web.Request) -> web.Response:
-        return web.json_response({"data": [{"id": "mock", "max_model_len": 100_000}]})
+        return web.json_response({"data": [{"id": "mock", "max_model_len": CONTEXT_TOKENS}]})
 
     async def _create_completion(self, request: web.Request) -> web.StreamResponse:
         body = await request.json()
@@ -76,6 +77,10 @@ class MockServer:
         status = {"invalid": 400, "error": 500, "busy": None if is_repeated else 429}
         if status.get(instruction):
             return web.json_response({"error": f"mock {instruction}"}, status=status[instruction])
+        remaining_tokens = CONTEXT_TOKENS - count_prompt_tokens(body)
+        if not 0 < body.setdefault("max_tokens", remaining_tokens) <= remaining_tokens:
+            message = f"This model's maximum context length is {CONTEXT_TOKENS} tokens."
+            return web.json_response({"error": message}, status=400)
         response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
         await response.prepare(request)
         self.open_request_count += 1

@@ -4,14 +4,21 @@ import os
 import signal
 from collections.abc import Callable, Iterator
 
+import httpx
 import pytest
 
 from plas.client import Client
 from plas.cluster.local import LocalCluster
 from plas.cluster.ports import PortReservations
 from plas.engine.adapter.attempt import compute_call_service_us
-from tests.engine.helpers import build_request, get_chunk_text, stream_chat, wait_until
-from tests.engine.mock_server import CACHED_TOKENS, MockServer, build_text, count_prompt_tokens
+from tests.engine.helpers import TIMEOUT_S, build_request, get_chunk_text, stream_chat, wait_until
+from tests.engine.mock_server import (
+    CACHED_TOKENS,
+    CONTEXT_TOKENS,
+    MockServer,
+    build_text,
+    count_prompt_tokens,
+)
 
 TOOLS = [{"type": "function", "function": {"name": "read_file", "parameters": {"type": "object"}}}]
 
@@ -90,6 +97,19 @@ def test_errors_of_the_server(server: MockServer, client: Client):
     assert failing.status == "failed"
     assert failing.attempt_count > 1
     assert "mock error" in str(failing.error)
+
+
+def test_only_an_oversized_prompt_exceeds_the_context(cluster: LocalCluster):
+    def post_prompt(byte_count: int) -> httpx.Response:
+        body = {"messages": [{"role": "user", "content": "x" * byte_count}], "max_tokens": 32_000}
+        return httpx.post(f"{cluster.url}/v1/chat/completions", json=body, timeout=TIMEOUT_S)
+
+    usage = post_prompt(CONTEXT_TOKENS - 20).json()["usage"]
+    assert usage["total_tokens"] == CONTEXT_TOKENS
+    assert post_prompt(CONTEXT_TOKENS).json()["error"]["code"] == "context_length_exceeded"
+    body = {"input": "y" * CONTEXT_TOKENS, "stream": True}
+    events = httpx.post(f"{cluster.url}/v1/responses", json=body, timeout=TIMEOUT_S).text
+    assert '"code":"context_length_exceeded"' in events.split("event: response.failed")[1]
 
 
 @pytest.mark.parametrize("victim", ["server", "engine", "scheduler"])

@@ -71,7 +71,7 @@ def test_calls_run_on_llama_cpp_and_survive_its_crash(
 
         oversized = client.run_call("oversized", "c0", build_request("a b " * 2000, 4))
         assert oversized.status == "failed"
-        assert "context size" in str(oversized.error)
+        assert oversized.error.startswith("context_limit_exceeded")
 
         messages = [{"role": "user", "content": "Write a long story about a lighthouse."}]
         body = {"messages": messages, "max_tokens": OUTPUT_TOKENS, "ignore_eos": True}

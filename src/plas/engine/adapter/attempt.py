@@ -102,7 +102,7 @@ class Attempt:
             self.prefill_tokens += usage.prompt_tokens - cached_tokens
             if self._prompt_tokens is None:
                 # The prompt of a continuation ends with the earlier output.
-                earlier_tokens = self.dispatch.sampling.max_tokens - request.max_tokens
+                earlier_tokens = self.dispatch.sampling.max_tokens - self.count_remaining_tokens()
                 self._prompt_tokens = max(1, usage.prompt_tokens - earlier_tokens)
                 self._cached_tokens = min(cached_tokens, self._prompt_tokens)
             if is_complete:

@@ -2,6 +2,7 @@
 
 import asyncio
 import io
+import re
 from collections.abc import Callable
 from typing import Any
 
@@ -19,6 +20,8 @@ BUSY_STATUSES = (429, 503)
 MAX_BUSY_RESPONSE_COUNT = 30
 INVALID_REQUEST_STATUSES = (400, 413, 422)
 TRUNCATING_FINISH_REASONS = ("abort", "error")
+# The wording of vLLM, SGLang and llama.cpp.
+CONTEXT_OVERFLOW_PATTERN = re.compile(r"context (length|size)|maximum model length")
 MAX_EVENT_BYTES = 1 << 22
 MAX_ERROR_CHARACTERS = 500
 
@@ -34,6 +37,9 @@ _chunk_decoder = msgspec.json.Decoder(Chunk)
 
 class InvalidRequestError(Exception):
     """The server refuses this request, and would refuse it again."""
+
+    def is_context_overflow(self) -> bool:
+        return CONTEXT_OVERFLOW_PATTERN.search(str(self)) is not None
 
 
 class ServerError(Exception):
@@ -94,6 +100,19 @@ class ServerClient:
         self, body: dict[str, Any], on_chunk: Callable[[Chunk], None]
     ) -> None:
         """Return at the end of the stream. Raises `InvalidRequestError` or `ServerError`."""
+        try:
+            await self._repeat_while_busy(body, on_chunk)
+        except InvalidRequestError as error:
+            if not error.is_context_overflow():
+                raise
+            # vLLM and SGLang refuse a `max_tokens` beyond the remaining context, and use the
+            # remaining context by default. It is the smaller of the two, so the grant covers it.
+            unlimited_body = {name: value for name, value in body.items() if name != "max_tokens"}
+            await self._repeat_while_busy(unlimited_body, on_chunk)
+
+    async def _repeat_while_busy(
+        self, body: dict[str, Any], on_chunk: Callable[[Chunk], None]
+    ) -> None:
         encoded_body = msgspec.json.encode(body)
         try:
             for _ in range(MAX_BUSY_RESPONSE_COUNT):
@@ -117,7 +136,7 @@ class ServerClient:
                 raise InvalidRequestError(await _describe_response(response))
             if response.status != 200:
                 raise ServerError(await _describe_response(response))
-            is_finished = False
+            has_started = is_finished = False
             async for line in response.content:
                 field, _, value = line.partition(b":")
                 if field != b"data":
@@ -126,21 +145,23 @@ class ServerClient:
                     break
                 chunk = _chunk_decoder.decode(value)
                 if chunk.error is not None:
-                    raise _convert_error_event(chunk.error)
+                    raise _convert_error_event(chunk.error, has_started)
                 for choice in chunk.choices:
                     if choice.finish_reason in TRUNCATING_FINISH_REASONS:
                         raise ServerError(f"finish_reason is {choice.finish_reason!r}")
                     is_finished |= bool(choice.finish_reason)
+                has_started = True
                 on_chunk(chunk)
         if not is_finished:
             raise ServerError("the stream ended without a finish_reason")
         return True
 
 
-def _convert_error_event(error: Any) -> Exception:
-    """A server can validate a request after it has started the stream."""
+def _convert_error_event(error: Any, has_started: bool) -> Exception:
+    """A server can validate a request after it has sent the headers of the stream."""
     message = f"error event: {error}"[:MAX_ERROR_CHARACTERS]
-    if isinstance(error, dict) and error.get("code") in INVALID_REQUEST_STATUSES:
+    status = error.get("code") if isinstance(error, dict) else None
+    if status in INVALID_REQUEST_STATUSES and not has_started:
         return InvalidRequestError(message)
     return ServerError(message)
 

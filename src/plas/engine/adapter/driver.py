@@ -16,7 +16,7 @@ from plas.engine.adapter.client import InvalidRequestError, Model, ServerClient,
 from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.requests import RequestBuilder, ServerKind, assemble_conversation
 from plas.engine.host import EngineHost
-from plas.protocol.engines import Dispatch, EngineSpec
+from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, Dispatch, EngineSpec
 
 PROBE_INTERVAL_S = 0.5
 MAX_PROBE_TIMEOUT_COUNT = 3
@@ -153,7 +153,8 @@ class ServerDriver:
                 body, lambda chunk: self._host.update_engine(engine, partial(deliver_chunk, chunk))
             )
         except InvalidRequestError as error:
-            outcome, reason = "failed", f"the server refused the request: {error}"
+            prefix = CONTEXT_OVERFLOW_PREFIX if error.is_context_overflow() else ""
+            outcome, reason = "failed", f"{prefix}the server refused the request: {error}"
         except ServerError as error:
             # If the server is down, this wait ends with its removal, so no retry is sent to it.
             await asyncio.sleep(2 * PROBE_INTERVAL_S)

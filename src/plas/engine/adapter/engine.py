@@ -196,7 +196,8 @@ class ServerEngine:
 
     def _prepare_request(self, attempt: Attempt, now: float) -> None:
         assert attempt.conversation is not None
-        dispatch, max_tokens = attempt.dispatch, attempt.count_remaining_tokens()
+        dispatch = attempt.dispatch
+        max_tokens = min(attempt.count_remaining_tokens(), self._context_tokens)
         rank, _ = self._get_order(attempt, now)
         body = self._builder.build_body(
             attempt.conversation,

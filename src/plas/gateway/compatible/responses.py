@@ -138,7 +138,11 @@ class ResponseRenderer(Renderer):
 
     def render_stream_error(self, error: HttpError) -> bytes:
         self._response.status = "failed"
-        self._response.error = {"code": "server_error", "message": f"{error.code}: {error.message}"}
+        is_overflow = error.code == "context_limit_exceeded"  # Codex then compacts its context.
+        self._response.error = {
+            "code": "context_length_exceeded" if is_overflow else "server_error",
+            "message": f"{error.code}: {error.message}",
+        }
         return self._render_event("failed", response=self._response)
 
     def set_program_id(self, program_id: str) -> None:
