@@ -10,7 +10,7 @@ from .evidence import (
     Environment,
     ProgramEvidence,
 )
-from .recorder import UNKNOWN_STATUSES, extract_text
+from .recorder import UNKNOWN_STATUSES, extract_text, measure_output_bytes
 
 Violations = Iterator[str]
 
@@ -80,7 +80,7 @@ def check_outputs(program: ProgramEvidence, _: Environment) -> Violations:
             expected_tokens += parent["usage"]["prompt_tokens"] + parent["usage"]["output_tokens"]
         if usage["prompt_tokens"] != expected_tokens and (parent or not request.get("parent")):
             yield f"{call_id} has {usage['prompt_tokens']} prompt tokens, not {expected_tokens}"
-        lengths = (usage["output_tokens"], len(call["output"]["content"]) / 4)
+        lengths = (usage["output_tokens"], measure_output_bytes(call["output"]["content"]) / 4)
         if lengths != (request["output_tokens"],) * 2:
             yield f"{call_id} has the output lengths {lengths}, not {request['output_tokens']}"
 

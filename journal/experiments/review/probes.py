@@ -159,6 +159,30 @@ def probe_status_routes(client: httpx.Client, cluster: Cluster) -> None:
         expect(f"cluster.json {role}", missing, set())
 
 
+def probe_large_programs(client: httpx.Client) -> None:
+    """Requests within the stated limits cannot make one commit arbitrarily large."""
+    tool_call = {"name": "write", "arguments": {"text": "x" * 250_000}}
+    body = {**BODY, "simulation": {"output_tokens": 1, "tool_calls": [tool_call]}}
+    for number in range(200):
+        client.put(f"/v1/programs/pages/calls/c{number}?wait_s=20", json=body)
+    sequences: list[int] = []
+    page_sizes = []
+    while len(sequences) < 200:
+        page = client.get(f"/v1/programs/pages/results?limit=1000&after={len(sequences)}")
+        sequences += [call["sequence"] for call in page.json()["results"]]
+        page_sizes.append(len(page.content))
+    expect("large results in order", sequences, list(range(1, 201)))
+    expect(f"largest page of {max(page_sizes)} bytes", max(page_sizes) < 16 << 20, True)
+    client.put("/v1/programs/chain/calls/c0", json=SLOW_BODY)
+    for number in range(1, 60):
+        path = f"/v1/programs/chain/calls/c{number}"
+        response = client.put(path, json={**body, "parent": f"c{number - 1}"})
+        if response.status_code != 202:
+            break
+    expect("a chain of large open calls is refused", response.status_code, 413)
+    client.delete("/v1/programs/chain")
+
+
 async def probe_burst(url: str, program_count: int, prompt_tokens: int) -> None:
     """New programs that arrive together are refused, or make progress within the bound."""
 
@@ -197,6 +221,7 @@ def main() -> int:
         probe_native_calls(client)
         probe_malformed_requests(client)
         probe_compatible_ids(client)
+        probe_large_programs(client)
         asyncio.run(probe_burst(cluster.url, 350, 60_000))
     print(f"{len(failures)} failures")
     return 1 if failures else 0

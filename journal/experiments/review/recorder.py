@@ -1,8 +1,10 @@
 """A plain HTTP client that writes every request and its outcome to a file."""
 
 import asyncio
+import hashlib
 import json
 import random
+import re
 import time
 from dataclasses import dataclass, field
 from typing import Any, TextIO
@@ -16,6 +18,8 @@ RECORDED_HEADERS = ("Retry-After", "retry-after-ms", "X-Program-Id", "X-Call-Id"
 RESPONSE_TIMEOUT_S = 4.0
 STREAM_READ_TIMEOUT_S = 15.0
 RESUBMISSION_TIMEOUT_S = 400.0
+
+_LONG_OUTPUT = re.compile("[0-9a-f]{80,}")
 
 
 @dataclass
@@ -72,7 +76,7 @@ class Recorder:
             pass  # The status is `NO_RESPONSE`, or the stream's ending is "disconnected".
         finally:
             exchange.ended_at = time.time()
-            self._output.write(json.dumps(vars(exchange)) + "\n")
+            self._output.write(_LONG_OUTPUT.sub(_digest_output, json.dumps(vars(exchange))) + "\n")
         return exchange
 
     async def send_until_known(self, template: Exchange, *arguments: Any) -> Exchange:
@@ -85,6 +89,16 @@ class Recorder:
             if is_known or time.monotonic() > deadline:
                 return exchange
             await asyncio.sleep(random.uniform(0.05, 0.5))
+
+
+def _digest_output(match: re.Match[str]) -> str:
+    return f"{len(match[0])}:{hashlib.sha256(match[0].encode()).hexdigest()[:16]}"
+
+
+def measure_output_bytes(recorded_text: str) -> int:
+    """The record holds a long output as its length and digest."""
+    length, separator, _ = recorded_text.partition(":")
+    return int(length) if separator else len(recorded_text)
 
 
 async def _read_stream(response: aiohttp.ClientResponse, exchange: Exchange) -> None:
