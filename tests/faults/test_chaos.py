@@ -11,6 +11,7 @@ from collections import Counter
 import pytest
 
 from plas.bench.chaos.faults import plan_faults, select_faults
+from plas.bench.chaos.nodes import wait_until
 from plas.bench.workload import WorkloadCall, WorkloadProgram, write_workload
 from plas.cli.main import main
 
@@ -29,7 +30,7 @@ def run_chaos(tmp_path, *arguments):
 
 
 def test_short_chaos_run_on_the_replicated_store_breaks_no_promise(tmp_path):
-    kinds = ["primary-restart", "replica-empty-disk", "scheduler-restart", "engine-restart"]
+    kinds = ["primary-kill-twice", "replica-empty-disk", "scheduler-restart", "engine-restart"]
     verdict = run_chaos(tmp_path, "--store", "postgres", "--faults", ",".join(kinds))
     coverage = verdict["coverage"]
     assert verdict["violations"] == []
@@ -41,10 +42,29 @@ def test_short_chaos_run_on_the_replicated_store_breaks_no_promise(tmp_path):
 
 
 @requires_root
-def test_one_way_partition_costs_an_engine_host_its_attempts(tmp_path):
-    verdict = run_chaos(tmp_path, "--faults", "engine-partition-out")
+def test_one_way_partition_and_full_disk_break_no_promise(tmp_path):
+    verdict = run_chaos(tmp_path, "--faults", "engine-partition-out,primary-full-disk")
     assert verdict["violations"] == []
     assert verdict["coverage"]["lost_attempts"] > 0
+    scheduler_logs = (tmp_path / "run" / "cluster" / "logs").glob("scheduler-*.log")
+    assert any("disk is full" in path.read_text() for path in scheduler_logs)
+
+
+def test_probes_of_a_running_cluster_write_a_history_that_passes(start_cluster, tmp_path):
+    cluster = start_cluster("--engines", 2, "--ledger")
+    history_path = tmp_path / "probes.jsonl"
+    command = [sys.executable, "-m", "plas", "chaos", "--probe", cluster.url]
+    with subprocess.Popen([*command, "--history", history_path]) as process:
+        try:
+            wait_until(
+                lambda: history_path.exists() and b'"Result"' in history_path.read_bytes(),
+                "a probe has a result",
+            )
+        finally:
+            process.terminate()
+    assert process.returncode == 0
+    ledger_dir = str(cluster.data_dir / "ledger")
+    assert main(["check", str(history_path), "--ledger", ledger_dir, "--url", cluster.url]) == 0
 
 
 def test_check_catches_a_store_that_lost_acknowledged_results(start_cluster, tmp_path, capsys):
@@ -85,8 +105,10 @@ def test_seed_fixes_the_plan_and_every_kind_occurs_equally_often():
         (["--workload", "missing.jsonl"], "cannot read workload file"),
     ],
 )
-def test_bad_arguments_are_refused_before_anything_starts(tmp_path, capsys, arguments, message):
+def test_bad_arguments_are_refused_before_anything_starts(tmp_path, arguments, message):
     (tmp_path / "data").write_text("keep")
-    assert main(["chaos", "--data-dir", str(tmp_path), *arguments]) == 2
-    assert message in capsys.readouterr().err
+    command = [sys.executable, "-m", "plas", "chaos", "--data-dir", tmp_path, *arguments]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert result.returncode == 2
+    assert message in result.stderr
     assert [path.name for path in tmp_path.iterdir()] == ["data"]

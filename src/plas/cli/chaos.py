@@ -8,6 +8,7 @@ Partitions and full disks require root, and stay inside namespaces that this com
 import argparse
 import contextlib
 import shutil
+import signal
 import tempfile
 import time
 from pathlib import Path
@@ -85,7 +86,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--report", type=parse_output_path, metavar="FILE", help="write the verdict as JSON")
     probing = parser.add_argument_group(
         "probing a cluster whose faults you inject yourself",
-        "Only run the probes, until SIGINT. `plas check` reports their stalls.",
+        "Only run the probes, until SIGINT or SIGTERM. `plas check` reports their stalls.",
     )
     probing.add_argument(
         "--probe", type=parse_url, action="append", metavar="URL", help="a gateway; can be repeated"
@@ -125,6 +126,8 @@ def _generate_swing(arguments: argparse.Namespace, directory: Path) -> Path:
 
 
 def run(arguments: argparse.Namespace) -> int:
+    # Unwinding undoes the active fault, which could otherwise leave processes stopped for good.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     if arguments.probe:
         return _probe_cluster(arguments.probe, arguments.history)
     faults = select_faults(arguments.faults, arguments.store == "postgres")

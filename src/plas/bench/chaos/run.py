@@ -5,6 +5,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+import httpx
 import uvloop
 
 from plas.bench.chaos.faults import Fault, Injector, plan_faults
@@ -149,8 +150,8 @@ def run_chaos(settings: ChaosSettings) -> Verdict:
             print("re-reading every call", flush=True)
             paths, reread_path = sorted(history_dir.iterdir()), history_dir / "reread.jsonl"
             uvloop.run(reread_history(paths, nodes.gateway_urls, reread_path, DRAIN_TIMEOUT_S))
-        except RecoveryError as error:
-            errors = [str(error)]
+        except (RecoveryError, httpx.HTTPError) as error:
+            errors = [f"the cluster does not serve: {error}"]
     evidence = load_evidence(sorted(history_dir.iterdir()), [cluster.data_dir / "ledger"])
     verdict = check_evidence(evidence)
     if count := verdict.coverage.cancelled_or_failed_calls:
