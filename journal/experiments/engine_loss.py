@@ -16,9 +16,7 @@ from plas.bench.chaos.nodes import Nodes
 from plas.bench.history import HistoryWriter, Outage
 from plas.cluster.local import LocalCluster
 
-ENGINE_COUNT = 20
 HOST_COUNT = 10
-TIME_SCALE = 16
 LOSS_AT_S = 2400 + 1440 + 240 + 240
 START_DELAY_S = 10.0
 FAILOVER_S = 3.0
@@ -33,24 +31,40 @@ def main() -> int:
     parser.add_argument("directory", type=Path)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--control", action="store_true", help="lose no engine")
+    parser.add_argument("--engines", type=int, default=20)
+    parser.add_argument("--time-scale", type=float, default=16.0)
+    parser.add_argument("--periods", type=float, default=2.0, help="2.6 adds the next trough")
     arguments = parser.parse_args()
     directory = arguments.directory
     directory.mkdir(parents=True)
     workload, history, outages = (directory / f"{n}.jsonl" for n in ("swing", "history", "outages"))
-    generate = build_command("workload", "generate", "swing", "--engines", ENGINE_COUNT)
+    generate = build_command("workload", "generate", "swing", "--engines", arguments.engines)
     subprocess.run(
-        [*generate, "--periods=2", f"--seed={arguments.seed}", f"--output={workload}"], check=True
+        [
+            *generate,
+            f"--periods={arguments.periods}",
+            f"--seed={arguments.seed}",
+            f"--output={workload}",
+        ],
+        check=True,
     )
-    options = ["--engines", ENGINE_COUNT, "--engine-hosts", HOST_COUNT, "--time-scale", TIME_SCALE]
+    options = [
+        "--engines",
+        arguments.engines,
+        "--engine-hosts",
+        HOST_COUNT,
+        "--time-scale",
+        arguments.time_scale,
+    ]
     with LocalCluster(directory / "cluster", *options, "--store=postgres", "--ledger") as cluster:
         nodes, start_at = Nodes(cluster), time.time() + START_DELAY_S
         replay = build_command("replay", workload, "--url", cluster.url, "--start-at", start_at)
         replay += [f"--history={history}", f"--report={directory / 'report.json'}"]
-        replay += [f"--programs-out={directory / 'programs.jsonl'}"]
+        replay += ["--score-until-s=4800", f"--programs-out={directory / 'programs.jsonl'}"]
         with subprocess.Popen(replay) as process, nodes.suspend_restarts():
             with HistoryWriter(outages) as writer:
                 if not arguments.control:
-                    time.sleep(start_at + LOSS_AT_S / TIME_SCALE - time.time())
+                    time.sleep(start_at + LOSS_AT_S / arguments.time_scale - time.time())
                     host, now = nodes.list_nodes("engine")[0], time.time()
                     host.kill()
                     writer.write(

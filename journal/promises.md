@@ -1,0 +1,103 @@
+# Checking the promises from outside
+
+## Problem
+
+The fault simulation runs the cores, but not sockets, processes, PostgreSQL, the gateway or the SDK.
+The promises needed a check that sees only what a user sees, at millions of calls.
+
+## The checker
+
+- **Digests, not text.** A history line holds a 64-bit digest of the output. Simulated text is random
+  per attempt, so a second execution changes it. An interrupted stream cannot be compared by digest,
+  but it promises nothing.
+- **P3 needs no clock for final calls.** A total requested after a result must cover all of that
+  call's ledger lines. Only open calls are compared by time, less `--max-clock-skew-s`.
+- **P5 has two witnesses**, polls and ledger lines, and counts only waits that they prove. The
+  server's own `max_wait_s` is not evidence.
+- **A rerun must name its cause.** "Some fault was active" would excuse nearly every rerun in a chaos
+  run, so an outage lists the engines that it may cost, and scheduler, gateway and store faults list none.
+- **Coverage is printed**, since a check without evidence passes. P5 is weakest under chaos: outages
+  cover most of a run and are subtracted. The engine-loss runs, with one outage of 3 s, test it in full.
+
+Each check is tested on a history that is broken in one way. One live test restores an old SQLite
+file under a cluster, and the re-read reports P1 and P3.
+
+## Partitions on one machine
+
+All nodes of `plas up` share the loopback address, so a rule needs another way to name a node.
+
+| Option | Outcome |
+|---|---|
+| The node's ports, polled | Rejected on paper: a reconnect works until the next poll, which renews a lease |
+| A namespace and address per node | Rejected on paper: a second supervisor and topology beside `plas up` |
+| `tc` filters with a drop action | The kernel had no such action |
+| A group ID per process, and an nftables set that learns its connections | Chosen: one option in `plas up` |
+
+Packets are dropped on input, so the sender sees silence and not an error.
+
+## Measuring stalls
+
+A call's latency mixes the stall with queueing, so small probe programs measure it. Mistakes:
+
+- The first run showed 0.3 s for a killed engine host, below its 1.5 s timeout. Placement had put no
+  probe on it. The fault now hits the host with the most probes, and the report adds the retry
+  delay of all lost calls from the ledgers.
+- The health check took two streaming WAL senders for two replicas. One can be a base backup, so a
+  primary was killed while a member was still cloning, and the store rightly waited 41 s for it.
+  The check now requires a streaming WAL receiver on each replica.
+- The figure is the longest stall anywhere in the outage, which includes queueing after the failover.
+  Counting only the stall that starts at the fault would have met the engine targets and hidden that queueing.
+
+## What the runs found
+
+1. **54 `rerun` violations after a paused engine host resumed.** Its simulated engines catch up to
+   the end of their lease, and the ledger dated that work by the time of writing, after the retries
+   had started. The ledger now dates it by the end of the lease. The check did not change.
+2. **A returning member took the healthy primary down**: the primary's etcd exited while the member
+   joined, a second outage of 7 s. The fix withdraws a join request once it is served.
+3. **The replicated store stayed down with all three members up**, on separate machines. Primary A
+   lost power, returned, and began `pg_rewind` from B; B lost power 38 s after A. The rewind hung on a
+   half-open socket with a two-hour keepalive. Ending it did not help: half rewound, A could neither
+   start nor vote, and the restarted B needed its vote. Emptying A's disk by hand ended the outage
+   after 7.5 minutes, with every acknowledged result intact. An interrupted rewind now counts as an
+   empty disk. Single faults, 296 of them, had never shown it. The new fault `primary-kill-twice`
+   reproduces it on the old code (no recovery in 180 s), stalls 8 to 9 s on the new, and runs in the tests.
+   The run's "no violations" counts those 7.5 minutes as an outage; without that it fails P5.
+4. **Short programs queue after an engine host is lost at the peak.** With a quarter of the fleet
+   gone, the probes' failover took 1.5 to 1.8 s in all three runs. From about 2.5 s on, other probe calls
+   waited up to 5.4 s, which is 43 s of model time. This is open.
+
+## Runs
+
+One 6-core VM per cluster, whose three store members share its disk, unless stated.
+
+| Commit and policy | Clusters | Calls | Faults | Violations |
+|---|---|---|---|---|
+| 6ed5d70, first policy; `--time-scale 6 --fault-count 37` | 8 | 1,355,502 | 296 | 0 |
+| 6ed5d70, first policy; 12 VMs of 1 to 4 cores, 32 engines, time scale 4 | 1 | 229,969 | 26 | 0, and finding 3 |
+| 6b18ebc, with pacing and admission; the stall table of docs/promises.md | 5 | 770,327 | 75 | 0 |
+| 6b18ebc; a tenth of the engines lost | 3 | 1,285,341 | 3 | 0 |
+| 6b18ebc; controls, in which all 74,806 totals were exact | 3 | 1,285,341 | 0 | 0 |
+
+The first policy had no admission to speak of, and long outages drove it to 190 live programs per
+engine, twice the normal peak. Its stalls therefore include up to 20 s of queueing. No shard changed its
+owner in any fault of a gateway, an engine host or the store, even then.
+
+Stalls of that run for the store's faults, in seconds:
+
+| Fault | Least | Most | Note |
+|---|---|---|---|
+| Primary restarted, killed, paused or cut off | 2.8 | 10.1 | Mostly about 3; the 5 s goal holds outside that overload |
+| Primary's disk emptied | 2.9 | 6.4 | |
+| Primary's disk full for 10 s | 3.0 | 12.8 | Can last as long as the fault |
+| Primary restored from an old disk | 14.8 | 24.9 | In the case examined, the pause for the copy had moved the primary, so two members restarted at once |
+| Replica restored from an old disk, primary frozen for 30 s | 38 | 44 | Intended: no election with a stale voter |
+| `kill -9` of everything | 13 | 33 | |
+
+On separate machines a lost primary cost 3.4 to 4.4 s, a power loss of all three members 19 s, and
+clock jumps of an hour in either direction nothing measurable. Destroying a member while another was
+still rewinding stopped writes for 41 s. A crashed primary needs about 20 s to rejoin, because
+`pg_rewind` copies the WAL (1.3 GB in one case); until then the store has no spare member.
+
+The engine-loss workload ends with the peak's ramp, so those runs show that the backlog drains, but not
+that refusals stop under continued arrivals.
