@@ -62,9 +62,11 @@ def test_closed_form_equals_step_loop(sizes, token_budget, max_num_seqs, speed, 
         )
 
 
-@pytest.mark.parametrize("policy", ["plas", "fcfs", "autellix"])
-def test_call_on_idle_engine_takes_its_alone_time(policy):
-    driver = EngineDriver(policy)
+@pytest.mark.parametrize(
+    ("policy", "parameters"), [("plas", {}), ("fcfs", {}), ("autellix", {"token_budget": 8192})]
+)
+def test_call_on_idle_engine_takes_its_alone_time(policy, parameters):
+    driver = EngineDriver(policy, **parameters)
     attempt_id = driver.submit(0, 40_000, 200)
     driver.run()
     assert driver.finish_times[attempt_id] == pytest.approx(compute_alone_s(40_000, 0, 200))
