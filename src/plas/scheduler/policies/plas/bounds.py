@@ -23,5 +23,6 @@ def compute_worst_case_bound_s(
     step_ps += MAX_NUM_SEQS * compute_decode_ps(context_tokens, 1)
     step_s = (STEP_OVERHEAD_S + step_ps / PS_PER_S) / speed
     prefill_steps = math.ceil(context_tokens / (MAX_STEP_TOKENS - MAX_NUM_SEQS))
-    quantum_s = (prefill_steps + PROMOTION_QUANTUM_TOKENS) * step_s
+    # A call that arrives with an earlier promotion can also discard one prefill in progress.
+    quantum_s = (2 * prefill_steps + PROMOTION_QUANTUM_TOKENS) * step_s
     return compute_overdue_wait_s(settings) + call_count * quantum_s
