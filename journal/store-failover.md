@@ -1,0 +1,72 @@
+# Failover of the replicated store
+
+The problem: stock Patroni takes 20 to 24 s to replace a lost primary, because its lease cannot be
+shorter than 20 s, and it promotes a member that was restored from an old disk. Both come from the
+same design: the lease is what keeps two primaries apart, and a member's own disk is believed.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Patroni's quorum mode, with `nofailover` set until a member has caught up | Not built. It would fix the old disk but keep the 20 s. Its safety also rests on etcd's `/sync` key, so an old etcd disk would be a second hazard |
+| Delete the leader key early and let Patroni race | Not built. By Patroni's source, the old primary keeps its other standby until that one's next cycle, and those two can acknowledge commits that the winner lacks |
+| Fence in `pre_promote`, then move the leader key early | Chosen |
+
+With quorum commit a primary is harmless once no standby follows it. The promotion hook therefore
+waits until a peer has switched its upstream to the candidate and reports a position that is not
+ahead. No clock is involved, so the key can move as early as we like: after 2 s without a primary.
+Patroni still does the starting, following, cloning and rewinding, and etcd still picks one of
+several candidates. Every member is tagged `nofailover`, so Patroni never races.
+
+etcd always starts on an empty directory, and joins under a new identity or founds a new cluster with
+both peers. That removes its old and empty disks as cases, and its fsync as a cause of false
+failovers. The price is the same as that of the election rule: with one member down, a restart of a
+second one stops the store until all three are back. Nothing can tell that restart from an old disk.
+
+## Results
+
+`python -m journal.experiments.store_faults DIR 3`, longest commit stall with one light client:
+
+| Step | Primary killed | Primary paused |
+|---|---|---|
+| Fence and early key move (single runs) | 4.5 s | 4.4 s |
+| Plus: create the replication slots in the hook | 2.6 s | 2.8 s |
+| Plus: admit standbys by name, see below (three runs) | 2.6 to 2.8 s | 2.8 to 3.0 s |
+
+Patroni creates slots two cycles after a promotion, and no standby could stream until then. With
+each member in its own network namespace and the primary's link cut, the stall was 2.7 to 3.0 s
+(four cuts); for a standby it was under 0.1 s. The primary also hands etcd's leadership to a peer,
+so that no Raft election precedes a failover. I did not measure that by itself.
+
+## What went wrong
+
+- **A diverged standby acknowledges commits that it does not have.** I assumed that a constant
+  `ANY 1 (a, b, c)` was safe. A log showed a former primary, not yet rewound, being accepted as a
+  quorum standby: it reports the end of its own WAL as flushed, and the new primary compares only
+  LSNs. With the constant list, `test_paused_primary_is_replaced_and_acknowledges_nothing_while_diverged`
+  gets an acknowledgement for a commit that is on the primary alone. Now the list is empty at a
+  promotion, and a standby is added once it is on the new timeline.
+- **Timeline numbers are not unique.** A member that promotes and is cut off at once, and the one
+  that replaces it, both create the next number. Found by reasoning, not in a run. A member records
+  its position before it promotes, and is ranked by that until a peer has its timeline.
+- **A diverged member cannot start** once it has fetched the next timeline's history file. When the
+  new primary then restarted, the election waited for this member for ever. Such history files are
+  now removed before a start.
+- **pg_rewind hung** on a source that had lost power, and once killed left a directory that never
+  started, which blocked the election too. `plas chaos` found this on separate machines. Connections
+  now have keepalives, and an unfinished rewind counts as an empty disk.
+- **A restarted etcd sponsor served an old join request again** and removed the running primary's
+  etcd, which made the stall 11 s. A request is now withdrawn once it is served.
+- **A primary with a full disk kept running** and failed every commit. It now stops if both peers
+  can take over.
+
+Removing the caught-up condition from the election makes
+`test_old_disk_is_not_promoted_while_the_primary_is_down` promote the old disk, as stock Patroni does.
+
+Fifteen rounds of twelve overlapping kills and pauses each (`store_faults DIR N random`) lost no
+commit and always ended with three members that had caught up.
+
+## Left as it is
+
+pg_rewind copies all of the primary's WAL, up to `max_wal_size`, so a crashed primary takes 8 to 25 s
+to rejoin under load. Until then the store cannot lose another member without a stall.
