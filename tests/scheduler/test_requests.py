@@ -2,7 +2,8 @@ import pytest
 
 from plas.protocol import calls
 from plas.protocol.calls import Wait
-from plas.protocol.engines import Abort, Dispatch, Poll, Polled, Progress
+from plas.protocol.engines import Abort, Dispatch, Poll, Polled, Progress, Sampling
+from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 
@@ -168,3 +169,38 @@ def test_poll_is_answered_without_a_silent_engine(harness):
     replies = harness.send(calls.GetCall, "c0")
     harness.advance(0.5)
     assert [reply.call.status for reply in replies] == ["running"]
+
+
+def complete_large_calls(harness, call_count):
+    for index in range(call_count):
+        harness.submit(f"c{index}")
+        harness.host.complete_next(text="x" * 400_000)
+
+
+def test_page_of_results_is_limited_in_bytes(harness):
+    complete_large_calls(harness, 5)
+    pages = [harness.send(calls.GetResults, after, 1000)[0].calls for after in (0, 2, 4, 5)]
+    assert [[call.sequence for call in page] for page in pages] == [[1, 2], [3, 4], [5], []]
+
+
+def test_large_reads_spread_over_commits_and_do_not_delay_small_ones(harness):
+    complete_large_calls(harness, 1)
+    for request_id in range(100, 130):
+        request = calls.GetCall(request_id, 0, "t", "p", "c0")
+        harness.shard.handle_request(GATEWAY_PEER, request, harness.now)
+    harness.shard.handle_request(GATEWAY_PEER, calls.GetProgram(130, 0, "t", "new"), harness.now)
+    batch = harness.shard.take_batch(harness.now)
+    assert [read.key[-1] for read in batch.reads] == ["p"] * 10 + ["w"]
+    harness.shard.complete_batch(harness.database.commit([batch])[0].reads, harness.now)
+    harness.commit()
+    assert all(len(harness.replies[request_id]) == 1 for request_id in range(100, 131))
+
+
+def test_pending_calls_are_limited_in_bytes(harness):
+    sampling = Sampling(64, options=b"x" * 400_000)
+    replies = [
+        harness.send(calls.Submit, call_id, 1, pack_segment(1, 10), b"", sampling)[0]
+        for call_id in "abc"
+    ]
+    assert [type(reply) for reply in replies] == [calls.CallState, calls.CallState, calls.Error]
+    assert replies[2].code == "too_many_pending_calls"

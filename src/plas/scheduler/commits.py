@@ -10,7 +10,17 @@ from plas.scheduler.records import ProgramRecord
 from plas.scheduler.state import Program
 from plas.store.interface import Batch, ProgramStatus, Read, ReadResult
 
+# Reads share the shard's commits, so a commit takes only this much of them. The rest wait.
+MAX_READ_BYTES_PER_COMMIT = 4 << 20
+DEFAULT_READ_BYTES = 4096
+
 encode_record = msgspec.msgpack.Encoder().encode
+
+
+class PendingRead(msgspec.Struct):
+    read: Read
+    on_result: Callable[[ReadResult, float], None]
+    expected_bytes: int
 
 
 class Transaction(msgspec.Struct):
@@ -25,7 +35,7 @@ class Transaction(msgspec.Struct):
     results: list[tuple[str, int, bytes, Call]] = []
     dropped_prompts: list[str] = []
     dropped_results: list[str] = []
-    reads: list[tuple[Read, Callable[[ReadResult, float], None]]] = []
+    reads: list[PendingRead] = []
     replies: list[tuple[int, AnyReply]] = []
     """Each reply with its peer."""
     commands: dict[int, list[HostCommand]] = {}
@@ -47,7 +57,7 @@ class Transaction(msgspec.Struct):
             ],
             self.dropped_prompts,
             self.dropped_results,
-            [read for read, _ in self.reads],
+            [pending.read for pending in self.reads],
         )
 
 
@@ -63,11 +73,26 @@ class CommitQueue:
     def add_reply(self, peer: int, reply: AnyReply) -> None:
         self.transaction.replies.append((peer, reply))
 
-    def add_read(self, read: Read, on_result: Callable[[ReadResult, float], None]) -> None:
-        self.transaction.reads.append((read, on_result))
+    def add_read(
+        self,
+        read: Read,
+        on_result: Callable[[ReadResult, float], None],
+        expected_bytes: int = DEFAULT_READ_BYTES,
+    ) -> None:
+        """The read joins the next commit that has room for it."""
+        self.transaction.reads.append(PendingRead(read, on_result, expected_bytes))
 
     def take_transaction(self) -> Transaction:
         transaction, self.transaction = self.transaction, Transaction()
+        if len(transaction.reads) > 1:
+            reads, transaction.reads = transaction.reads, []
+            total_bytes = 0
+            for pending in reads:
+                if total_bytes and total_bytes + pending.expected_bytes > MAX_READ_BYTES_PER_COMMIT:
+                    self.transaction.reads.append(pending)
+                else:
+                    total_bytes += pending.expected_bytes
+                    transaction.reads.append(pending)
         return transaction
 
 

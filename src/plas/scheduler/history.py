@@ -1,17 +1,34 @@
 """A program's final calls, and the prompts that later calls build on them."""
 
 from collections.abc import Iterator
+from itertools import islice
 
 import msgspec
 
+from plas.protocol.calls import Call
 from plas.scheduler.records import CallRecord, CallSummary
 from plas.scheduler.state import Program
 
+MAX_PAGE_BYTES = 1 << 20
+
+decode_call = msgspec.msgpack.Decoder(Call).decode
 decode_summary = msgspec.msgpack.Decoder(CallSummary).decode
 
 
 def iterate_newest_first(program: Program) -> Iterator[CallSummary]:
     return map(decode_summary, reversed(program.history.values()))
+
+
+def measure_page(program: Program, after_sequence: int, limit: int) -> tuple[int, int]:
+    """Return the count and size of the results that fit a page. The first one always fits."""
+    count = total_bytes = 0
+    for summary in islice(program.history.values(), after_sequence, after_sequence + limit):
+        result_bytes = decode_summary(summary).result_bytes
+        if count and total_bytes + result_bytes > MAX_PAGE_BYTES:
+            break
+        count += 1
+        total_bytes += result_bytes
+    return count, total_bytes
 
 
 def iterate_ancestors(program: Program, record: CallRecord) -> Iterator[tuple[CallSummary, bool]]:

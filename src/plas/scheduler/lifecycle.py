@@ -22,6 +22,7 @@ from plas.scheduler.waiters import Waiters
 
 # A call that makes its real server fail this often is probably the cause of the failures.
 MAX_REPORTED_LOSSES = 16
+RESULT_OVERHEAD_BYTES = 256
 
 
 def describe_context_overflow(prompt_tokens: int, limits: Limits) -> str:
@@ -207,6 +208,7 @@ class Lifecycle:
                 record.includes_parent_output,
                 record.segments,
                 output_segment,
+                RESULT_OVERHEAD_BYTES + len(result.text) + len(result.tool_calls),
             )
         )
         del program.open_calls[record.call_id]

@@ -4,28 +4,25 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-import msgspec
-
 from plas.protocol import calls
-from plas.protocol.calls import Call, Counters, ProgramRequest, Wait
+from plas.protocol.calls import Counters, ProgramRequest, Wait
 from plas.protocol.engines import Poll
 from plas.protocol.routing import build_program_key
 from plas.protocol.settings import Limits
 from plas.scheduler import submission
 from plas.scheduler.attempts import Attempts, get_recorded_service_us
 from plas.scheduler.commits import CommitQueue
-from plas.scheduler.history import iterate_ancestors
+from plas.scheduler.history import decode_call, measure_page
 from plas.scheduler.hosts import Outbox
 from plas.scheduler.lifecycle import Lifecycle, describe_context_overflow
 from plas.scheduler.policies.interface import Policy
 from plas.scheduler.programs import Programs, restore_dormant_program
+from plas.scheduler.prompt_read import PromptRead
 from plas.scheduler.records import CallSummary
 from plas.scheduler.state import OpenCall, Program, Waiter
 from plas.scheduler.submission import RequestError
 from plas.scheduler.waiters import Waiters, build_deleted_error, describe_open_call
 from plas.store.interface import Read, ReadKind, ReadResult
-
-decode_call = msgspec.msgpack.Decoder(Call).decode
 
 
 class RequestHandler:
@@ -176,7 +173,7 @@ class RequestHandler:
             self._outbox.append((waiter.peer, reply))
 
         read = Read(ReadKind.RESULTS, program.key, call.sequence - 1, 1)
-        self._commits.add_read(read, send_result)
+        self._commits.add_read(read, send_result, call.result_bytes)
 
     def _cancel_call(
         self, peer: int, request: calls.CancelCall, program: Program, now: float
@@ -199,8 +196,9 @@ class RequestHandler:
             self._outbox.append((peer, reply))
 
         if request.after_sequence < len(program.history):
-            read = Read(ReadKind.RESULTS, program.key, request.after_sequence, request.limit)
-            self._commits.add_read(read, send_results)
+            count, page_bytes = measure_page(program, request.after_sequence, request.limit)
+            read = Read(ReadKind.RESULTS, program.key, request.after_sequence, count)
+            self._commits.add_read(read, send_results, page_bytes)
         elif request.wait and (program.open_calls or not program.is_finished):
             waiter = Waiter(peer, request.request_id)
             self._waiters.add_result_waiter(program, waiter, request.after_sequence)
@@ -247,33 +245,7 @@ class RequestHandler:
         call = program.open_calls.get(request.call_id)
         if call is None or call.attempt is None:
             raise RequestError("call_not_found", f"call {request.call_id!r} is not running")
-        ancestors = list(iterate_ancestors(program, call.record))[::-1]
-        outputs: dict[int, Call] = {}
-
-        def keep_outputs(result: ReadResult, _now: float) -> None:
-            outputs.update((output.sequence, output) for output in map(decode_call, result.bodies))
-
-        def send_prompt(result: ReadResult, _now: float) -> None:
-            contents = dict(result.prompts)
-            if call.record.index not in contents:  # The program ended in the same commit.
-                message = f"call {request.call_id!r} is not running"
-                self._outbox.append(
-                    (peer, calls.Error(request.request_id, "call_not_found", message))
-                )
-                return
-            parts = [
-                calls.PromptPart(contents[a.index], outputs[a.sequence] if has_output else None)
-                for a, has_output in ancestors
-            ]
-            parts.append(calls.PromptPart(contents[call.record.index], None))
-            self._outbox.append((peer, calls.Prompt(request.request_id, parts)))
-
-        sequences = [ancestor.sequence for ancestor, has_output in ancestors if has_output]
-        if sequences:
-            count = sequences[-1] - sequences[0] + 1
-            read = Read(ReadKind.RESULTS, program.key, sequences[0] - 1, count)
-            self._commits.add_read(read, keep_outputs)
-        self._commits.add_read(Read(ReadKind.PROMPTS, program.key), send_prompt)
+        PromptRead(self._commits, self._outbox, Waiter(peer, request.request_id), call).start()
 
 
 def _require_call(program: Program, call_id: str) -> OpenCall | CallSummary:

@@ -141,8 +141,8 @@ class Shard:
         self.commit_number += 1
         self.counters.commits += 1
         self._send_messages(transaction)
-        for (_, on_result), result in zip(transaction.reads, results, strict=True):
-            on_result(result, now)
+        for pending, result in zip(transaction.reads, results, strict=True):
+            pending.on_result(result, now)
 
     def commit_in_memory(self, now: float) -> None:
         self._schedule(now)

@@ -10,6 +10,8 @@ from plas.scheduler.state import OpenCall, Program
 
 # How many recent calls a full prompt can extend. A miss costs only a resend of the whole prompt.
 BASE_SEARCH_DEPTH = 64
+# Each commit of a program rewrites the records of all its open calls.
+MAX_PENDING_BYTES = 1 << 20
 
 
 class RequestError(Exception):
@@ -77,7 +79,7 @@ def build_call_record(program: Program, request: Submit, limits: Limits, now: fl
             )
     if request.base_key:
         parent = _find_base(program, request.base_key)
-    return CallRecord(
+    record = CallRecord(
         request.call_id,
         program.call_count + 1,
         request.body_hash,
@@ -89,6 +91,22 @@ def build_call_record(program: Program, request: Submit, limits: Limits, now: fl
         request.sampling,
         now,
     )
+    if program.open_calls:
+        records = (record, *(call.record for call in program.open_calls.values()))
+        pending_bytes = sum(map(_measure_record, records))
+        if pending_bytes > MAX_PENDING_BYTES:
+            raise RequestError(
+                "too_many_pending_calls",
+                f"the parameters of the unfinished calls of program {program.program_id!r} would "
+                f"take {pending_bytes} bytes, and the limit is {MAX_PENDING_BYTES}",
+            )
+    return record
+
+
+def _measure_record(record: CallRecord) -> int:
+    sampling = record.sampling
+    parameter_bytes = len(sampling.options) + len(sampling.simulated_tool_calls)
+    return parameter_bytes + len(record.segments) + sum(map(len, record.depends_on))
 
 
 def _find_base(program: Program, base_key: int) -> str:
