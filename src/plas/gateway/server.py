@@ -39,6 +39,7 @@ def build_gateway(config: ClusterConfig, cell: int) -> Gateway:
         ("POST", "/v1/messages/count_tokens", messages.count_message_tokens),
         ("GET", "/v1/models", models.list_models),
         ("GET", "/health", check_health),
+        ("HEAD", "/health", check_health),
     ):
         gateway.router.add(method, path, partial(handler, gateway))
     add_operations_routes(gateway, multiplexed_router)

@@ -23,6 +23,7 @@ class Model(msgspec.Struct):
     created: int = 0
     created_at: str = "1970-01-01T00:00:00Z"
     owned_by: str = "plas"
+    lifecycle: Literal["active"] = "active"
 
 
 class ModelList(msgspec.Struct):
