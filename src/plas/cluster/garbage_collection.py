@@ -4,11 +4,10 @@ import gc
 
 
 def configure_garbage_collector() -> None:
-    """Keep pauses short. Call it once the process has started up.
+    """Make collections rare. Call it once the process has started up.
 
-    Reference counting frees every per-call object, so collections find almost nothing. Small young
-    generations keep each pause to milliseconds, and a full collection, which would traverse every
-    waiting call, needs a net growth of millions of objects. See journal/throughput.md.
+    Reference counting frees every per-call object, so a collection finds almost nothing, yet even
+    the youngest generation holds most waiting calls. See journal/throughput.md.
     """
     gc.freeze()
-    gc.set_threshold(2000, 2, 1000)
+    gc.set_threshold(50_000, 20, 100)

@@ -1,6 +1,7 @@
 """Keeps a fixed number of `swing` programs live, and paces their calls to a fixed rate."""
 
 import asyncio
+import gc
 import random
 import time
 from array import array
@@ -97,6 +98,7 @@ class ThroughputWorker:
 
 
 async def run_throughput_job(job: ThroughputJob, link: WorkerLink[ThroughputUpdate]) -> None:
+    gc.disable()  # Its pauses of up to 90 ms would count as the cluster's latency.
     started_at = link.wait_for_start()
     driver = Driver(job.target, job.worker_index, history=None)
     worker = ThroughputWorker(job, driver, started_at)
