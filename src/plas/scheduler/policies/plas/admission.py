@@ -10,8 +10,16 @@ TREND_WINDOWS_S = (10.0, 60.0)
 TREND_WEIGHT = 2.0
 """It projects the trend by 100 s, about as long as a new program takes to reach the queue."""
 DEMAND_WINDOW_S = 120.0
-MAX_EXCESS_SHARE = 0.4
-"""A tenant that exceeds an equal share by this much of all demand is the first to be refused."""
+LARGE_EXCESS_SHARE = 0.4
+"""A tenant that exceeds an equal share by this much of all demand gets half of the reduction."""
+DOMINANT_EXCESS_RANGE = (0.55, 0.85)
+"""It gets the rest over this range, which its retries reach in a lasting overload. They would
+otherwise keep the queue too long for the other tenants' next peak."""
+
+
+def interpolate(value: float, low: float, high: float) -> float:
+    """Return 0 up to `low`, 1 from `high` on, and a straight line between them."""
+    return min(max((value - low) / (high - low), 0.0), 1.0)
 
 
 class QueueLoad:
@@ -84,6 +92,7 @@ class TenantDemand:
         if not demand_us:
             return 0.0
         share = demand_us / (self._current_total_us + self._previous_total_us)
-        equal_share = 1 / max(len(self._current_us), len(self._previous_us))
+        excess = share - 1 / max(len(self._current_us), len(self._previous_us))
         # Squared, so that the largest of many ordinary tenants keeps nearly the whole limit.
-        return min(max(share - equal_share, 0.0) / MAX_EXCESS_SHARE, 1.0) ** 2
+        large = interpolate(excess, 0, LARGE_EXCESS_SHARE) ** 2
+        return (large + interpolate(excess, *DOMINANT_EXCESS_RANGE)) / 2

@@ -40,5 +40,5 @@ class PlasParameters(msgspec.Struct, frozen=True):
 
     max_queue_load: PositiveFloat = 0.3
     """Refuse every new program once the projected queue load reaches this."""
-    fair_share_range: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.4
+    fair_share_range: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.8
     """A tenant far above its fair share is refused this much below the limits."""

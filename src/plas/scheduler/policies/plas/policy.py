@@ -12,7 +12,7 @@ from plas.engine.policies.fcfs import read_parameters
 from plas.protocol.engines import EngineStatus, Finished, ReleaseContext
 from plas.protocol.settings import Limits, PolicySettings
 from plas.scheduler.policies.interface import Dispatcher
-from plas.scheduler.policies.plas.admission import QueueLoad, TenantDemand
+from plas.scheduler.policies.plas.admission import QueueLoad, TenantDemand, interpolate
 from plas.scheduler.policies.plas.bounds import compute_worst_case_bound_s
 from plas.scheduler.policies.plas.call_queue import CallQueue
 from plas.scheduler.policies.plas.contexts import ContextTracker
@@ -29,10 +29,6 @@ TARGET_OCCUPANCY_RANGE = (0.3, 0.65)
 """Mean occupancies over which the target rises from its minimum to `slowdown_target`."""
 TARGET_QUEUE_LOAD_RANGE = (0.21, 0.25)
 """Queue loads over which it rises further, to `overload_slowdown_target`."""
-
-
-def _interpolate(value: float, low: float, high: float) -> float:
-    return min(max((value - low) / (high - low), 0.0), 1.0)
 
 
 class PlasPolicy:
@@ -209,9 +205,9 @@ class PlasPolicy:
         self.slowdown_target = (
             parameters.min_slowdown_target
             + (parameters.slowdown_target - parameters.min_slowdown_target)
-            * _interpolate(occupancy, *TARGET_OCCUPANCY_RANGE)
+            * interpolate(occupancy, *TARGET_OCCUPANCY_RANGE)
             + (parameters.overload_slowdown_target - parameters.slowdown_target)
-            * _interpolate(self.queue_load.projected, *TARGET_QUEUE_LOAD_RANGE)
+            * interpolate(self.queue_load.projected, *TARGET_QUEUE_LOAD_RANGE)
         )
 
     def _dequeue(self, call: OpenCall) -> None:
