@@ -63,8 +63,10 @@ so that no Raft election precedes a failover. I did not measure that by itself.
 Removing the caught-up condition from the election makes
 `test_old_disk_is_not_promoted_while_the_primary_is_down` promote the old disk, as stock Patroni does.
 
-Fifteen rounds of twelve overlapping kills and pauses each (`store_faults DIR N random`) lost no
-commit and always ended with three members that had caught up.
+Twenty-two rounds of twelve overlapping kills and pauses each (`store_faults DIR N random`), on
+successive versions, lost no commit and ended with three members that had caught up. One further
+round timed out because an unrelated import error kept the members from restarting; its seed passed
+on a clean checkout.
 
 ## Left as it is
 

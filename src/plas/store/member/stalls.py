@@ -48,7 +48,7 @@ async def wait_for_stall(failover: Failover, database: Database, patroni_pid: in
         state = local.position, primary and primary.name
         if not is_stalled or state != previous_state:
             previous_state, idle_count = state, 0
-        elif _is_recovering(patroni_pid):
+        elif not local.is_replay_idle and _is_recovering(patroni_pid):
             # Not a reset: a process that only polls for WAL is also seen running at times.
             idle_count = max(idle_count - 2, 0)
         else:
