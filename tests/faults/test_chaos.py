@@ -50,6 +50,14 @@ def test_one_way_partition_and_full_disk_break_no_promise(tmp_path):
     assert any("disk is full" in path.read_text() for path in scheduler_logs)
 
 
+@requires_root
+def test_temporary_directory_with_a_mounted_disk_is_removed(tmp_path):
+    command = [sys.executable, "-m", "plas", "chaos", "--faults", "primary-full-disk"]
+    command += ["--engines", "2", "--engine-hosts", "1", "--time-scale", "1", "--warmup-s", "0"]
+    subprocess.run(command, env=os.environ | {"TMPDIR": str(tmp_path)}, check=True)
+    assert list(tmp_path.iterdir()) == []
+
+
 def test_probes_of_a_running_cluster_write_a_history_that_passes(start_cluster, tmp_path):
     cluster = start_cluster("--engines", 2, "--ledger")
     history_path = tmp_path / "probes.jsonl"

@@ -2,6 +2,7 @@
 
 import random
 import time
+from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -141,9 +142,10 @@ def run_chaos(settings: ChaosSettings) -> Verdict:
         sandbox = Sandbox()
         up_arguments += ["--first-group-id", FIRST_GROUP_ID]
     cluster = LocalCluster(settings.directory / "cluster", *up_arguments)
-    if sandbox is not None and any(fault.action == "full-disk" for fault in settings.faults):
-        _mount_store_disks(cluster, sandbox)
-    with cluster:
+    with ExitStack() as stack:
+        if sandbox is not None and any(fault.action == "full-disk" for fault in settings.faults):
+            _mount_store_disks(cluster, stack.enter_context(sandbox))
+        stack.enter_context(cluster)
         nodes = Nodes(cluster)
         try:
             errors = _inject_faults(settings, nodes, sandbox, history_dir)

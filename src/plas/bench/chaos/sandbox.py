@@ -5,7 +5,7 @@ import os
 import shutil
 import subprocess
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from plas.cluster.config import ConfigError
@@ -35,14 +35,15 @@ def clear_directory(directory: Path) -> None:
     _run_program("find", directory, "-mindepth", "1", "-delete")
 
 
-class Sandbox:
+class Sandbox(ExitStack):
     """Moves the calling thread, and whatever it starts later, into new namespaces for good.
 
     Firewall rules and mounts exist only as methods of this class, so they cannot reach the
-    machine's own namespaces. They vanish with the last process.
+    machine's own namespaces. Disks are unmounted on exit, and their images stay.
     """
 
     def __init__(self) -> None:
+        super().__init__()
         if missing := [name for name in REQUIRED_PROGRAMS if shutil.which(name) is None]:
             raise ConfigError(
                 f"partitions and full disks require the programs {', '.join(missing)} "
@@ -115,6 +116,7 @@ class Sandbox:
         options = "lazy_itable_init=1,lazy_journal_init=1"
         _run_program("mkfs.ext4", "-q", "-m", "0", "-N", "20000", "-E", options, image_path)
         _run_program("mount", "-o", "loop,noinit_itable", image_path, directory)
+        self.callback(_run_program, "umount", "--lazy", directory)
         (directory / "lost+found").rmdir()
         copy_directory(content_dir, directory)
         shutil.rmtree(content_dir)
