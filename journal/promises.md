@@ -65,7 +65,8 @@ A call's latency mixes the stall with queueing, so small probe programs measure 
    The run's "no violations" counts those 7.5 minutes as an outage; without that it fails P5.
 4. **Short programs queue after an engine host is lost at the peak.** With a quarter of the fleet
    gone, the probes' failover took 1.5 to 1.8 s in all three runs. From about 2.5 s on, other probe calls
-   waited up to 5.4 s, which is 43 s of model time. This is open.
+   waited up to 5.4 s, which is 43 s of model time. At 88f960d, with 118 to 139 programs per engine,
+   they waited up to 15.5 s for a first token: the promotion threshold. This is open.
 
 ## Runs
 
@@ -76,12 +77,14 @@ One 6-core VM per cluster, whose three store members share its disk, unless stat
 | 6ed5d70, first policy; `--time-scale 6 --fault-count 37` | 8 | 1,355,502 | 296 | 0 |
 | 6ed5d70, first policy; 12 VMs of 1 to 4 cores, 32 engines, time scale 4 | 1 | 229,969 | 26 | 0, and finding 3 |
 | 6b18ebc, with pacing and admission; the stall table of docs/promises.md | 5 | 770,327 | 75 | 0 |
+| eabe6ba; `--time-scale 6`, on the shared 32-core VM at a load average near 100 | 3 | 571,616 | 56 | 0 |
+| 88f960d, final policy; `--time-scale 8 --gap-s 1`, no long store faults, same VM | 2 | 347,648 | 72 | 0 |
 | 6b18ebc; a tenth of the engines lost | 3 | 1,285,341 | 3 | 0 |
 | 6b18ebc; controls, in which all 74,806 totals were exact | 3 | 1,285,341 | 0 | 0 |
 
 The first policy had no admission to speak of, and long outages drove it to 190 live programs per
 engine, twice the normal peak. Its stalls therefore include up to 20 s of queueing. No shard changed its
-owner in any fault of a gateway, an engine host or the store, even then.
+owner in any fault of a gateway, an engine host or the store, even then, nor on the oversubscribed VM.
 
 Stalls of that run for the store's faults, in seconds:
 
@@ -99,5 +102,13 @@ clock jumps of an hour in either direction nothing measurable. Destroying a memb
 still rewinding stopped writes for 41 s. A crashed primary needs about 20 s to rejoin, because
 `pg_rewind` copies the WAL (1.3 GB in one case); until then the store has no spare member.
 
-The engine-loss workload ends with the peak's ramp, so those runs show that the backlog drains, but not
-that refusals stop under continued arrivals.
+The engine-loss workload ends with the peak's ramp, so those runs show only that the backlog drains.
+One run went on through the trough (54e5ba7, 1 of 10 engines lost, time scale 10, the oversubscribed
+VM, no control). It had no violation in 249,302 calls and a longest wait of 145 s, but refusals did not stop:
+
+| Arrivals from, s | 4,320 (the loss) | 4,560 | 4,800 | 5,040 | 5,280 | 5,520 | 5,760 | 6,000 |
+|---|---|---|---|---|---|---|---|---|
+| Refused at least once | 3% | 67% | 100% | 60% | 17% | 15% | 21% | 17% |
+| Median slowdown | 3.8 | 6.6 | 9.3 | 3.9 | 2.9 | 2.8 | 2.7 | 2.5 |
+
+A likely cause, not verified, is the backlog of refused programs, which retry and keep admission at its limit.
