@@ -23,7 +23,7 @@ from plas.bench.workload import write_workload
 from plas.cli.options import parse_output_path, parse_positive_float, parse_positive_int
 from plas.engine.cost_model import ENGINE_PRESETS
 
-DEFAULT_LOADS = [(2000, 2000.0), (60_000, 600.0), (250_000, 150.0)]
+DEFAULT_LOADS = [(2000, 2500.0), (60_000, 800.0), (250_000, 200.0)]
 
 
 def parse_json_object(text: str) -> dict[str, Any]:
