@@ -22,12 +22,12 @@ _get_tokens = attrgetter("tokens")
 
 
 class ThunderAgentParameters(msgspec.Struct, frozen=True):
-    """Published with `interval_s` 5 and `cache_share` 1. See journal/baselines.md."""
+    """Tuned in journal/baselines.md. The first three are published as 5, 1 and 0.5."""
 
     interval_s: PositiveFloat = 0.25
-    cache_share: PositiveFloat = 0.75
+    cache_share: PositiveFloat = 0.9
     """The share of an engine's cache that counts as its capacity."""
-    idle_decay: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.5
+    idle_decay: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.8
     """When resuming, a program in a tool for t seconds counts as its context times this ** t."""
     force_resume_s: PositiveFloat = 1800.0
 
