@@ -75,5 +75,5 @@ class CallSummary(msgspec.Struct, array_like=True, gc=False):
     includes_parent_output: bool
     segments: bytes
     output_segment: bytes
-    result_bytes: int
+    result_bytes: int = 0
     """The approximate size of the stored result."""
