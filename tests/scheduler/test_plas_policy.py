@@ -9,6 +9,7 @@ import pytest
 from plas.cluster.config import ConfigError
 from plas.protocol.engines import EngineStatus, Finished, ReleaseContext
 from plas.protocol.settings import Limits, PolicySettings
+from plas.scheduler.policies.plas.admission import TenantDemand
 from plas.scheduler.policies.registry import check_policy_settings
 from tests.scheduler.policy_harness import Fleet
 
@@ -189,6 +190,25 @@ def test_progress_bound_sets_the_drain_time():
     assert PolicySettings(progress_bound_s=150).get_drain_time_s() == 30
     with pytest.raises(ConfigError, match="progress_bound_s=100 must exceed"):
         check_policy_settings(PolicySettings(progress_bound_s=100))
+
+
+def test_retries_do_not_keep_an_unserved_tenant_refused():
+    demand = TenantDemand()
+    demand.add_service("large", 9_000_000)
+    for tenant in "abcd":
+        demand.add_service(tenant, 1_000_000)
+    for _ in range(1000):
+        demand.add_refusal("a", 1_000_000)
+        demand.add_refusal("large", 10_000_000)
+    assert demand.compute_excess("a") == 0
+    assert demand.compute_excess("large") > 0.5
+
+
+def test_tiny_young_call_passes_a_queue_of_young_programs():
+    fleet = Fleet("plas", 1)
+    calls = [fleet.submit_call(f"p{index}", 40_000) for index in range(3)]
+    calls.append(fleet.submit_call("tiny", 10))
+    assert list(map(fleet.get_engine_index, calls)) == [0, 0, None, 0]
 
 
 def test_live_programs_are_capped_per_engine():

@@ -10,6 +10,8 @@ TREND_WINDOWS_S = (10.0, 60.0)
 TREND_WEIGHT = 2.0
 """It projects the trend by 100 s, about as long as a new program takes to reach the queue."""
 DEMAND_WINDOW_S = 120.0
+MAX_DEMAND_RATIO = 1.5
+"""Of demand to received service. Without it, a tenant's retries would keep it refused."""
 LARGE_EXCESS_SHARE = 0.4
 """A tenant that exceeds an equal share by this much of all demand gets half of the reduction."""
 DOMINANT_EXCESS_RANGE = (0.55, 0.85)
@@ -66,33 +68,60 @@ class QueueLoad:
         self.projected = current + TREND_WEIGHT * max(min(recent, current) - earlier, 0.0)
 
 
-class TenantDemand:
-    """Service received, or asked for and refused, in the current and the previous window."""
+class _TenantShares:
+    """Sums by tenant over the current and the previous window."""
 
     def __init__(self) -> None:
         self._current_us: dict[str, float] = {}
         self._previous_us: dict[str, float] = {}
         self._current_total_us = 0.0
         self._previous_total_us = 0.0
-        self._window_end_at = -math.inf
 
-    def add_demand(self, tenant: str, service_us: float) -> None:
+    def add_service(self, tenant: str, service_us: float) -> None:
         self._current_us[tenant] = self._current_us.get(tenant, 0.0) + service_us
         self._current_total_us += service_us
+
+    def start_window(self) -> None:
+        self._previous_us, self._current_us = self._current_us, {}
+        self._previous_total_us, self._current_total_us = self._current_total_us, 0.0
+
+    def compute_excess(self, tenant: str) -> float:
+        """Return the tenant's share of the total, less an equal share."""
+        service_us = self._current_us.get(tenant, 0.0) + self._previous_us.get(tenant, 0.0)
+        if not service_us:
+            return 0.0
+        share = service_us / (self._current_total_us + self._previous_total_us)
+        return share - 1 / max(len(self._current_us), len(self._previous_us))
+
+
+class TenantDemand:
+    """A tenant's demand is the service that it has received, or has asked for and been refused."""
+
+    def __init__(self) -> None:
+        self._served = _TenantShares()
+        self._demanded = _TenantShares()
+        self._window_end_at = -math.inf
+
+    def add_service(self, tenant: str, service_us: float) -> None:
+        self._served.add_service(tenant, service_us)
+        self._demanded.add_service(tenant, service_us)
+
+    def add_refusal(self, tenant: str, service_us: float) -> None:
+        """A refused tenant would otherwise seem to ask for less, and shift refusals to others."""
+        self._demanded.add_service(tenant, service_us)
 
     def advance(self, now: float) -> None:
         if now >= self._window_end_at:
             self._window_end_at = now + DEMAND_WINDOW_S
-            self._previous_us, self._current_us = self._current_us, {}
-            self._previous_total_us, self._current_total_us = self._current_total_us, 0.0
+            self._served.start_window()
+            self._demanded.start_window()
 
     def compute_excess(self, tenant: str) -> float:
         """Return 0 for a tenant within an equal share, and up to 1 for one far above it."""
-        demand_us = self._current_us.get(tenant, 0.0) + self._previous_us.get(tenant, 0.0)
-        if not demand_us:
-            return 0.0
-        share = demand_us / (self._current_total_us + self._previous_total_us)
-        excess = share - 1 / max(len(self._current_us), len(self._previous_us))
+        excess = min(
+            self._demanded.compute_excess(tenant),
+            MAX_DEMAND_RATIO * self._served.compute_excess(tenant),
+        )
         # Squared, so that the largest of many ordinary tenants keeps nearly the whole limit.
         large = interpolate(excess, 0, LARGE_EXCESS_SHARE) ** 2
         return (large + interpolate(excess, *DOMINANT_EXCESS_RANGE)) / 2

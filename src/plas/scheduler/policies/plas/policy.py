@@ -16,7 +16,7 @@ from plas.scheduler.policies.plas.admission import QueueLoad, TenantDemand, inte
 from plas.scheduler.policies.plas.bounds import compute_worst_case_bound_s
 from plas.scheduler.policies.plas.call_queue import CallQueue
 from plas.scheduler.policies.plas.contexts import ContextTracker
-from plas.scheduler.policies.plas.engines import EngineLoad, EnginePool
+from plas.scheduler.policies.plas.engines import EngineLoad, EnginePool, get_step_s
 from plas.scheduler.policies.plas.parameters import PlasParameters
 from plas.scheduler.policies.plas.placement import Placement
 from plas.scheduler.state import EngineHandle, OpenCall, Program
@@ -25,6 +25,8 @@ SCHEDULE_INTERVAL_S = 0.4
 RETRY_AFTER_S = 15.0
 AVERAGE_WEIGHT = 0.0005
 """Of one call in the moving averages of traffic."""
+TINY_PROMPT_SHARE = 0.05
+"""A young call below this share of the mean prompt never queues: that would save little cache."""
 TARGET_OCCUPANCY_RANGE = (0.3, 0.65)
 """Mean occupancies over which the target rises from its minimum to `slowdown_target`."""
 TARGET_QUEUE_LOAD_RANGE = (0.21, 0.25)
@@ -73,8 +75,7 @@ class PlasPolicy:
         if usage < 1 - parameters.fair_share_range * self._demand.compute_excess(tenant):
             self.queue_load.add_admission(prompt_tokens)
             return None
-        # A refused tenant would otherwise seem to ask for less, and shift refusals to the others.
-        self._demand.add_demand(tenant, self._mean_service_us * parameters.young_call_count / 2)
+        self._demand.add_refusal(tenant, self._mean_service_us * parameters.young_call_count / 2)
         return RETRY_AFTER_S
 
     def add_program(self, program: Program, now: float) -> None:
@@ -95,7 +96,9 @@ class PlasPolicy:
         is_young = self._is_young(program)
         load = cached = self._contexts.find_cached_engine(call)
         if cached is None:
-            if self._queue.get_first(is_young) is None:
+            if is_young and call.prompt_tokens < TINY_PROMPT_SHARE * self._mean_prompt_tokens:
+                load = min(self._pool.sample_candidates(), key=get_step_s, default=None)
+            elif self._queue.get_first(is_young) is None:
                 load = self._placement.find_room(call, is_young)
         elif self._placement.should_pause(call, cached, is_young, self._mean_prompt_tokens):
             load = None
@@ -125,7 +128,7 @@ class PlasPolicy:
             return
         self._contexts.release_call(call, now)
         if report is not None:
-            self._demand.add_demand(call.program.tenant, report.service_us)
+            self._demand.add_service(call.program.tenant, report.service_us)
             self._mean_service_us += AVERAGE_WEIGHT * (report.service_us - self._mean_service_us)
 
     def schedule(self, now: float) -> None:
