@@ -1,0 +1,164 @@
+# The default scheduling policy
+
+The goal: short programs' p99 slowdown of at most 2.8 on `swing` at load 0.55 on `small-cache`, with a
+mean completion time no worse than `thunderagent-merged`, and one set of defaults for every scenario.
+
+Unless a table says otherwise, its runs use 8 engines, seed 101, 3,900 s of arrivals, and score those from
+900 s to 3,300 s: one peak and its drain. Each is a single run. Seed 101 is a heavy one. "Prefill" is
+prefill tokens over the minimum. Exploratory runs used a throwaway driver of the policy and the engines
+without the shard, on the version of that moment, so compare only within a table.
+
+## What sets the tail
+
+The slowest short programs are nearly all decode, so their slowdown is step time / 8.2 ms, whatever their
+place in a queue. A slowdown of 2.7 means steps of 22 ms and a utilization of 1 - 8 / 22 = 0.64. The peak
+offers 1.03, of which young programs bring about 0.37. So the policy has two jobs: hold steps at 22 ms, and
+store the other 0.4 of the peak's work until the trough without paying for it twice.
+
+The measured utilization at the peak is 0.64 to 0.66, which is that limit. We expected slack from tool
+delays to allow longer steps. It hardly does: among the 25 young calls of an engine, one has none. The
+roofline of 2.2 needs the whole trough to drain the peak. What remains to gain is the recompute: with
+`large-cache`, which has none, the same target gave a mean of 172 s instead of 192 s.
+
+The target trades against the mean:
+
+| Target | Short p99 | Mean, s | Prefill |
+|---|---|---|---|
+| 2.3 | 2.37 | 219 | 1.49 |
+| 2.5 | 2.54 | 203 | 1.40 |
+| 2.7 | 2.71 | 192 | 1.35 |
+| `thunderagent-merged` | 5.70 | 197 | 1.54 |
+
+Full runs on 16 engines with seeds 1 to 4 agreed. A target of 2.7 gave 2.68 to 2.76, with means of 192, 211,
+226 and 229 s against 200, 214, 228 and 234 s. A target of 2.55 gave 2.57 to 3.03 and 203 to 245 s, because
+the heaviest seed reached the overload ramp. So the mean, not the pacing, sets the default.
+
+## Each mechanism by itself
+
+The final policy through the real shard, less one mechanism or with one rejected design:
+`python journal/experiments/scheduling_variants.py swing 0.55`.
+
+| Variant | Short p99 | Mean, s | Long p99, s | Prefill |
+|---|---|---|---|---|
+| `default` | 2.72 | 190 | 3,744 | 1.27 |
+| `no-late-binding` | 5.20 | 350 | 5,293 | 4.08 |
+| `no-pausing` | 3.56 | 230 | 4,160 | 1.83 |
+| `no-pacing` | 3.11 | 183 | 3,653 | 1.25 |
+| `pause-any-size` | 2.72 | 194 | 3,761 | 1.33 |
+| `young-by-service` | 2.72 | 191 | 3,811 | 1.30 |
+| `no-young-retention` | 2.71 | 191 | 3,781 | 1.29 |
+| `no-reserve` | 2.71 | 190 | 3,781 | 1.28 |
+| `fixed-target` | 2.70 | 190 | 3,771 | 1.29 |
+| `no-trend` | 2.72 | 190 | 3,744 | 1.27 |
+| `target-2.4` | 2.45 | 205 | 3,957 | 1.37 |
+| `reserved-engines` | 2.80 | 201 | 3,640 | 1.39 |
+
+Late binding and pausing do most of the work, and pacing takes the tail from 3.1 to 2.7. From
+`young-by-service` to `no-trend` the rows change nothing at this load. The retention bonus never gained more
+than 1 s of the mean. The others mattered at higher loads, as below, and the variable target where the cache
+has room: on `large-cache` it gave 2.44 and 181 s, against 2.71 and 172 s.
+
+## The first version collapsed
+
+Pacing with a pause watermark of 0.95 gave a p99 of 16, a mean of 636 s and 7.1 times the minimum prefill.
+The same code without pacing gave 4.24 and 197 s. Deferred old calls pinned 96% of the cache, so every
+context was evicted between two calls, young programs' too, and the recomputes deferred more calls. There
+were two fixes:
+
+- Pause old programs in the shard, well before the cache is full. At 0.9 the p99 was 4.0 to 4.4, and at 0.85
+  it was 2.77.
+- Keep a tenth of the cache from old calls. At load 0.58 that alone took the p99 from 5.49 to 2.76.
+
+We then guessed that a fuller cache is better, because a stored context needs no recompute. It is not:
+restore watermarks of 0.75, 0.65 and 0.5 gave a prefill of 1.38, 1.31 and 1.28 at about the same mean. Free
+space keeps contexts through long tool delays, and those return sooner than a paused call does. The cliff
+is still there: a watermark of 0.65 with a range of 0.25, which pauses an average context at 0.9, gave 14.7.
+
+Pausing by attained service, which is what the policy's name suggests, lost to pausing by size. Weighting
+the size by service gave means of 206 and 215 s instead of 193 s. A queued context is recomputed once per
+threshold, so the cost of a backlog is its tokens, not its programs.
+
+## Young by calls, not only by service
+
+At load 0.58, "less than 2.5 s of service" gave a p99 of 3.12, and "at most 20 calls" gave 2.76. A short
+program with large prompts must not be parked for 120 s. The count is of calls so far, and it is the same
+20 that defines a short program in the score: an operator with another objective should change it.
+
+A limit on service remains, against 20 enormous calls. At 1.0 times the average it helped the overload test
+by 2%, and was the default for a while. Then `equal-length` showed that it parks half of all programs just
+before their end (`large-cache`, load 0.45):
+
+| Service limit | Short p99 | Mean, s |
+|---|---|---|
+| 1.0 | 8.78 | 249 |
+| 1.5 | 4.09 | 206 |
+| 2.5 | 3.47 | 202 |
+| `fcfs` | 3.56 | 204 |
+
+On `small-cache` at load 0.55, equally long programs are all young and overload the cache by themselves. The
+first version gave a p99 of 30.8 and a mean of 920 s. Giving young programs their own watermarks, pausing the
+small ones and restoring them in order of admission gave 11.6 and 384 s. `thunderagent-merged` had 18.0 and
+409 s.
+
+## Prefixes across programs
+
+In the imported traces each user request is a program, whose 100k-token prefix an earlier program left on
+one engine. An index of long prefixes took the p99 from 20.1 to 10.5 (`large-cache`, load 0.25; `fcfs` 9.2) and
+from 18.1 to 9.7 (`small-cache`, load 0.1). It changed nothing in `flash-crowd` (2.71). Shortest-first young
+prefills in bounded steps gave 10.0 against 11.1. Keeping finished programs' contexts for their successors
+was a wrong guess: 11.1 against 9.9, and a prefill of 2.03 against 1.72.
+
+## Admission
+
+The signal is the queue load, because it is the quantity that runs away: promotions displace useful work,
+which lengthens the queue. `overload-burst` at load 0.66, with a useful load of 0.59 before the burst:
+
+| Rule | Useful load in the burst | Its worst 120 s |
+|---|---|---|
+| Refuse at 0.45 | 0.49 | 0.23 |
+| Refuse at 0.3 | 0.49 | 0.29 |
+| Refuse at 0.2 | 0.52 | 0.43 |
+| Refuse at a projected 0.22; stop pacing from 0.17 to 0.22 | 0.57 | 0.52 |
+| The same, but stop pacing from 0.02 to 0.06 | 0.62 | 0.53 |
+
+Loosening the pace is what keeps the useful load. The last row would break the headline, whose peak reaches a projected 0.16 to 0.23. Twice the steady load for
+600 s is only a little more than that peak, so no threshold separates the two well. The ramp starts at 0.21,
+and the overload test pays for it.
+
+Two faults came later. Siblings of a fan-out were each charged their parent's recompute, which refused 2.2% of
+`wide-fan-out`. And a burst between two scheduling passes was admitted whole: 350 prompts of 60k tokens on
+one engine waited for 493 s. Each admission now counts at once, which lets 27 of them in.
+
+Tenants took three tries. Lowering a tenant's limit by at most 40% let a greedy tenant's retries hold the queue
+load at 0.18 through the trough, and at load 0.8 12 to 15% of the other tenants' programs were refused at the
+next peak. Lowering it by up to 80% fixed that, but an ordinary tenant's retries then kept it refused: on `swing`
+at load 0.64, 758 programs were refused, up to 78 times each. Capping a tenant's demand at 1.5 times its received
+service gave 600 programs and 39 times, and the refusals ended about 12 minutes sooner.
+
+One case is open. Programs that are admitted on a cheap first call and all grow later can exceed the bound. A
+charge for that growth would, by our estimate, also refuse `equal-length` at loads that it carries, so we did not
+add one.
+
+## What did not help
+
+| Idea | Result |
+|---|---|
+| Engines for old programs only, more as the queue grows (16 engines) | Mean 203 s without. With 13%, 25% and 38% of the engines: 203, 206 and 215 s, at a p99 of 2.79, 3.15 and 12.4 |
+| The same, only while young programs leave room | 201 to 202 s: not worth the code |
+| Send new programs to a rotating half of the engines | 2.57 and 201 s, against 2.54 and 203 s: the same curve |
+| Move a cached call to an engine with shorter steps | No change on `swing` and `mixed-speed`. On `wide-fan-out` with `large-cache`, 3.13 and 158 s against 2.88 and 152 s. Removed; it is in commit 54e5ba7 as `move_horizon_steps`. A paused call still moves |
+| ATLAS, the critical path as the priority key | `wide-fan-out`: 4.36 and 180 s, against 3.58 and 173 s. A wide fan-out stays young while it takes an engine's whole step |
+| Restore only to an engine with few deferred prefills | 192 s either way |
+| Order the shard's queue by service, or by context size | Within 1% of longest waiting first. At the peak most calls leave by promotion |
+| Evict large, or small, contexts first | 192 s either way |
+| More initial slack and a lower target | 2.76 and 205 s, against 2.73 and 203 s |
+
+## The engine
+
+An engine plans a run of equal steps and computes its end in closed form. A decoding sequence's totals follow
+from a step counter, so an event costs nothing per sequence. A call takes about three plans. Costs are integer
+picoseconds, which makes a total independent of chunking and lets a grant be exact.
+
+A call first lost a level as its own prefill added service. With 14 prompts of 100k tokens on one engine they
+then evicted each other, and the prefill was 2.07 times the minimum. A call now keeps its level for 4,096 output
+tokens.
