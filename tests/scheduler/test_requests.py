@@ -197,7 +197,7 @@ def test_large_reads_spread_over_commits_and_do_not_delay_small_ones(harness):
 
 
 def test_pending_calls_are_limited_in_bytes(harness):
-    sampling = Sampling(64, options=b"x" * 400_000)
+    sampling = Sampling(64, options=b"x" * 1_500_000)
     replies = [
         harness.send(calls.Submit, call_id, 1, pack_segment(1, 10), b"", sampling)[0]
         for call_id in "abc"

@@ -11,7 +11,7 @@ from plas.scheduler.state import OpenCall, Program
 # How many recent calls a full prompt can extend. A miss costs only a resend of the whole prompt.
 BASE_SEARCH_DEPTH = 64
 # Each commit of a program rewrites the records of all its open calls.
-MAX_PENDING_BYTES = 1 << 20
+MAX_PENDING_BYTES = 4 << 20
 
 
 class RequestError(Exception):
