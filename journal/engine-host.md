@@ -61,3 +61,9 @@ Two details came from reasoning, not from runs:
 The ledger is written from outgoing frames and from a scan twice a second, and not by the engines, so
 it costs nothing when it is off. A result that waits for an owner is in no frame and no longer in an
 engine, so the scan includes unacknowledged results.
+
+## Result
+
+The target run is in `docs/engines.md`. CPU per call levels off at 220 to 280 µs, so one core carries
+about 3,800 calls/s, and 500 overloaded engines produced 3,300. The margin is thin: on the loaded
+machine the host did not get its 0.86 of a core in time, and logged that it was behind.
