@@ -129,11 +129,14 @@ Two faults came later. Siblings of a fan-out were each charged their parent's re
 `wide-fan-out`. And a burst between two scheduling passes was admitted whole: 350 prompts of 60k tokens on
 one engine waited for 493 s. Each admission now counts at once, which lets 27 of them in.
 
-Tenants took three tries. Lowering a tenant's limit by at most 40% let a greedy tenant's retries hold the queue
+Tenants took four tries. Lowering a tenant's limit by at most 40% let a greedy tenant's retries hold the queue
 load at 0.18 through the trough, and at load 0.8 12 to 15% of the other tenants' programs were refused at the
 next peak. Lowering it by up to 80% fixed that, but an ordinary tenant's retries then kept it refused: on `swing`
 at load 0.64, 758 programs were refused, up to 78 times each. Capping a tenant's demand at 1.5 times its received
-service gave 600 programs and 39 times, and the refusals ended about 12 minutes sooner.
+service gave 600 programs and 39 times, and the refusals ended about 12 minutes sooner. But the greedy tenant
+then looked ordinary as soon as it was refused, and 10 to 22% of the others were refused again. The cap now uses
+the service from before the refusals began, times 1.6: 590 programs and 39 times on `swing`, and at most 0.15% of
+the others beside the greedy tenant.
 
 One case is open. Programs that are admitted on a cheap first call and all grow later can exceed the bound. A
 charge for that growth would, by our estimate, also refuse `equal-length` at loads that it carries, so we did not

@@ -204,6 +204,19 @@ def test_retries_do_not_keep_an_unserved_tenant_refused():
     assert demand.compute_excess("large") > 0.5
 
 
+def test_refused_tenant_keeps_its_share_until_its_refusals_end():
+    demand = TenantDemand()
+    demand.add_service("greedy", 9_000_000)
+    for window in range(1, 7):
+        for tenant in "abcd":
+            demand.add_service(tenant, 1_000_000)
+        if window <= 4:
+            demand.add_refusal("greedy", 50_000_000)
+            assert demand.compute_excess("greedy") > 0.5
+        demand.advance(120 * window)
+    assert demand.compute_excess("greedy") == 0
+
+
 def test_tiny_young_call_passes_a_queue_of_young_programs():
     fleet = Fleet("plas", 1)
     calls = [fleet.submit_call(f"p{index}", 40_000) for index in range(3)]

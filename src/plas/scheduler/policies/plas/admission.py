@@ -10,8 +10,9 @@ TREND_WINDOWS_S = (10.0, 60.0)
 TREND_WEIGHT = 2.0
 """It projects the trend by 100 s, about as long as a new program takes to reach the queue."""
 DEMAND_WINDOW_S = 120.0
-MAX_DEMAND_RATIO = 1.5
-"""Of demand to received service. Without it, a tenant's retries would keep it refused."""
+MAX_DEMAND_RATIO = 1.6
+"""Of demand to the service that a tenant received before its refusals began. Without this limit,
+an ordinary tenant's retries would keep it refused."""
 LARGE_EXCESS_SHARE = 0.4
 """A tenant that exceeds an equal share by this much of all demand gets half of the reduction."""
 DOMINANT_EXCESS_RANGE = (0.55, 0.85)
@@ -100,6 +101,8 @@ class TenantDemand:
     def __init__(self) -> None:
         self._served = _TenantShares()
         self._demanded = _TenantShares()
+        self._excess_before_refusals: dict[str, float] = {}
+        self._refused_in_window: dict[str, float] = {}
         self._window_end_at = -math.inf
 
     def add_service(self, tenant: str, service_us: float) -> None:
@@ -108,6 +111,8 @@ class TenantDemand:
 
     def add_refusal(self, tenant: str, service_us: float) -> None:
         """A refused tenant would otherwise seem to ask for less, and shift refusals to others."""
+        excess = self._get_served_excess(tenant)
+        self._excess_before_refusals[tenant] = self._refused_in_window[tenant] = excess
         self._demanded.add_service(tenant, service_us)
 
     def advance(self, now: float) -> None:
@@ -115,13 +120,18 @@ class TenantDemand:
             self._window_end_at = now + DEMAND_WINDOW_S
             self._served.start_window()
             self._demanded.start_window()
+            self._excess_before_refusals, self._refused_in_window = self._refused_in_window, {}
 
     def compute_excess(self, tenant: str) -> float:
         """Return 0 for a tenant within an equal share, and up to 1 for one far above it."""
         excess = min(
             self._demanded.compute_excess(tenant),
-            MAX_DEMAND_RATIO * self._served.compute_excess(tenant),
+            MAX_DEMAND_RATIO * self._get_served_excess(tenant),
         )
         # Squared, so that the largest of many ordinary tenants keeps nearly the whole limit.
         large = interpolate(excess, 0, LARGE_EXCESS_SHARE) ** 2
         return (large + interpolate(excess, *DOMINANT_EXCESS_RANGE)) / 2
+
+    def _get_served_excess(self, tenant: str) -> float:
+        excess = self._excess_before_refusals.get(tenant)
+        return self._served.compute_excess(tenant) if excess is None else excess
