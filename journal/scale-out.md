@@ -38,7 +38,7 @@ Commit 02babe6, 3 cores on every machine.
 | Peak live programs of the worst cell | 31,228 | 31,817 | 38,390 |
 
 All 32 clients saw a p99 between 4.94 and 5.10, so the cause was on the servers. Four of 32 cells had
-8% to 24% more live programs than the typical 31,000, and those logged most often that their engines
+8% to 24% more live programs than the typical 31,000, and their engine hosts often logged that they
 were behind the model. A store's machine ran four busy processes and the network tunnel on 3 cores;
 some task was waiting for a core 20% to 28% of the time, and the worst machine had four to nine times
 the stolen time of the seven others sampled. One slow cell of 32 holds 3% of the programs, which is
