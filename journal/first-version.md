@@ -1,0 +1,32 @@
+# The first version
+
+The tag `first-version` is commit `3ffecebfabc6e727eacbae41534ef3638370a2b7`, the first on which `plas demo`,
+`plas replay` and `plas bench` ran end to end. Later versions are measured against it with plain `plas bench`.
+
+Three alternating runs on an otherwise idle 32-core AMD EPYC virtual machine:
+
+| `plas bench` | `first-version` | `d683f78` |
+|---|---|---|
+| Calls/s, of 4,000 offered | 3,993; 4,000; 3,996 | 3,992; 3,992; 3,999 |
+| Added latency p50, ms | 60; 63; 71 | 54; 73; 68 |
+| Added latency p99, ms | 113; 133; 138 | 139; 158; 132 |
+| Cluster CPU per call, µs | 788; 791; 791 | 737; 812; 794 |
+| of which gateway | 220; 220; 221 | 213; 233; 227 |
+| scheduler | 179; 178; 179 | 178; 200; 193 |
+| engine host | 181; 181; 182 | 148; 170; 164 |
+| store | 208; 211; 210 | 198; 209; 209 |
+| Disk writes per call, KB | 68; 67; 66 | 45; 43; 44 |
+| Peak memory, MB | 429; 431; 431 | 448; 448; 448 |
+
+Only the disk writes and the engine host improved; latency and total CPU did not. In `first-version`,
+`timing.engine_s` left out the engine's own queue, so its added latency includes that queue.
+
+Its policy was a placeholder. One period of `swing` on 400 engines (seed 101, real speed, SQLite on the disk,
+a heavily loaded machine) collapsed at the peak: 56,268 live programs, 5.1 times the minimum prefill, a short
+p99 slowdown of 28, and 7,658 programs unfinished when the run was stopped at 4,124 s. All 3.9 million answers
+were right, no attempt was lost, and the cluster peaked at 4.3 GB. During the collapse, commits nearly stopped
+for about two minutes, for a reason that was not found, and later six shards changed owner although no
+process had died.
+
+The imported Claude Code traces (743 programs, 11,564 calls) replayed to completion through both APIs at `387c148`,
+on 16 engines at time scale 40, with every answer right.
