@@ -33,6 +33,9 @@ Full runs on 16 engines with seeds 1 to 4 agreed. A target of 2.7 gave 2.68 to 2
 226 and 229 s against 200, 214, 228 and 234 s. A target of 2.55 gave 2.57 to 3.03 and 203 to 245 s, because
 the heaviest seed reached the overload ramp. So the mean, not the pacing, sets the default.
 
+One shard of 50 engines (`plas sweep swing --engines 50 --periods 2 --seeds 11`) gave 2.72 and 186 s, against
+6.39 and 202 s for `thunderagent-merged`.
+
 ## Each mechanism by itself
 
 The final policy through the real shard, less one mechanism or with one rejected design:
