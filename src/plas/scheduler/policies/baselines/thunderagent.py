@@ -27,7 +27,7 @@ class ThunderAgentParameters(msgspec.Struct, frozen=True):
     interval_s: PositiveFloat = 0.25
     cache_share: PositiveFloat = 0.9
     """The share of an engine's cache that counts as its capacity."""
-    idle_decay: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.9
+    idle_decay: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.95
     """When resuming, a program in a tool for t seconds counts as its context times this ** t."""
     force_resume_s: PositiveFloat = 1800.0
 
