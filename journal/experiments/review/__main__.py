@@ -36,7 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--store", default="sqlite")
     parser.add_argument("--cells", default="1")
     parser.add_argument("--duration-s", type=float, default=240)
-    parser.add_argument("--workers", type=int, default=300)
+    parser.add_argument("--workers", type=int, default=200)
     parser.add_argument("--burst-size", type=int, default=1200)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--no-faults", action="store_true")
