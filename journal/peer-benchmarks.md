@@ -1,0 +1,65 @@
+# Measuring the real peers
+
+**Problem.** The baselines in `plas simulate` are reimplementations. The real sglang-router and
+vllm-router run only live, and two periods of `swing` are 80 minutes at real speed. All runs below
+shared a 32-core VM with other work, at a load average of 30 to 130.
+
+## vllm-router runs out of CPU before its policy is tested
+
+| Deployment, seed 701 | Time scale | What happened |
+|---|---|---|
+| One router, 16 engines | 5 | Collapsed at the base rate: 2,100 live programs where sglang-router had 290 |
+| The same | 2 | 0.9 of a core at the base rate; stopped |
+| The same, forgetting idle programs after 60 s instead of 1,800 | 1 | Kept up at 0.2 of a core until the first peak. Fell behind at about 1,000 live programs, and had 2,400 when stopped |
+| 4 routers of 4 engines, `global_queue` | 4 | Fell behind in the first peak |
+| The same | 2 | Three of the four fell behind by the second peak |
+| 16 routers of 1 engine | 4 | At most 0.16 of a core each. Finished every program. Short p99 slowdown 7.44 |
+
+"Fell behind" was read from `/scheduling/diagnostics`: observations of the engines were 19 to 240 s
+old instead of under one, and the router counted 60 to 80 requests in flight on an engine that ran
+about 10. `perf` put half of the samples in `repair_capacity` and `capacity_plan`, and most of the
+rest in string comparisons and hashing. The router used at most one core. On a quiet machine it would
+have lasted longer; whether it would survive the peak there is not known.
+
+Reporting the first row as its score would have been a faked gain. With `global_queue` off, which is
+its default, engines are scheduled independently, so a router per engine has the same policy at a
+fraction of the CPU. That deployment is a real competitor: it finishes everything, with a mean
+completion time near that of plas. Its recommended `global_queue` was never measured to the end, and
+no other setting was tuned.
+
+## A live slowdown measures the machine too
+
+Every stall of the client, the scheduler or the disk is multiplied by the time scale, and the p99 of
+programs that take seconds is made of exactly those stalls.
+
+| plas, live | Time scale | Short p99 | Simulated | Latest start of a program, wall s |
+|---|---|---|---|---|
+| Seed 701, an earlier policy | 8 | 4.07 | 2.71 | 3.0 |
+| Seed 701 | 4 | 7.66 | 2.73 | 18.2 |
+| Seed 702 | 4 | 5.54 | 2.72 | 7.6 |
+| Seed 703 | 4 | 6.76 | 2.72 | 11.5 |
+| Seed 701, the client in its own session, load average falling from 66 to 22 | 10 | 3.87 | 2.73 | 2.1 |
+
+The runs at time scale 4 should have been the best and were the worst, by my own mistake. Linux
+shares CPU among sessions first (`sched_autogroup_enabled`), and all my clients were in one session.
+Starting 32 more of them starved those that were running: the worst minute of seed 701 is the minute
+of that start. The peers' clients were in that session too, so their figures are also too high, by an
+unknown amount. Run each client with `setsid`, or on a quiet machine.
+
+No live run was free of stalls, so it is not established that stalls explain the whole gap to the
+simulation. The medians and mean completion times are 8 to 18% above the simulated ones.
+
+## CPU per call
+
+| Prompt | First run: sglang-router, plas chat, µs | Last run | Ratio |
+|---|---|---|---|
+| 2k | 1,235 and 582, at 1,400 calls/s | 636 and 412, offered 2,500 | 0.47, then 0.65 |
+| 60k | 3,031 and 1,519, offered 500 | 2,073 and 986, offered 800 | 0.50, then 0.48 |
+
+plas became cheaper between the two, and the ratio at 2k still got worse: sglang-router gains more
+from being busy. The first run met the goal only because its rate was low. Two Tokio threads instead
+of 32 did not make sglang-router reliably cheaper (960 against 760 µs at 2k, 2,930 against 2,900 at
+60k), so it keeps its default.
+
+At 2k a conversation has three calls, so plas pays for admitting and finishing a program on every
+third call, which a stateless router does not. Meeting the goal there takes about 95 µs less.
