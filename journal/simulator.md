@@ -23,7 +23,8 @@ Python function calls per model call and no hot spot: the largest function had 3
 | Driver, clients and workload | about 15% |
 | Engine group: frames and the event heap | about 12% |
 
-So one core cannot reach 20,000 calls per second without compiling the cores or bypassing them.
+That was with a placeholder policy; the final one does about 3,200. So one core cannot reach 20,000 calls
+per second without compiling the cores or bypassing them. Eight shards do 19,100 to 22,600.
 
 | Option | Result |
 |---|---|

@@ -1,0 +1,31 @@
+#!/bin/sh
+# Reproduces docs/policy-benchmarks.md, in several core-hours.
+# Usage: scripts/policy-benchmarks.sh OUTPUT_DIRECTORY CLAUDE_CODE_TRACES
+set -eu
+output=$1
+traces=$2
+seeds="11 12 13"
+
+plas sweep swing --seeds $seeds --output-dir "$output/reference"
+plas sweep swing --seeds $seeds --output-dir "$output/variants" \
+  --policies autellix:promotion=none thunderagent-merged:interval_s=0.1
+
+plas sweep swing --seeds 11 --loads 0.35 0.4 0.45 0.5 0.55 0.6 0.65 --output-dir "$output/curve"
+plas compare "$output/curve" --load-curve "$output/load-curve.svg"
+
+sweep_scenarios() {
+  plas sweep "$@" --seeds $seeds --periods 1 --engine-presets small-cache large-cache \
+    --output-dir "$output/scenarios"
+}
+sweep_scenarios swing wide-fan-out long-pauses hour-long equal-length greedy-tenant mixed-speed \
+  --loads 0.45
+sweep_scenarios flash-crowd --loads 0.55
+sweep_scenarios steady --loads 0.65
+for seed in $seeds; do
+  for load in 0.1 0.2; do
+    file="$output/traces-$load-$seed.jsonl"
+    plas workload import "$traces" --load $load --duration-s 9600 --seed "$seed" -o "$file"
+    sweep_scenarios "$file"
+  done
+done
+python "$(dirname "$0")/policy_gaps.py" "$output/scenarios"
