@@ -112,3 +112,16 @@ VM, no control). It had no violation in 249,302 calls and a longest wait of 145 
 | Median slowdown | 3.8 | 6.6 | 9.3 | 3.9 | 2.9 | 2.8 | 2.7 | 2.5 |
 
 A likely cause, not verified, is the backlog of refused programs, which retry and keep admission at its limit.
+
+## Stalls before and after tiny prompts skipped the shard's queue
+
+| Longest stall, wall seconds | 6b18ebc | 6a54e6a |
+|---|---|---|
+| Gateway killed; paused or cut off | 0.6; 1.4 | 0.8; 1.06 |
+| Scheduler killed; paused or cut off | 1.2; 3.9 | 3.4; 4.8 |
+| Engine host killed; paused or cut off | 5.4; 6.4 | 2.3; 4.6 |
+| Store replica; primary's machine | 0.4; 3.1 | 0.4; 3.5 |
+
+At 88f960d the probes waited up to 15.5 s after an engine host's loss, behind queued young programs. The
+SDK's failover time also went from 0.7 to 0.5 s in between. The 3.4 s was one `scheduler-restart`, on a
+machine that ran nine clusters at once; its cause was not examined.
