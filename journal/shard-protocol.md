@@ -52,3 +52,7 @@ number than a dependency that is still running.
 | About 5% | The policy keyed engines by name. A restarted host adds its engines before the old ones are removed, so the removal dropped the new engine and calls queued for ever |
 
 Neither gave a wrong answer: one crashed the scheduler and one stopped progress.
+
+In the first run of 20,000 seeds, seed 8278 failed because the test was wrong: a deletion was committed, its
+reply was lost, and the tombstone's missing total counted as an overcharge. The corrected test requires that the
+deletion was requested, and still checks that program's results and reruns. A second model checked the change.

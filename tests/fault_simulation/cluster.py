@@ -113,12 +113,12 @@ class Cluster:
                 continue
             self.check_service(program.program_id)
             check_results(program)
+            work_us = self.work_us[program.program_id]
+            rerun_count += len(work_us) - len({call_id for call_id, _ in work_us})
             if self.get_recorded_us(program.program_id) == float("inf"):
                 # The deletion was committed, but its reply was lost. A tombstone has no total.
                 assert program.is_deletion_sent, "P1: a program was deleted without a request"
                 continue
-            work_us = self.work_us[program.program_id]
-            rerun_count += len(work_us) - len({call_id for call_id, _ in work_us})
             overcharge_us += self.get_recorded_us(program.program_id) - sum(work_us.values())
         assert rerun_count <= lost_count, "a call reran without losing its engine"
         assert overcharge_us <= lost_count * (self.settings.grant_us + MAX_PREFILL_US)
