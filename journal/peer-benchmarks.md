@@ -63,3 +63,9 @@ of 32 did not make sglang-router reliably cheaper (960 against 760 µs at 2k, 2,
 
 At 2k a conversation has three calls, so plas pays for admitting and finishing a program on every
 third call, which a stateless router does not. Meeting the goal there takes about 95 µs less.
+
+## plas again, with CPU to spare
+
+At d090b9e, time scale 10, two replay workers, SQLite on tmpfs and a load average of 13 to 36, seeds 701 to 703
+gave a short p99 of 2.87, 2.86 and 2.85, against 2.73, 2.72 and 2.72 simulated. The earlier gap was therefore
+most likely the starved machine. The peers were not run again under these conditions.

@@ -125,3 +125,22 @@ A likely cause, not verified, is the backlog of refused programs, which retry an
 At 88f960d the probes waited up to 15.5 s after an engine host's loss, behind queued young programs. The
 SDK's failover time also went from 0.7 to 0.5 s in between. The 3.4 s was one `scheduler-restart`, on a
 machine that ran nine clusters at once; its cause was not examined.
+
+## Losing a tenth of the engines, with an earlier policy
+
+Two of 20 engines are lost for good in the middle of the peak, at 16 times real speed, with seeds 1,
+2 and 3: `python journal/experiments/engine_loss.py DIR --seed 1`, and `--control` for no loss.
+
+| | No loss | A tenth lost |
+|---|---|---|
+| Short programs' p99 slowdown | 5.2, 3.2, 3.7 | 40, 15, 31 |
+| Short programs' median slowdown | 2.3, 2.1, 2.2 | 2.3, 2.2, 2.4 |
+| Programs refused at least once | 0.5%, 0%, 0% | 4.7%, 1.6%, 3.0% |
+| Mean completion time, s | 223, 197, 194 | 258, 241, 260 |
+| Longest wait of a runnable call, s (bound: 240) | 142, 139, 139 | 143, 145, 143 |
+| Unfinished programs; violations | 0; 0 | 0; 0 |
+
+The rest of the fleet runs at load 0.61, where admission starts to refuse. More than 1% of programs
+are then refused, and their wait counts in the slowdown. Refusals outlast the peak: in a run with 10
+engines (`--engines 10 --time-scale 10 --periods 2.6 --seed 2`, on the oversubscribed VM), the p99
+was 100, and 17% of new programs were still refused at the end of the following trough.
