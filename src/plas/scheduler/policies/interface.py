@@ -48,7 +48,7 @@ class Policy(Protocol):
         """The call is runnable. The policy calls `start_attempt` for it, now or later."""
 
     def adopt_call(self, call: OpenCall, engine: EngineHandle, now: float) -> None:
-        """The call was bound by an earlier owner. `engine` can be one that was never added."""
+        """The call was bound by an earlier owner. `engine` can be draining, and so removed."""
 
     def release_call(
         self, call: OpenCall, engine: EngineHandle | None, report: Finished | None, now: float
