@@ -97,6 +97,27 @@ def test_errors_of_the_server(server: MockServer, client: Client):
     assert "mock error" in str(failing.error)
 
 
+def test_deeply_nested_json_fails_only_its_call(cluster: LocalCluster, client: Client):
+    fields = {
+        "options": '"response_format": {"a": %s}',
+        "tools": '"tools": [{"type":"function", "function": {"name":"f", "parameters": {"a":%s}}}]',
+    }
+    processes = cluster.read_processes()
+    with httpx.Client(base_url=cluster.url, timeout=TIMEOUT_S) as http_client:
+        for call_id, field in fields.items():
+            # Submit the deepest value that the gateway accepts.
+            for depth in range(1000, 0, -1):
+                nested_field = field % ("[" * depth + "]" * depth)
+                body = f'{{"messages": [{{"role": "user", "content": "a"}}], {nested_field}}}'
+                if http_client.put(f"/v1/programs/p/calls/{call_id}", content=body).is_success:
+                    break
+            call = client.get_call("p", call_id, TIMEOUT_S)
+            assert (call.status, call.attempt_count) == ("failed", 1)
+            assert "nested too deeply" in call.error
+    assert client.run_call("p", "plain", build_request("count", 2)).status == "completed"
+    assert cluster.read_processes() == processes
+
+
 def test_only_an_oversized_prompt_exceeds_the_context(cluster: LocalCluster):
     def post_prompt(byte_count: int) -> httpx.Response:
         body = {"messages": [{"role": "user", "content": "x" * byte_count}], "max_tokens": 32_000}

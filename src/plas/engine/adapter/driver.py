@@ -14,7 +14,12 @@ from plas.engine.adapter.attempt import Outcome
 from plas.engine.adapter.chunks import Chunk
 from plas.engine.adapter.client import InvalidRequestError, Model, ServerClient, ServerError
 from plas.engine.adapter.engine import ServerEngine
-from plas.engine.adapter.requests import RequestBuilder, ServerKind, assemble_conversation
+from plas.engine.adapter.requests import (
+    RequestBuilder,
+    ServerKind,
+    assemble_conversation,
+    check_nesting,
+)
 from plas.engine.host import EngineHost
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, Dispatch, EngineSpec
 
@@ -128,9 +133,15 @@ class ServerDriver:
         self._tasks[dispatch.attempt_id] = self._task_group.create_task(operation)
 
     async def _load_conversation(self, dispatch: Dispatch) -> None:
-        conversation = assemble_conversation((await self._host.fetch_prompt(dispatch)).parts)
+        prompt = await self._host.fetch_prompt(dispatch)
         del self._tasks[dispatch.attempt_id]
-        update = partial(self._engine.accept_conversation, dispatch.attempt_id, conversation)
+        try:
+            conversation = assemble_conversation(prompt.parts)
+            check_nesting(conversation, dispatch.sampling)
+            update = partial(self._engine.accept_conversation, dispatch.attempt_id, conversation)
+        except RecursionError:
+            reason = "the JSON of the request is nested too deeply"
+            update = partial(self._engine.end_attempt, dispatch.attempt_id, "failed", reason)
         self._host.update_engine(self._engine, update)
 
     async def _send_request(self, dispatch: Dispatch, body: dict[str, Any]) -> None:

@@ -17,6 +17,7 @@ MESSAGE_TEMPLATE_TOKENS = 32
 # A template can print JSON with indentation and with escapes for non-ASCII characters.
 RENDERED_JSON_RATIO = 3
 RENDERED_OPTIONS = ("tools", "response_format", "chat_template_kwargs")
+NESTING_MARGIN = 100
 
 _messages_decoder = msgspec.json.Decoder(list[ChatMessage])
 
@@ -39,6 +40,14 @@ def assemble_conversation(parts: list[PromptPart]) -> Conversation:
             tool_calls = decode_tool_calls(part.output.tool_calls) or None
             conversation.messages.append(ChatMessage("assistant", part.output.text, tool_calls))
     return conversation
+
+
+def check_nesting(conversation: Conversation, sampling: Sampling) -> None:
+    """Raise `RecursionError` if a deeper call stack could fail to decode or encode the request."""
+    value: Any = (conversation, _decode_options(sampling))
+    for _ in range(NESTING_MARGIN):
+        value = [value]
+    msgspec.json.encode(value)
 
 
 def bound_prompt_tokens(body: dict[str, Any], context_tokens: int) -> int:
@@ -69,7 +78,10 @@ class RequestBuilder(msgspec.Struct, frozen=True):
 
     def can_continue(self, sampling: Sampling) -> bool:
         """Whether a partial output can be continued. A grammar would restart in its middle."""
-        options = _decode_options(sampling)
+        try:
+            options = _decode_options(sampling)
+        except RecursionError:  # The attempt will fail in `check_nesting`.
+            return False
         return (
             self.kind != "generic"
             and options.get("response_format") in (None, {"type": "text"})
