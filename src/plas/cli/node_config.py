@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from plas.cluster.config import ClusterConfig, ConfigError, load_config
+from plas.protocol.rpc import split_address
 from plas.scheduler.policies.registry import check_policy_settings
 
 
@@ -11,5 +12,11 @@ def load_node_config(path: Path, cell: int) -> ClusterConfig:
     config = load_config(path)
     if not 0 <= cell < len(config.cells):
         raise ConfigError(f"--cell is {cell}, but {path} has {len(config.cells)} cells")
+    for index, settings in enumerate(config.cells):
+        for address in settings.schedulers:
+            try:
+                split_address(address)
+            except ValueError as error:
+                raise ConfigError(f"`schedulers` of cell {index} in {path}: {error}") from error
     check_policy_settings(config.policy)
     return config

@@ -12,7 +12,8 @@ import uvloop
 from plas.cli.node_config import load_node_config
 from plas.cluster.config import ClusterConfig, ConfigError
 from plas.cluster.garbage_collection import configure_garbage_collector, retain_free_heap
-from plas.cluster.security import build_credentials, check_listen_address
+from plas.cluster.ports import join_address
+from plas.cluster.security import build_credentials, check_listen_address, is_wildcard
 from plas.protocol import rpc
 from plas.protocol.wire import ToScheduler
 from plas.scheduler.ownership import Ownership
@@ -34,7 +35,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--advertise",
         metavar="HOST:PORT",
         help="address by which other nodes reach this one (default: --listen, with the host name "
-        "in place of 0.0.0.0)",
+        "in place of 0.0.0.0 or ::)",
     )
 
 
@@ -48,6 +49,17 @@ def run(arguments: argparse.Namespace) -> int:
     except (StoreRefusedError, CommitMissingError) as error:
         raise ConfigError(str(error)) from error
     return 0
+
+
+def resolve_advertised_address(address: str) -> str:
+    """Every node of the cell connects to the result, so it is validated before it is stored."""
+    try:
+        host, port = rpc.split_address(address)
+    except ValueError as error:
+        raise ConfigError(f"--advertise: {error}") from error
+    if port == 0:
+        raise ConfigError(f"other nodes cannot connect to {address}; choose a port other than 0")
+    return join_address(socket.gethostname() if is_wildcard(host) else host, port)
 
 
 async def _open_store(store: Store, layout: Layout) -> None:
@@ -79,7 +91,7 @@ async def _listen(
 
 
 async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
-    address = arguments.advertise or arguments.listen.replace("0.0.0.0", socket.gethostname())
+    address = resolve_advertised_address(arguments.advertise or arguments.listen)
     name = arguments.name or address
     store = create_store(config, arguments.cell)
     server = SchedulerServer(config, name, store)

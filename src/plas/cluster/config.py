@@ -67,7 +67,7 @@ class CellSettings(Settings, frozen=True):
     replicated store that `store_members` lists."""
     schedulers: Annotated[list[str], msgspec.Meta(min_length=1)]
     """`HOST:PORT` of some schedulers. They announce the others."""
-    gateways: list[str] = []
+    gateways: list[Annotated[str, msgspec.Meta(pattern=r"^https?://\S+\Z")]] = []
     """Base URLs, by which the SDK reaches the cell directly."""
     store_members: list[StoreMemberSettings] = []
 

@@ -15,6 +15,13 @@ def is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
+def is_wildcard(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_unspecified
+    except ValueError:
+        return False
+
+
 def check_listen_address(config: ClusterConfig, address: str) -> None:
     """Refuse an address beyond loopback unless the fleet has API keys and a cluster secret."""
     try:

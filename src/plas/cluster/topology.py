@@ -1,6 +1,5 @@
 """Lays out a local cluster: its addresses, and the command line of each process."""
 
-import ipaddress
 import math
 import os
 from dataclasses import dataclass
@@ -9,6 +8,7 @@ from pathlib import Path
 from plas.cluster.config import CellSettings, StoreMemberSettings
 from plas.cluster.data_directory import CONFIG_FILE, Identity, Role
 from plas.cluster.ports import PortReservations, join_address
+from plas.cluster.security import is_wildcard
 from plas.cluster.supervisor import ProcessSpec
 
 LOOPBACK = "127.0.0.1"
@@ -46,13 +46,6 @@ def choose_process_count(engine_count: int, time_scale: float, cell_count: int) 
 
 def split_evenly(total: int, part_count: int, index: int) -> int:
     return total // part_count + (index < total % part_count)
-
-
-def is_wildcard(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_unspecified
-    except ValueError:
-        return False
 
 
 def get_connect_host(host: str) -> str:

@@ -8,6 +8,7 @@ import asyncio
 import hmac
 import logging
 import os
+import re
 import ssl
 from collections.abc import Callable
 from typing import Any, cast
@@ -21,6 +22,7 @@ NONCE_BYTES = 16
 
 logger = logging.getLogger(__name__)
 _encoder = msgspec.msgpack.Encoder()
+_HOST_PATTERN = re.compile(r"([\w:%-]{1,63}(\.|\Z))+")
 
 
 class HandshakeError(Exception):
@@ -150,9 +152,10 @@ class Connection(asyncio.Protocol):
 
 def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
-    if not host or not port.isdecimal() or int(port) > 65535:
+    host = host.strip("[]")
+    if not _HOST_PATTERN.fullmatch(host) or not port.isdecimal() or int(port) > 65535:
         raise ValueError(f"address {address!r} is not HOST:PORT")
-    return host.strip("[]"), int(port)
+    return host, int(port)
 
 
 def _ignore(_connection: Connection) -> None:

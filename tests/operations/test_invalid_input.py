@@ -1,0 +1,46 @@
+"""Invalid input exits with code 2 and names the cause."""
+
+import socket
+
+import pytest
+
+from plas.cli.scheduler import resolve_advertised_address
+from tests.operations.helpers import run_plas, write_settings
+
+CELL_TABLE = '[[cells]]\nstore = "sqlite://127.0.0.1:1"\n'
+
+
+def assert_error(result, cause):
+    assert result.returncode == 2, result.stderr
+    assert cause in result.stderr
+    assert "Traceback" not in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("settings", "cause"),
+    [
+        ('schedulers = ["localhost"]', "'localhost' is not HOST:PORT"),
+        ('schedulers = ["http://localhost:1"]', "'http://localhost:1' is not HOST:PORT"),
+        ('schedulers = ["127..0.1:1"]', "'127..0.1:1' is not HOST:PORT"),
+        ('schedulers = ["localhost:1"]\ngateways = ["localhost:2"]', "gateways[0]"),
+    ],
+)
+def test_invalid_address_in_the_configuration(tmp_path, settings, cause):
+    path = write_settings(tmp_path, CELL_TABLE + settings)
+    assert_error(run_plas("engine", "--config", path), cause)
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [(["--advertise", "localhost"], "'localhost' is not HOST:PORT"), ([], "other than 0")],
+)
+def test_scheduler_does_not_announce_an_invalid_address(tmp_path, options, cause):
+    path = write_settings(tmp_path, CELL_TABLE + 'schedulers = ["localhost:1"]')
+    assert_error(run_plas("scheduler", "--config", path, "--listen=127.0.0.1:0", *options), cause)
+
+
+def test_only_a_wildcard_is_advertised_as_the_host_name():
+    for address in ("0.0.0.0:7100", "[::]:7100"):
+        assert resolve_advertised_address(address) == f"{socket.gethostname()}:7100"
+    for address in ("10.0.0.0:7100", "[fe80::1%eth0]:7100", "control_1.example.com.:7100"):
+        assert resolve_advertised_address(address) == address
