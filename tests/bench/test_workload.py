@@ -12,6 +12,7 @@ from plas.bench.workload import (
     scan_workload,
     write_workload,
 )
+from plas.cli.main import main
 
 
 def build_call(call_id, depends_on=(), parent=None, **fields):
@@ -87,6 +88,18 @@ def test_metadata_survives_a_round_trip(tmp_path):
     write_workload(tmp_path / "copy.jsonl", programs, metadata)
     summary = scan_workload(tmp_path / "copy.jsonl")
     assert (summary.metadata, summary.program_count, summary.call_count) == (metadata, 2, 4)
+
+
+def test_sweep_runs_different_files_that_have_equal_metadata(tmp_path):
+    paths = [tmp_path / "one.jsonl", tmp_path / "two.jsonl"]
+    programs = read_text(tmp_path, f"{build_line('p1')}\n{build_line('p2')}")
+    for program_count, path in enumerate(paths, 1):
+        write_workload(path, programs[:program_count], WorkloadMetadata("claude-code", 0))
+    options = ["--policies=plas", "--workers=1", f"--output-dir={tmp_path}"]
+    assert main(["sweep", *map(str, paths), *options]) == 0
+    reports = [json.loads(path.read_text()) for path in tmp_path.glob("*.json")]
+    counts = {report["workload"]["scenario"]: report["program_count"] for report in reports}
+    assert counts == {"claude-code": 1, str(paths[1]): 2}
 
 
 def test_failed_write_keeps_the_existing_file(tmp_path):

@@ -76,15 +76,22 @@ def _iterate_sources(
     arguments: argparse.Namespace,
 ) -> Iterator[tuple[WorkloadSource, WorkloadMetadata]]:
     engine_count = arguments.engines or options.DEFAULT_ENGINE_COUNT
-    for name in arguments.workloads:
+    seen_metadata: set[WorkloadMetadata] = set()
+    # Scenarios come first, because only a file can be renamed.
+    for name in sorted(dict.fromkeys(arguments.workloads), key=lambda name: name not in SCENARIOS):
         if name in SCENARIOS:
             duration_s = arguments.periods and arguments.periods * SCENARIOS[name].period_s
             for seed, load in product(arguments.seeds, arguments.loads):
                 workload = GeneratedWorkload(name, engine_count, load, seed, duration_s=duration_s)
+                seen_metadata.add(workload.metadata)
                 yield workload, workload.metadata
         elif (path := Path(name)).is_file():
             metadata = scan_workload(path).metadata
-            yield path, msgspec.structs.replace(metadata, scenario=metadata.scenario or name)
+            # A report is named after the metadata, which different files can share.
+            if not metadata.scenario or metadata in seen_metadata:
+                metadata = msgspec.structs.replace(metadata, scenario=name)
+            seen_metadata.add(metadata)
+            yield path, metadata
         else:
             raise ConfigError(f"{name!r} is neither a file nor one of {', '.join(SCENARIOS)}")
 
