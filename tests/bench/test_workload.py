@@ -59,6 +59,7 @@ def test_unselected_programs_are_skipped_without_validation(tmp_path):
         (build_line("p2", []), "calls"),
         (build_line("p2", arrival_s=4), "sort the file"),
         (build_line("p2", arrival_s="nan"), "arrival_s"),
+        (build_line("p2", arrival_s=1799350869), "not a Unix time"),
         (build_line("p1"), "'p1' is repeated"),
         (build_line("p\x1f2"), "program_id"),
         (build_line("p2", prefix=[{"id": "system", "tokens": 7}]), "7 tokens here and 1500"),
@@ -80,6 +81,12 @@ def test_missing_and_empty_files_are_errors(tmp_path):
         scan_workload(tmp_path / "missing.jsonl")
     with pytest.raises(WorkloadError, match="has no programs"):
         read_text(tmp_path, "\n")
+
+
+def test_pipe_is_refused_before_a_run(tmp_path):
+    os.mkfifo(tmp_path / "pipe")
+    with pytest.raises(WorkloadError, match="must be a regular file"):
+        scan_workload(tmp_path / "pipe")
 
 
 def test_metadata_survives_a_round_trip(tmp_path):

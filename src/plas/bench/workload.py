@@ -15,6 +15,7 @@ from plas.protocol.settings import PositiveFloat, PositiveInt
 Identifier = Annotated[str, msgspec.Meta(min_length=1, pattern=r"\A[^\x00-\x1f\x7f]*\Z")]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
 TokenCount = Annotated[int, msgspec.Meta(ge=0, le=100_000_000)]
+MAX_ARRIVAL_S = 1e9
 
 
 class WorkloadError(ConfigError):
@@ -129,6 +130,11 @@ class _FileValidator:
                 f"arrival_s {program.arrival_s} is below the previous program's "
                 f"{self._last_arrival_s}; sort the file by arrival_s"
             )
+        if program.arrival_s > MAX_ARRIVAL_S:
+            raise WorkloadError(
+                f"arrival_s {program.arrival_s} exceeds {MAX_ARRIVAL_S:g}; it counts from the "
+                "start of the run, and is not a Unix time"
+            )
         self._last_arrival_s = program.arrival_s
         key = (program.tenant, program.program_id)
         if key in self._program_ids:
@@ -189,6 +195,8 @@ class WorkloadSummary(msgspec.Struct):
 
 def scan_workload(path: Path) -> WorkloadSummary:
     """Validate the whole file, so that a broken line is reported before a run starts."""
+    if path.exists() and not path.is_file():
+        raise WorkloadError(f"{path} is read more than once, so it must be a regular file")
     summary = WorkloadSummary(WorkloadMetadata())
     for program in read_workload(path):
         if summary.program_count == 0 and program.metadata is not None:

@@ -154,8 +154,6 @@ def run(arguments: argparse.Namespace) -> int:
         api_key=arguments.api_key or os.environ.get("PLAS_API_KEY"),
         retry_timeout_s=arguments.retry_timeout_s,
     )
-    if arguments.file.exists() and not arguments.file.is_file():
-        raise ConfigError(f"{arguments.file} must be a regular file, because each worker reads it")
     summary = scan_workload(arguments.file)
     scoring = build_scoring_window(arguments, summary.metadata.scoring)
     share_index, share_count = arguments.partition

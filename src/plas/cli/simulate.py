@@ -52,8 +52,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     policy = options.build_policy_settings(arguments)
     check_policy_settings(policy)
-    if arguments.file.exists() and not arguments.file.is_file():
-        raise ConfigError(f"{arguments.file} is read more than once, so it must be a regular file")
     summary = scan_workload(arguments.file)
     metadata = summary.metadata
     engine_count = arguments.engines or metadata.engine_count or options.DEFAULT_ENGINE_COUNT
