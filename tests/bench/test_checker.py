@@ -302,6 +302,19 @@ def test_command_merges_files_and_skips_a_torn_ledger_line(tmp_path, capsys):
     assert capsys.readouterr().out.endswith("no violations\n")
 
 
+def test_command_accepts_a_bom_and_blank_lines(tmp_path):
+    arguments, path = write_run(Run(), tmp_path / "new"), tmp_path / "new" / "first.jsonl"
+    path.write_text(f"{path.read_text()}\r\n \n", encoding="utf-8-sig")
+    assert main(arguments) == 0
+
+
+def test_command_does_not_skip_another_kind_of_file_as_a_torn_line(tmp_path, capsys):
+    arguments = write_run(Run(), tmp_path)
+    (tmp_path / "second.jsonl").write_text('{"program_id": "p1"}')
+    assert main(arguments) == 2
+    assert "second.jsonl, line 1" in capsys.readouterr().err
+
+
 def test_command_reports_a_violation(tmp_path, capsys):
     run = Run()
     run.set_final_total(1)

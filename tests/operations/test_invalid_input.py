@@ -44,3 +44,15 @@ def test_only_a_wildcard_is_advertised_as_the_host_name():
         assert resolve_advertised_address(address) == f"{socket.gethostname()}:7100"
     for address in ("10.0.0.0:7100", "[fe80::1%eth0]:7100", "control_1.example.com.:7100"):
         assert resolve_advertised_address(address) == address
+
+
+@pytest.mark.parametrize(
+    ("arguments", "cause"),
+    [
+        (["check", "file", "--reread-out", "reread.jsonl"], "--reread-out requires --url"),
+        (["chaos", "--history", "history.jsonl"], "--history requires --probe"),
+    ],
+)
+def test_invalid_options(tmp_path, arguments, cause):
+    (tmp_path / "file").touch()
+    assert_error(run_plas(*arguments, cwd=tmp_path), cause)

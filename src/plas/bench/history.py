@@ -4,9 +4,9 @@ Each process writes its own file, and the checker merges any number of them. Tim
 seconds on the writer's clock, so all events of one program must come from one machine.
 """
 
+import codecs
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from types import TracebackType
 from typing import Self, TypeVar
 
 import msgspec
@@ -123,6 +123,7 @@ class HistoryWriter:
 
     def __init__(self, path: Path) -> None:
         try:
+            path.parent.mkdir(parents=True, exist_ok=True)
             self._file = path.open("wb", buffering=1 << 18)
         except OSError as error:
             raise ConfigError(f"cannot write history file {path}: {error}") from error
@@ -131,19 +132,11 @@ class HistoryWriter:
     def write(self, record: AnyRecord) -> None:
         self._file.write(self._encode(record) + b"\n")
 
-    def close(self) -> None:
-        self._file.close()
-
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(
-        self,
-        error_type: type[BaseException] | None,
-        error: BaseException | None,
-        traceback: TracebackType | None,
-    ) -> None:
-        self.close()
+    def __exit__(self, *_: object) -> None:
+        self._file.close()
 
 
 def read_json_lines(path: Path, decode: Callable[[bytes], T]) -> Iterator[T]:
@@ -151,10 +144,12 @@ def read_json_lines(path: Path, decode: Callable[[bytes], T]) -> Iterator[T]:
     try:
         with path.open("rb") as file:
             for line_number, line in enumerate(file, 1):
+                if line.isspace():
+                    continue
                 try:
-                    yield decode(line)
+                    yield decode(line.removeprefix(codecs.BOM_UTF8))
                 except (msgspec.DecodeError, UnicodeError) as error:
-                    if line.endswith(b"\n"):
+                    if line.endswith(b"\n") or isinstance(error, msgspec.ValidationError):
                         raise ConfigError(f"{path}, line {line_number}: {error}") from error
     except OSError as error:
         raise ConfigError(f"cannot read {path}: {error}") from error

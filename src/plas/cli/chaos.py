@@ -94,9 +94,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     probing.add_argument("--history", type=parse_output_path, metavar="FILE", help="their history")
 
 
-def _probe_cluster(urls: list[str], history_path: Path | None) -> int:
-    if history_path is None:
-        raise ConfigError("--probe requires --history")
+def _probe_cluster(urls: list[str], history_path: Path) -> int:
     try:
         with run_probes(urls, history_path) as probes, contextlib.suppress(KeyboardInterrupt):
             while not probes.is_stopping:
@@ -128,6 +126,8 @@ def _generate_swing(arguments: argparse.Namespace, directory: Path) -> Path:
 def run(arguments: argparse.Namespace) -> int:
     # Unwinding undoes the active fault, which could otherwise leave processes stopped for good.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    if bool(arguments.probe) != bool(arguments.history):
+        raise ConfigError("--probe requires --history, and --history requires --probe")
     if arguments.probe:
         return _probe_cluster(arguments.probe, arguments.history)
     faults = select_faults(arguments.faults, arguments.store == "postgres")

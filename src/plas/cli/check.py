@@ -60,6 +60,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
+    if arguments.reread_out and not arguments.url:
+        raise ConfigError("--reread-out requires --url")
     paths: list[Path] = list(dict.fromkeys(arguments.histories))
     with tempfile.TemporaryDirectory() as directory:
         if arguments.url:

@@ -164,8 +164,6 @@ def run(arguments: argparse.Namespace) -> int:
     id_suffix = arguments.id_suffix
     if id_suffix is None and (id_suffix := choose_id_suffix(target, first_program)):
         print(f"the cluster has run this file, so program IDs end in {id_suffix}", file=sys.stderr)
-    if arguments.history:
-        arguments.history.parent.mkdir(parents=True, exist_ok=True)
     job = ReplayJob(
         workload_path=arguments.file,
         target=target,
