@@ -1,5 +1,6 @@
 """Invalid input exits with code 2 and names the cause."""
 
+import os
 import socket
 
 import pytest
@@ -51,8 +52,17 @@ def test_only_a_wildcard_is_advertised_as_the_host_name():
     [
         (["check", "file", "--reread-out", "reread.jsonl"], "--reread-out requires --url"),
         (["chaos", "--history", "history.jsonl"], "--history requires --probe"),
+        (["bench", "--data-dir", "file/data"], "Not a directory: 'file/data'"),
+        (["peers", "serve", "--log-dir", "file/logs"], "Not a directory: 'file/logs'"),
     ],
 )
 def test_invalid_options(tmp_path, arguments, cause):
     (tmp_path / "file").touch()
     assert_error(run_plas(*arguments, cwd=tmp_path), cause)
+
+
+def test_api_key_with_a_carriage_return_is_not_printed(tmp_path):
+    environment = os.environ | {"PLAS_API_KEY": "tenant-key\r"}
+    result = run_plas("status", "--data-dir", tmp_path, env=environment)
+    assert_error(result, "$PLAS_API_KEY contains a control character")
+    assert "tenant-key" not in result.stderr

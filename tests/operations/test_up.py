@@ -6,6 +6,7 @@ import ssl
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import chdir
 
 import psutil
 import pytest
@@ -171,22 +172,23 @@ def test_files_are_private_and_logs_are_json_without_prompt_text(start_cluster):
 
 
 def test_keys_limits_and_tls_come_from_the_settings_file(start_cluster, tmp_path):
+    """The TLS paths are relative to the working directory of `up`, and a key is not ASCII."""
     authority = trustme.CA()
     authority.cert_pem.write_to_path(tmp_path / "ca.pem")
     authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(
         tmp_path / "n.pem"
     )
-    tables = f"""
+    tables = AUTH_TABLE.replace("operator-key", "cl\\u00e9")
+    tables += """
         [limits]
         default_max_tokens = 3
         [tls]
-        certificate_file = "{tmp_path}/n.pem"
-        key_file = "{tmp_path}/n.pem"
-        ca_file = "{tmp_path}/ca.pem"
+        certificate_file = "n.pem"
+        key_file = "n.pem"
+        ca_file = "ca.pem"
     """
-    cluster = start_cluster(
-        "--engines", 1, "--config", write_settings(tmp_path, AUTH_TABLE + tables)
-    )
+    with chdir(tmp_path):
+        cluster = start_cluster("--engines", 1, "--config", write_settings(tmp_path, tables))
     assert cluster.url.startswith("https://")
     context = ssl.create_default_context(cafile=tmp_path / "ca.pem")
     with Client(cluster.url, api_key="tenant-key", tls_context=context) as client:

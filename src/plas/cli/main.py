@@ -12,6 +12,7 @@ from plas.cluster.config import ConfigError
 from plas.cluster.logs import configure_logging
 
 SERVER_COMMANDS = ("up", "gateway", "scheduler", "engine", "store")
+CLIENT_COMMANDS = ("demo", "status", "replay", "bench", "peers", "chaos", "check")
 COMMANDS = (
     "demo",
     *SERVER_COMMANDS,
@@ -59,8 +60,12 @@ def main(argv: list[str] | None = None) -> int:
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     try:
+        if arguments.command in CLIENT_COMMANDS and not os.getenv("PLAS_API_KEY", "").isprintable():
+            raise ConfigError("$PLAS_API_KEY contains a control character")
         exit_code: int = arguments.run_command(arguments)
-    except ConfigError as error:
+    except (ConfigError, OSError) as error:
+        if isinstance(error, OSError) and error.filename is None:
+            raise  # Without a path, the message does not name the cause.
         print(f"plas {arguments.command}: error: {error}", file=sys.stderr)
         return 2
     except KeyboardInterrupt:

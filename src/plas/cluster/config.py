@@ -19,6 +19,11 @@ class TlsSettings(Settings, frozen=True):
     key_file: str
     ca_file: str
 
+    def __post_init__(self) -> None:
+        # PostgreSQL and `plas status` open the files from another working directory.
+        for field in self.__struct_fields__:
+            msgspec.structs.force_setattr(self, field, str(Path(getattr(self, field)).absolute()))
+
 
 class AuthSettings(Settings, frozen=True):
     api_keys: dict[str, str] = {}

@@ -9,7 +9,7 @@ import httpx
 def create_status_client(api_key: str | None, ca_file: str | None) -> httpx.Client:
     """Proxy variables are ignored, so that an operator key goes to the gateway only."""
     return httpx.Client(
-        headers={"Authorization": f"Bearer {api_key}"} if api_key else None,
+        headers={b"Authorization": f"Bearer {api_key}".encode()} if api_key else None,
         verify=ssl.create_default_context(cafile=ca_file),
         timeout=5.0,
         trust_env=False,
