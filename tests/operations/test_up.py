@@ -12,6 +12,7 @@ import psutil
 import pytest
 import trustme
 
+from plas.cli.main import SERVER_COMMANDS
 from plas.client import CallRequest, Client, Simulation
 from plas.cluster.config import load_config
 from plas.cluster.ports import PortInUseError, PortReservations
@@ -147,6 +148,13 @@ def test_bad_options_get_an_error_that_names_the_cause(tmp_path, options, messag
     assert (result.returncode, result.stdout) == (2, "")
     assert message in result.stderr
     assert "Traceback" not in result.stderr
+
+
+def test_servers_do_not_load_the_benchmarks():
+    modules = ", ".join(f"plas.cli.{command}" for command in SERVER_COMMANDS)
+    script = f"import sys, {modules}; print(*sys.modules)"
+    loaded_modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()
+    assert {"numpy", "plas.bench"}.isdisjoint(loaded_modules)
 
 
 def test_ports_are_not_shared_with_a_server_or_another_reservation():

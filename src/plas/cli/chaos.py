@@ -25,8 +25,8 @@ from plas.cli.options import (
     parse_output_path,
     parse_positive_float,
     parse_positive_int,
+    parse_url,
 )
-from plas.cli.replay import parse_url
 from plas.client import PlasError
 from plas.cluster.config import ConfigError
 

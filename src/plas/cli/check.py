@@ -12,8 +12,7 @@ import uvloop
 from plas.bench.checker.evidence import load_evidence
 from plas.bench.checker.reread import reread_history
 from plas.bench.checker.verdict import check_evidence, publish_verdict
-from plas.cli.options import parse_non_negative_float, parse_output_path
-from plas.cli.replay import parse_url
+from plas.cli.options import parse_non_negative_float, parse_output_path, parse_url
 from plas.cluster.config import ConfigError
 
 

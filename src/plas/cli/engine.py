@@ -13,7 +13,13 @@ from pathlib import Path
 import uvloop
 
 from plas.cli.node_config import load_node_config
-from plas.cli.options import parse_non_negative_int, parse_positive_float, parse_positive_int
+from plas.cli.options import (
+    add_preset_argument,
+    parse_non_negative_int,
+    parse_positive_float,
+    parse_positive_int,
+    parse_speeds,
+)
 from plas.cli.server_options import add_server_arguments, build_server_settings
 from plas.cluster.config import ClusterConfig, ConfigError
 from plas.cluster.ports import join_address
@@ -27,10 +33,6 @@ from plas.engine.simulated import SimulatedEngine
 from plas.engine.standalone import StandaloneEngine, send_streams
 from plas.protocol.engines import EngineSpec
 from plas.protocol.rpc import split_address
-
-
-def parse_speeds(text: str) -> list[float]:
-    return [parse_positive_float(part) for part in text.split(",")]
 
 
 def parse_loopback_address(text: str) -> tuple[str, int]:
@@ -67,12 +69,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="K",
         help="engine i starts in shard (K + i) modulo the shard count (default: %(default)s)",
     )
-    parser.add_argument(
-        "--engine-preset",
-        choices=list(ENGINE_PRESETS),
-        default="small-cache",
-        help="size of each engine's cache (default: %(default)s)",
-    )
+    add_preset_argument(parser)
     parser.add_argument(
         "--engine-speeds",
         type=parse_speeds,

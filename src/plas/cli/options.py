@@ -3,17 +3,11 @@
 import argparse
 import math
 import os
-from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
 
 import msgspec
 
-from plas.bench.outcomes import ProgramOutcome, write_outcomes
-from plas.bench.report import Report, build_report, write_report
-from plas.bench.report_text import format_report
-from plas.bench.workload import ScoringWindow
-from plas.cluster.config import ConfigError
+from plas.client.connection import parse_endpoint
 from plas.engine.cost_model import ENGINE_PRESETS
 from plas.protocol.settings import PolicySettings
 
@@ -50,6 +44,17 @@ def parse_positive_float(text: str) -> float:
     return value
 
 
+def parse_url(text: str) -> str:
+    try:
+        return parse_endpoint(text).url
+    except ValueError as error:
+        raise argparse.ArgumentTypeError(str(error)) from error
+
+
+def parse_speeds(text: str) -> tuple[float, ...]:
+    return tuple(map(parse_positive_float, text.split(",")))
+
+
 def parse_parameter(text: str) -> tuple[str, float | str]:
     name, _, value = text.partition("=")
     if not name or not value:
@@ -70,6 +75,15 @@ def parse_output_path(text: str) -> Path:
     return path
 
 
+def add_preset_argument(parser: argparse.ArgumentParser, default: str = "small-cache") -> None:
+    parser.add_argument(
+        "--engine-preset",
+        choices=list(ENGINE_PRESETS),
+        default=default,
+        help="size of each engine's cache (default: %(default)s)",
+    )
+
+
 def add_fleet_arguments(
     parser: argparse.ArgumentParser, default_engine_count: int | None = DEFAULT_ENGINE_COUNT
 ) -> None:
@@ -81,12 +95,7 @@ def add_fleet_arguments(
         metavar="N",
         help=f"number of engines (default: {default_engine_count or 'as the file was generated'})",
     )
-    parser.add_argument(
-        "--engine-preset",
-        choices=list(ENGINE_PRESETS),
-        default="small-cache",
-        help="size of each engine's cache (default: %(default)s)",
-    )
+    add_preset_argument(parser)
     parser.add_argument("--policy", metavar="NAME", help=f"policy (default: {DEFAULT_POLICY.name})")
     parser.add_argument(
         "--promotion-threshold-s",
@@ -115,59 +124,3 @@ def build_policy_settings(
         promotion_threshold_s=arguments.promotion_threshold_s or defaults.promotion_threshold_s,
         parameters=defaults.parameters | dict(arguments.policy_parameter),
     )
-
-
-def add_report_arguments(parser: argparse.ArgumentParser) -> None:
-    """Add the options that `build_scoring_window` and `publish_report` read."""
-    parser.add_argument(
-        "--report", type=parse_output_path, metavar="FILE", help="write the report as JSON"
-    )
-    parser.add_argument(
-        "--programs-out",
-        type=parse_output_path,
-        metavar="FILE",
-        help="write one JSON line per program",
-    )
-    for option, description in (
-        ("--score-from-s", "score programs that arrive at or after this time"),
-        ("--score-until-s", "score programs that arrive before this time"),
-        ("--stop-s", "stop the run at this time"),
-    ):
-        parser.add_argument(
-            option,
-            type=parse_non_negative_float,
-            metavar="S",
-            help=f"{description} (default: as the file was generated, else no limit)",
-        )
-
-
-def build_scoring_window(arguments: argparse.Namespace, default: ScoringWindow) -> ScoringWindow:
-    """`default` is the workload's `metadata.scoring`."""
-    options = {
-        "start_s": arguments.score_from_s,
-        "end_s": arguments.score_until_s,
-        "stop_s": arguments.stop_s,
-    }
-    overrides = {field: value for field, value in options.items() if value is not None}
-    scoring = msgspec.structs.replace(default, **overrides)
-    if scoring.end_s is not None and scoring.end_s <= scoring.start_s:
-        raise ConfigError(
-            f"--score-until-s ({scoring.end_s:g}) must exceed --score-from-s ({scoring.start_s:g})"
-        )
-    return scoring
-
-
-def publish_report(
-    arguments: argparse.Namespace,
-    outcomes: Sequence[ProgramOutcome],
-    scoring: ScoringWindow,
-    details: dict[str, Any],
-) -> Report:
-    """Print the report and write the requested files. `details` are further fields of the JSON."""
-    report = build_report(outcomes, scoring)
-    print(format_report(report))
-    if arguments.report:
-        write_report(arguments.report, report, details)
-    if arguments.programs_out:
-        write_outcomes(arguments.programs_out, outcomes)
-    return report

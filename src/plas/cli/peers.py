@@ -20,8 +20,12 @@ from plas.bench.peers.cpu import VARIANTS, format_measurements, measure_cpu
 from plas.bench.peers.deployment import Fleet, deploy_peer
 from plas.bench.peers.routers import ROUTER_NAMES, RouterSettings
 from plas.bench.workload import write_workload
-from plas.cli.options import parse_output_path, parse_positive_float, parse_positive_int
-from plas.engine.cost_model import ENGINE_PRESETS
+from plas.cli.options import (
+    add_preset_argument,
+    parse_output_path,
+    parse_positive_float,
+    parse_positive_int,
+)
 
 DEFAULT_LOADS = [(2000, 2500.0), (60_000, 800.0), (250_000, 200.0)]
 
@@ -52,12 +56,7 @@ def _add_deployment_arguments(parser: argparse.ArgumentParser, fleet: Fleet) -> 
         metavar="JSON",
         help="overrides of vllm-router's program scheduling configuration",
     )
-    add(
-        "--engine-preset",
-        choices=list(ENGINE_PRESETS),
-        default=fleet.engine_preset,
-        help="default: %(default)s",
-    )
+    add_preset_argument(parser, fleet.engine_preset)
     for option, parse, default in (
         ("--engines", parse_positive_int, fleet.engine_count),
         ("--engine-hosts", parse_positive_int, fleet.engine_host_count),

@@ -17,24 +17,15 @@ from plas.bench.live.replay_worker import ReplayJob
 from plas.bench.live.target import Target, probe_target
 from plas.bench.workload import read_workload, scan_workload
 from plas.cli.options import (
-    add_report_arguments,
-    build_scoring_window,
     parse_output_path,
     parse_positive_float,
     parse_positive_int,
-    publish_report,
+    parse_url,
 )
-from plas.client.connection import parse_endpoint
+from plas.cli.report_options import add_report_arguments, build_scoring_window, publish_report
 from plas.cluster.config import ConfigError
 
 MAX_EXPECTED_LAG_S = 1.0
-
-
-def parse_url(text: str) -> str:
-    try:
-        return parse_endpoint(text).url
-    except ValueError as error:
-        raise argparse.ArgumentTypeError(str(error)) from error
 
 
 def parse_partition(text: str) -> tuple[int, int]:

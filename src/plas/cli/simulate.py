@@ -11,14 +11,11 @@ from plas.bench.simulator.fleet import describe_simulation, simulate_fleet
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.workload import scan_workload
 from plas.cli import options
+from plas.cli.report_options import add_report_arguments, build_scoring_window, publish_report
 from plas.cluster.config import ConfigError
 from plas.cluster.garbage_collection import configure_garbage_collector
 from plas.protocol.routing import choose_shard_count
 from plas.scheduler.policies.registry import check_policy_settings
-
-
-def _parse_speeds(text: str) -> tuple[float, ...]:
-    return tuple(map(options.parse_positive_float, text.split(",")))
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -26,7 +23,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_fleet_arguments(parser, default_engine_count=None)
     parser.add_argument(
         "--engine-speeds",
-        type=_parse_speeds,
+        type=options.parse_speeds,
         metavar="X,Y,...",
         help="relative speeds, repeated over the engines (default: as generated, else 1)",
     )
@@ -46,7 +43,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--drop-refused", action="store_true", help="refused programs leave instead of retrying"
     )
-    options.add_report_arguments(parser)
+    add_report_arguments(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
@@ -61,7 +58,7 @@ def run(arguments: argparse.Namespace) -> int:
         engine_speeds=arguments.engine_speeds or metadata.engine_speeds,
         shard_count=arguments.shards or choose_shard_count(engine_count),
         policy=policy,
-        scoring=options.build_scoring_window(arguments, metadata.scoring),
+        scoring=build_scoring_window(arguments, metadata.scoring),
         drops_refused=arguments.drop_refused,
     )
     if settings.shard_count > engine_count:
@@ -73,7 +70,7 @@ def run(arguments: argparse.Namespace) -> int:
     wall_s = time.monotonic() - started_at
     details = describe_simulation(settings, result) | {"workload": metadata, "wall_s": wall_s}
     print(f"Policy {policy.name} on {engine_count} {settings.engine_preset} engines\n")
-    options.publish_report(arguments, result.outcomes, settings.scoring, details)
+    publish_report(arguments, result.outcomes, settings.scoring, details)
     call_count = sum(sample.completed_call_count for sample in result.timeline)
     print(
         f"\nSimulated {call_count:,} calls in {wall_s:.1f} s: "

@@ -11,12 +11,13 @@ from typing import Any
 
 import httpx
 
+from plas.cli.options import parse_url
+from plas.client.asynchronous import DEFAULT_URL
 from plas.cluster.config import ConfigError, load_config
 from plas.cluster.data_directory import CONFIG_FILE, PROCESSES_FILE, read_process_list
 from plas.cluster.status_client import create_status_client, fetch_cluster_status
-from plas.cluster.topology import DEFAULT_DATA_DIR, DEFAULT_PORT, LOOPBACK
+from plas.cluster.topology import DEFAULT_DATA_DIR
 
-DEFAULT_URL = f"http://{LOOPBACK}:{DEFAULT_PORT}"
 SHARD_COLUMNS = {
     "cell": "cell",
     "shard": "shard",
@@ -33,6 +34,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     target = parser.add_mutually_exclusive_group()
     target.add_argument(
         "--url",
+        type=parse_url,
         help=f"a gateway (default: that of ./{DEFAULT_DATA_DIR} if it exists, else {DEFAULT_URL})",
     )
     target.add_argument(

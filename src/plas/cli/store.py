@@ -3,7 +3,6 @@
 import argparse
 import asyncio
 import logging
-import os
 import signal
 from contextlib import suppress
 from importlib.util import find_spec
@@ -53,7 +52,6 @@ def run(arguments: argparse.Namespace) -> int:
     config = load_node_config(arguments.config, arguments.cell)
     if config.cells[arguments.cell].store == REPLICATED_STORE and not arguments.member:
         raise ConfigError(f"cell {arguments.cell} has a replicated store, so --member is required")
-    os.umask(0o077)
     try:
         if arguments.backup_to:
             _back_up(config, arguments)
