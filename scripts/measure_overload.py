@@ -7,7 +7,6 @@ offers half of all work. Refused programs leave in `burst`, and retry in `tenant
 
 import argparse
 import itertools
-import os
 from concurrent.futures import ProcessPoolExecutor
 
 from plas.bench.scenarios.generator import GeneratedWorkload
@@ -15,6 +14,7 @@ from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.shard import ShardSimulation, SimulationResult
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample
 from plas.bench.workload import ScoringWindow
+from plas.cluster.topology import count_usable_cores
 from plas.protocol.settings import PolicySettings
 
 ENGINE_COUNT = 16
@@ -103,7 +103,7 @@ def main() -> None:
     parser.add_argument("--promotion-threshold-s", type=float, default=120.0)
     arguments = parser.parse_args()
     measure = measure_burst if arguments.test == "burst" else measure_tenants
-    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+    with ProcessPoolExecutor(count_usable_cores()) as executor:
         futures = [
             executor.submit(measure, seed, arguments.promotion_threshold_s, load)
             for load, seed in itertools.product(arguments.loads, arguments.seeds)

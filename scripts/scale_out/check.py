@@ -5,7 +5,6 @@ import http.server
 import os
 import shutil
 import subprocess
-import sys
 import time
 import urllib.request
 from contextlib import ExitStack
@@ -13,6 +12,7 @@ from pathlib import Path
 
 from plas.bench.checker.evidence import LEDGER_INTERVAL_S
 from plas.bench.history import Event, HistoryWriter, Outage, read_history
+from plas.cluster.children import PLAS_COMMAND
 from plas.cluster.status_client import create_status_client
 from scripts.scale_out.fleet import FILE_PORT, Fleet, derive_key
 from scripts.scale_out.load import locate_cell
@@ -83,11 +83,11 @@ def check_cell(fleet: Fleet, directory: Path, outages: list[list[str]]) -> int:
         shutil.unpack_archive(archive, evidence_directory / "ledger" / host, filter="data")
     with HistoryWriter(evidence_directory / "outages.jsonl") as writer:
         for started_at, ended_at, *hosts in outages:
-            # A fault in another cell is no excuse for this one.
+            # Only a fault in this cell permits a rerun or a longer wait.
             for host in set(hosts) & set(fleet.list_servers(cell)):
                 times = float(started_at), float(ended_at)
                 writer.write(Outage("machine killed", host, *times, (f"{host}/",)))
-    command = [sys.executable, "-m", "plas", "check", *histories]
+    command = [*PLAS_COMMAND, "check", *histories]
     command += [evidence_directory / "outages.jsonl", "--ledger", evidence_directory / "ledger"]
     command += [f"--url={url}" for url in fleet.list_gateway_urls(cell)]
     command += [f"--max-clock-skew-s={MAX_CLOCK_SKEW_S}"]

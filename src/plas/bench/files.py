@@ -6,6 +6,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
+import msgspec
+
 from plas.cluster.config import ConfigError
 
 
@@ -28,3 +30,8 @@ def open_output_file(path: Path) -> Iterator[BinaryIO]:
             temporary_path.unlink(missing_ok=True)
     except OSError as error:
         raise ConfigError(f"cannot write {path}: {error.strerror}") from error
+
+
+def write_json_output(path: Path, value: object) -> None:
+    with open_output_file(path) as file:
+        file.write(msgspec.json.format(msgspec.json.encode(value)) + b"\n")

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from plas.bench.files import open_output_file
+from plas.bench.files import write_json_output
 from plas.bench.live.target import probe_target
 from plas.bench.live.throughput import Load, format_throughput, run_throughput
 from plas.cli.options import (
@@ -102,7 +102,6 @@ def run(arguments: argparse.Namespace) -> int:
             target = probe_target(msgspec.structs.replace(target, urls=urls))
             result = run_throughput(cluster, target, load)
     if arguments.report:
-        with open_output_file(arguments.report) as file:
-            file.write(msgspec.json.format(msgspec.json.encode(result)) + b"\n")
+        write_json_output(arguments.report, result)
     print(format_throughput(result))
     return 0

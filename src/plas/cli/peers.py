@@ -14,7 +14,7 @@ from typing import Any
 
 import msgspec
 
-from plas.bench.files import open_output_file
+from plas.bench.files import write_json_output
 from plas.bench.peers.conversations import MIN_PROMPT_TOKENS, generate_conversations
 from plas.bench.peers.cpu import VARIANTS, format_measurements, measure_cpu
 from plas.bench.peers.deployment import Fleet, deploy_peer
@@ -142,6 +142,5 @@ def _compare_cpu(
                 print(msgspec.json.encode(measurement).decode(), file=sys.stderr)
                 measurements.append(measurement)
     if arguments.report:
-        with open_output_file(arguments.report) as file:
-            file.write(msgspec.json.format(msgspec.json.encode(measurements)) + b"\n")
+        write_json_output(arguments.report, measurements)
     print(format_measurements(measurements))

@@ -1,7 +1,6 @@
 """Run a workload file through the scheduler and engine cores in virtual time."""
 
 import argparse
-import os
 import time
 from pathlib import Path
 
@@ -14,6 +13,7 @@ from plas.cli import options
 from plas.cli.report_options import add_report_arguments, build_scoring_window, publish_report
 from plas.cluster.config import ConfigError
 from plas.cluster.garbage_collection import configure_garbage_collector
+from plas.cluster.topology import count_usable_cores
 from plas.protocol.routing import choose_shard_count
 from plas.scheduler.policies.registry import check_policy_settings
 
@@ -36,7 +36,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--workers",
         type=options.parse_positive_int,
-        default=2 * len(os.sched_getaffinity(0)),
+        default=2 * count_usable_cores(),
         metavar="N",
         help="most shards to simulate in parallel (default: two per core)",
     )

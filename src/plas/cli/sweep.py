@@ -1,7 +1,6 @@
 """Simulate every combination of workloads, policies, parameters, seeds and loads."""
 
 import argparse
-import os
 from collections.abc import Iterator
 from itertools import product
 from pathlib import Path
@@ -18,6 +17,7 @@ from plas.bench.simulator.sweep import SweepJob, run_sweep
 from plas.bench.workload import WorkloadMetadata, scan_workload
 from plas.cli import options
 from plas.cluster.config import ConfigError
+from plas.cluster.topology import count_usable_cores
 from plas.engine.cost_model import ENGINE_PRESETS
 from plas.protocol.routing import choose_shard_count
 from plas.protocol.settings import PolicySettings
@@ -127,7 +127,7 @@ def run(arguments: argparse.Namespace) -> int:
         options.parse_output_path(str(arguments.output_dir / jobs[0].build_file_name()))
     except argparse.ArgumentTypeError as error:
         raise ConfigError(f"--output-dir: {error}") from error
-    worker_count = arguments.workers or len(os.sched_getaffinity(0))
+    worker_count = arguments.workers or count_usable_cores()
     reports = run_sweep(jobs, arguments.output_dir, worker_count)
     paths = list(tqdm(reports, total=len(jobs), unit=" runs", disable=None, leave=False))
     print(format_comparison(read_comparison(paths)))

@@ -4,10 +4,13 @@ import ctypes
 import os
 import signal
 import subprocess
+import sys
 from collections.abc import Sequence
 from pathlib import Path
 
 PR_SET_PDEATHSIG = 1
+PLAS_COMMAND = (sys.executable, "-P", "-m", "plas")
+"""-P keeps modules in the working directory from shadowing the installed ones."""
 
 
 def spawn_child(

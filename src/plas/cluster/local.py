@@ -4,12 +4,12 @@ import os
 import select
 import signal
 import subprocess
-import sys
 from pathlib import Path
 from typing import Any, Self
 
 import msgspec
 
+from plas.cluster.children import PLAS_COMMAND
 from plas.cluster.config import ConfigError
 from plas.cluster.data_directory import CONFIG_FILE, read_process_list
 
@@ -48,7 +48,7 @@ class LocalCluster:
         self.stop()
         self.data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
         log_path = self.data_dir / "up.log"
-        command = [sys.executable, "-P", "-m", "plas", "up", "--data-dir", str(self.data_dir)]
+        command = [*PLAS_COMMAND, "up", "--data-dir", str(self.data_dir)]
         command += ["--port", "0", "--parent-pid", str(os.getpid()), *self._up_arguments]
         with open(os.open(log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600), "ab") as log:
             self._process = subprocess.Popen(
@@ -75,6 +75,10 @@ class LocalCluster:
         """Return the current entries of `cluster.json`, all or those of `role`."""
         entries = read_process_list(self.data_dir).processes
         return [msgspec.structs.asdict(entry) for entry in entries if role in (None, entry.role)]
+
+    def read_pids(self) -> list[tuple[str, int]]:
+        """Return the role and the ID of each process."""
+        return [(entry["role"], entry["pid"]) for entry in self.read_processes()]
 
     def stop(self) -> None:
         process, self._process = self._process, None

@@ -3,13 +3,12 @@
 import logging
 import signal
 import subprocess
-import sys
 import time
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from plas.cluster.children import spawn_child
+from plas.cluster.children import PLAS_COMMAND, spawn_child
 from plas.cluster.config import ConfigError
 from plas.cluster.data_directory import (
     PROCESSES_FILE,
@@ -129,8 +128,7 @@ class Supervisor:
         return self._data_dir / "logs" / f"{spec.name}.log"
 
     def _spawn(self, spec: ProcessSpec) -> subprocess.Popen[bytes]:
-        # -P keeps modules in the working directory from shadowing the installed ones.
-        command = [sys.executable, "-P", "-m", "plas", spec.role, *spec.arguments]
+        command = [*PLAS_COMMAND, spec.role, *spec.arguments]
         environment = build_huge_page_environment() if spec.role in HUGE_PAGE_ROLES else None
         log_path = self._get_log_path(spec)
         return spawn_child(command, log_path, [self._lock_fd], spec.group_id, environment)

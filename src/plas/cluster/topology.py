@@ -37,9 +37,13 @@ class Topology:
     first_group_id: int | None = None
 
 
+def count_usable_cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
 def choose_process_count(engine_count: int, time_scale: float, cell_count: int) -> int:
     """Return the default number of gateways, of schedulers, and of engine hosts."""
-    core_limit = max(1, len(os.sched_getaffinity(0)) // 4)
+    core_limit = max(1, count_usable_cores() // 4)
     needed_count = math.ceil(engine_count * time_scale / ENGINES_PER_PROCESS)
     return max(cell_count, min(needed_count, core_limit, engine_count))
 

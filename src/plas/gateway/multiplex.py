@@ -37,7 +37,7 @@ class MultiplexedExchange(Exchange):
     ) -> None:
         self.channel.send_response(self, Response(self.request_id, status, body))
 
-    def respond_with_error(self, error: HttpError, body: bytes, headers: bytes = b"") -> None:
+    def respond_with_error(self, error: HttpError, body: bytes) -> None:
         response = Response(self.request_id, error.status, body, error.retry_after_ms)
         self.channel.send_response(self, response)
 

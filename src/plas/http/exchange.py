@@ -79,8 +79,8 @@ class Exchange(ABC):
     ) -> None:
         """`headers` is zero or more lines, each ending in CRLF."""
 
-    def respond_with_error(self, error: HttpError, body: bytes, headers: bytes = b"") -> None:
-        headers += error.headers
+    def respond_with_error(self, error: HttpError, body: bytes) -> None:
+        headers = error.headers
         if error.retry_after_ms:
             retry_after = (math.ceil(error.retry_after_ms / 1000), error.retry_after_ms)
             headers += b"Retry-After: %d\r\nretry-after-ms: %d\r\n" % retry_after

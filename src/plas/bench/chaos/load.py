@@ -3,7 +3,6 @@
 import contextlib
 import signal
 import subprocess
-import sys
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -13,7 +12,7 @@ import uvloop
 from plas.bench.chaos.probes import RETRY_TIMEOUT_S, Probes
 from plas.bench.history import HistoryWriter
 from plas.bench.workload import read_workload, write_workload
-from plas.cluster.children import spawn_child
+from plas.cluster.children import PLAS_COMMAND, spawn_child
 
 STREAMING_PROGRAM_INTERVAL = 8
 """One program in this many streams its calls through the chat API."""
@@ -37,7 +36,7 @@ class Replays(contextlib.ExitStack):
 
     def start(self, urls: list[str], history_dir: Path) -> None:
         for name, options in (("native", []), ("stream", ["--api", "chat", "--stream"])):
-            command = [sys.executable, "-P", "-m", "plas", "replay", *options]
+            command = [*PLAS_COMMAND, "replay", *options]
             command += [str(self._directory / f"workload-{name}.jsonl")]
             command += ["--history", str(history_dir / f"{name}.jsonl")]
             command += ["--retry-timeout-s", str(RETRY_TIMEOUT_S)]

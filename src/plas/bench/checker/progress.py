@@ -18,7 +18,7 @@ def find_waits(
 ) -> Iterator[tuple[float, float]]:
     """Yield intervals in which the call provably was runnable and got no token.
 
-    Clients' samples and the ledgers are independent witnesses, so their intervals can overlap.
+    Clients' samples and the ledgers are independent sources, so their intervals can overlap.
     """
     runnable_at = _find_runnable_time(program, call)
     if runnable_at is not None:

@@ -8,7 +8,7 @@ import msgspec
 from plas.bench.checker import progress, results, service
 from plas.bench.checker.evidence import Evidence, Violation
 from plas.bench.checker.stalls import StallSummary, format_stalls, summarize_stalls
-from plas.bench.files import open_output_file
+from plas.bench.files import write_json_output
 
 CHECKS = (
     results.check_durability,
@@ -115,5 +115,4 @@ def format_verdict(verdict: Verdict) -> str:
 def publish_verdict(verdict: Verdict, report_path: Path | None) -> None:
     print(format_verdict(verdict))
     if report_path is not None:
-        with open_output_file(report_path) as file:
-            file.write(msgspec.json.format(msgspec.json.encode(verdict)) + b"\n")
+        write_json_output(report_path, verdict)

@@ -3,10 +3,11 @@
 import random
 import time
 
+from plas.bench.checker.recording import ProgramRecorder
 from plas.bench.history import HistoryWriter, Pending, Total
 from plas.bench.live.session import Answer, Message, Session, WrongAnswerError
 from plas.bench.workload import WorkloadCall, WorkloadProgram
-from plas.client import ApiError, AsyncClient, CallRequest, Simulation
+from plas.client import AsyncClient, CallRequest, Simulation
 
 SERVICE_SAMPLE_SHARE = 0.05
 """With a history, this share of calls also reads the program's service while the call is open."""
@@ -51,7 +52,7 @@ class NativeSession(Session):
                 history.write(Pending(time.time(), *key, state.usage.output_tokens))
                 if samples_service:
                     samples_service = False
-                    await self._record_service(history)
+                    await ProgramRecorder(client, history, *key[:2]).record_total()
             state = await client.get_call(program_id, call_id, self._poll_wait_s)
         if (state.program_id, state.call_id) != (program_id, call_id) or not state.sequence:
             raise WrongAnswerError(
@@ -62,14 +63,3 @@ class NativeSession(Session):
 
     async def finish(self) -> None:
         await finish_program(self._client, self)
-
-    async def _record_service(self, history: HistoryWriter) -> None:
-        sent_at = time.time()
-        try:
-            state = await self._client.get_program(self.program_id)
-            service_us = state.attained_service.service_us
-        except ApiError as error:
-            if error.status != 404:
-                raise
-            service_us = 0
-        history.write(Total(time.time(), self.program.tenant, self.program_id, sent_at, service_us))

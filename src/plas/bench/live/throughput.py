@@ -15,6 +15,7 @@ from plas.bench.live.workers import WorkerPool
 from plas.bench.report_text import format_table
 from plas.cluster.config import ConfigError
 from plas.cluster.local import LocalCluster
+from plas.cluster.topology import split_evenly
 
 SAMPLE_INTERVAL_S = 2.0
 RAMP_SHARE_OF_WARMUP = 0.6
@@ -81,7 +82,7 @@ def _build_jobs(load: Load, target: Target) -> list[ThroughputJob]:
             target=target,
             worker_index=index,
             seed=load.seed,
-            program_count=len(range(index, load.program_count, load.worker_count)),
+            program_count=split_evenly(load.program_count, load.worker_count, index),
             call_interval_s=load.program_count / load.calls_per_s,
             ramp_s=load.warmup_s * RAMP_SHARE_OF_WARMUP,
             end_s=load.warmup_s + load.duration_s,
@@ -93,7 +94,7 @@ def _build_jobs(load: Load, target: Target) -> list[ThroughputJob]:
 
 def run_throughput(cluster: LocalCluster, target: Target, load: Load) -> ThroughputResult:
     """Raises `ConfigError` on a wrong answer, or if a process of the cluster restarts."""
-    processes = [(entry["role"], entry["pid"]) for entry in cluster.read_processes()]
+    processes = cluster.read_pids()
     end_s = load.warmup_s + load.duration_s
     # The last sample precedes the end, at which the workers cancel their programs.
     sample_times = np.linspace(
@@ -119,7 +120,7 @@ def run_throughput(cluster: LocalCluster, target: Target, load: Load) -> Through
                     sample_times = [item for item in sample_times if item > elapsed_s]
         if pool.stop_signal:
             raise KeyboardInterrupt
-    if processes != [(entry["role"], entry["pid"]) for entry in cluster.read_processes()]:
+    if processes != cluster.read_pids():
         raise ConfigError(f"a process restarted during the run; see {cluster.data_dir / 'logs'}")
     return _summarize_run(load, total, idle_sample, samples)
 

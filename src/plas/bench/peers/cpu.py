@@ -62,9 +62,9 @@ def _deploy_plas(fleet: Fleet, data_directory: Path) -> Iterator[Deployment]:
         "--schedulers=1",
     ]
     with LocalCluster(data_directory, *up_arguments) as cluster:
-        processes = [(entry["role"], entry["pid"]) for entry in cluster.read_processes()]
+        processes = cluster.read_pids()
         yield Deployment(cluster.url, processes)
-        if processes != [(entry["role"], entry["pid"]) for entry in cluster.read_processes()]:
+        if processes != cluster.read_pids():
             raise ConfigError("a process of the cluster restarted during the run")
 
 

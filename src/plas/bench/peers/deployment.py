@@ -2,7 +2,6 @@
 
 import contextlib
 import subprocess
-import sys
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -13,9 +12,10 @@ import httpx
 import msgspec
 
 from plas.bench.peers.routers import LOOPBACK, RouterSettings, build_router_command
-from plas.cluster.children import spawn_child
+from plas.cluster.children import PLAS_COMMAND, spawn_child
 from plas.cluster.config import ConfigError
 from plas.cluster.ports import PortReservations
+from plas.cluster.topology import split_evenly
 from plas.engine.cost_model import ENGINE_PRESETS
 
 START_TIMEOUT_S = 120.0
@@ -77,8 +77,8 @@ def deploy_peer(router: RouterSettings, fleet: Fleet, log_directory: Path) -> It
     with PortReservations() as stack:
         hosts = []
         for index in range(min(fleet.engine_host_count, fleet.engine_count)):
-            engine_count = len(range(index, fleet.engine_count, fleet.engine_host_count))
-            command = [sys.executable, "-P", "-m", "plas", "engine", f"--standalone={LOOPBACK}:0"]
+            engine_count = split_evenly(fleet.engine_count, fleet.engine_host_count, index)
+            command = [*PLAS_COMMAND, "engine", f"--standalone={LOOPBACK}:0"]
             command += [f"--engines={engine_count}", f"--engine-preset={fleet.engine_preset}"]
             command += [f"--time-scale={fleet.time_scale}"]
             hosts.append(_Child(stack, command, log_directory / f"engine-{index}.log"))
