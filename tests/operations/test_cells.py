@@ -8,9 +8,11 @@ import httpx
 import pytest
 
 from plas.client import Client
+from plas.cluster.local import LocalCluster
 from plas.protocol.routing import locate_program
 from tests.engine.helpers import TIMEOUT_S, wait_until
 from tests.operations.helpers import get_response, get_status, run_chain, run_plas
+from tests.store.postgres_server import PostgresServer
 
 CELL_COUNT = 3
 BODY = {"messages": [{"role": "user", "content": "hello"}], "max_tokens": 10}
@@ -75,3 +77,13 @@ def test_a_failed_cell_stalls_only_its_own_programs(cluster):
         os.kill(process["pid"], signal.SIGKILL)
     assert put_call(url, stalled_id)["status"] == "completed"
     assert put_call(url, earlier_id) == earlier_result
+
+
+def test_cells_of_up_can_share_a_database(tmp_path):
+    options = ("--cells", CELL_COUNT, "--engines", CELL_COUNT)
+    with (
+        PostgresServer(tmp_path) as postgres,
+        LocalCluster(tmp_path / "cluster", *options, "--store", postgres.url) as cluster,
+    ):
+        for cell in range(CELL_COUNT):
+            assert put_call(cluster.url, find_program_id(cell, "p"))["status"] == "completed"

@@ -164,11 +164,8 @@ def resolve_identity(arguments: argparse.Namespace, data_dir: Path) -> Identity:
                 f"{option} is {value}, but {data_dir} was created with {option} {stored_value}; "
                 "use that value or another --data-dir"
             )
-    if identity.store_kind == "url":
-        if arguments.store is None:
-            raise ConfigError(f"{data_dir} was created with a PostgreSQL URL; pass it as --store")
-        if identity.cell_count > 1 and "{cell}" not in arguments.store:
-            raise ConfigError("each cell needs its own database: put {cell} in the --store URL")
+    if identity.store_kind == "url" and arguments.store is None:
+        raise ConfigError(f"{data_dir} was created with a PostgreSQL URL; pass it as --store")
     return identity
 
 
