@@ -1,5 +1,6 @@
 import json
 import os
+import subprocess
 
 import pytest
 
@@ -13,6 +14,7 @@ from plas.bench.workload import (
     write_workload,
 )
 from plas.cli.main import main
+from plas.cluster.children import PLAS_COMMAND
 
 
 def build_call(call_id, depends_on=(), parent=None, **fields):
@@ -107,6 +109,15 @@ def test_sweep_runs_different_files_that_have_equal_metadata(tmp_path):
     reports = [json.loads(path.read_text()) for path in tmp_path.glob("*.json")]
     counts = {report["workload"]["scenario"]: report["program_count"] for report in reports}
     assert counts == {"claude-code": 1, str(paths[1]): 2}
+
+
+def test_standard_output_is_not_truncated(tmp_path):
+    path = tmp_path / "output"
+    path.write_text("existing\n")
+    with path.open("a") as file:
+        command = [*PLAS_COMMAND, "workload", "generate", "swing", "--duration-s=5"]
+        subprocess.run(command, stdout=file, check=True)
+    assert path.read_text().startswith('existing\n{"program_id":"p0"')
 
 
 def test_failed_write_keeps_the_existing_file(tmp_path):

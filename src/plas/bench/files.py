@@ -1,6 +1,7 @@
 """Output files that are either complete or unchanged."""
 
 import os
+import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -10,13 +11,20 @@ import msgspec
 
 from plas.cluster.config import ConfigError
 
+STANDARD_OUTPUT = Path("/dev/stdout")
+
 
 @contextmanager
 def open_output_file(path: Path) -> Iterator[BinaryIO]:
     """Yield a temporary file that replaces `path` if the block succeeds."""
     try:
+        if path == STANDARD_OUTPUT:  # Opening the path would truncate the target of a `>>`.
+            sys.stdout.flush()
+            with open(sys.stdout.fileno(), "wb", closefd=False) as file:
+                yield file
+            return
         if path.is_symlink() or (path.exists() and not path.is_file()):
-            # A rename would replace the link, device or pipe itself, such as /dev/stdout.
+            # A rename would replace the link, device or pipe itself.
             with path.open("wb") as file:
                 yield file
             return

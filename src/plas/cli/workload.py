@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 from tqdm import tqdm
 
+from plas.bench.files import STANDARD_OUTPUT
 from plas.bench.report_text import format_table
 from plas.bench.scenarios.catalog import SCENARIOS
 from plas.bench.scenarios.generator import REFERENCE_LOAD, GeneratedWorkload
@@ -114,7 +115,7 @@ def _add_common_arguments(parser: argparse.ArgumentParser) -> None:
         "--output",
         "--out",
         type=parse_output_path,
-        default="/dev/stdout",
+        default=STANDARD_OUTPUT,
         metavar="FILE",
         help="the workload file to write (default: standard output)",
     )
