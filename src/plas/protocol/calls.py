@@ -1,8 +1,9 @@
 """Messages between gateways and schedulers.
 
 Every request is idempotent. A gateway resends its unanswered requests whenever the owner of their
-shard changes or its connection to the owner is replaced. Every reply except `TextDelta` and
-`ShardStats` leaves the scheduler after a fenced commit that follows the request.
+shard changes or its connection to the owner is replaced. Every reply leaves the scheduler after a
+fenced commit that follows the request, except `ShardStats` and the errors `not_owner` and
+`scheduler_overloaded`.
 """
 
 from enum import IntEnum
