@@ -7,7 +7,8 @@ ledgers, a mock inference server, backups and a list of the injected faults.
 ```
 review=journal.experiments.review
 python -m $review local DIR [--store postgres] [--small-log] [--cells 2 --retention-s 40]
-python -m $review.stored_text DIR [--store postgres] [--small-log]
+python -m $review.stored_text DIR [--store postgres] [--small-log] [--shards 10]
+python -m $review.archive_backlog DIR      # the longest commit during a mass eviction
 python -m $review.overloads DIR [--live]   # P5 with programs that grow; exits with 1
 python -m $review.large_programs DIR 260   # one tenant's effect on another
 python -m $review.probes DIR               # the public interface, without faults
@@ -163,6 +164,25 @@ the code, from probes and from the logs; all but 7 to 9 were reproduced or obser
 | 13 | A change of primary between a statement's preparation and its execution raised `AttributeError`. It hit the log's truncation twice; in a commit it would have ended the scheduler | Fixed |
 
 The findings about other systems are in [external-assumptions.md](external-assumptions.md).
+
+## The deferred prompt archive
+
+PostgreSQL's archive moved out of the commit after the final pass above. The first version of that
+change had three defects, which were fixed before it was merged.
+
+| | Finding | State |
+|---|---|---|
+| 14 | **One read could stall a scheduler.** A commit that read an archived prompt first applied the archive's whole backlog. After 10 s of evictions on 4 shards it took 24 s, against 1.7 s for the longest commit before the change; after 15 s on 8 shards, 116 s (`archive_backlog`, one run each) | Fixed: the read tries the log first. The longest commits take 0.12 and 0.28 s |
+| 15 | A reference to a commit outside the log was stored, and then stopped the archive permanently, also for the scheduler's later shards. The contract test for it had been weakened. No path in the scheduler was found to produce one | Fixed, and the test restored. The check uses the archive's `log_start`, so a reference just before the shard's can still pass while the archive lags |
+| 16 | No test failed without the row lock that orders two updates of the archive | Fixed |
+
+The contract now allows a dropped prompt to be read until the next maintenance, so two of its tests
+were restated. Each of four defects planted in `postgres.sql` then failed a test: no row lock, changes
+in reverse order, truncation ahead of the archive, and a read that ignores the backlog.
+
+`stored_text --small-log` found no violation in five runs with 110 faults and 44,642 calls: on SQLite
+and PostgreSQL 18 before and after the fixes, and on PostgreSQL 15 before them. Nothing limits the
+backlog, and the log is not truncated beyond it; a lasting backlog was not tested.
 
 ## Not covered
 

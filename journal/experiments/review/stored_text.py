@@ -30,7 +30,7 @@ from .local import Cluster, inject_faults
 from .patching import SMALL_LOG_PATCHES, use_patched_source
 from .recorder import AUTH_SETTINGS, Recorder
 
-TOPOLOGY = "--shards 2 --gateways 2 --schedulers 2"
+TOPOLOGY = "--gateways 2 --schedulers 2"
 WORKER_COUNT = 150
 _MARKER = re.compile(rb"<(prompt|output) (t[0-9-]+)>")
 
@@ -131,6 +131,7 @@ async def main() -> int:
     parser.add_argument("directory", type=lambda text: Path(text).resolve())
     parser.add_argument("--store", default="sqlite")
     parser.add_argument("--small-log", action="store_true")
+    parser.add_argument("--shards", type=int, default=2, help="above 8, they share log segments")
     parser.add_argument("--duration-s", type=float, default=150)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
@@ -141,10 +142,10 @@ async def main() -> int:
     arguments.idle_timeout_s = 8 if arguments.small_log else 300
     settings = f"[policy]\nidle_timeout_s = {arguments.idle_timeout_s}\n"
     async with (
-        serve_digests(4) as server_urls,
+        serve_digests(2 * arguments.shards) as server_urls,
         aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session,
     ):
-        options = [*TOPOLOGY.split(), "--store", arguments.store]
+        options = [*TOPOLOGY.split(), "--store", arguments.store, f"--shards={arguments.shards}"]
         options += [f"--server-url={url}" for url in server_urls]
         cluster = Cluster(directory, settings + AUTH_SETTINGS, *options)
         await asyncio.to_thread(cluster.start)
