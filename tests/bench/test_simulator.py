@@ -9,6 +9,7 @@ from plas.bench.simulator.fleet import simulate_fleet
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.workload import ScoringWindow, WorkloadCall, WorkloadProgram, write_workload
 from plas.cli.main import main
+from plas.engine.cost_model import compute_alone_s
 from plas.protocol.settings import Limits, PolicySettings
 from plas.scheduler.policies.registry import POLICY_NAMES
 
@@ -96,7 +97,35 @@ def test_stop_time_counts_open_waits_and_programs_that_never_started(tmp_path):
     )
     outcomes = simulate_fleet(write_chains(tmp_path / "w.jsonl", [0, 0.1, 9]), settings).outcomes
     assert [outcome.finish_s for outcome in outcomes] == [None] * 3
-    assert [outcome.max_wait_s for outcome in outcomes] == pytest.approx([0, 0.4, 0])
+    prefill_s = compute_alone_s(500, 0, 1)
+    assert [outcome.max_wait_s for outcome in outcomes] == pytest.approx([prefill_s, 0.4, 0])
+    assert outcomes[1].max_program_wait_s == pytest.approx(0.4)
+
+
+def test_stop_time_counts_the_earlier_wait_of_a_decoding_call(tmp_path):
+    policy = PolicySettings(name="fcfs", parameters={"max_num_seqs": 1})
+    settings = SimulationSettings(engine_count=1, policy=policy, scoring=ScoringWindow(stop_s=1.2))
+    outcomes = simulate_fleet(write_chains(tmp_path / "w.jsonl", [0, 0.1]), settings).outcomes
+    assert outcomes[1].max_wait_s == outcomes[1].max_program_wait_s > 0.7
+
+
+def test_program_waits_only_while_none_of_its_calls_gets_a_token(tmp_path):
+    def build_call(call_id, delay_s, output_tokens):
+        return WorkloadCall(call_id, (), None, delay_s, 100, output_tokens)
+
+    # The calls run one at a time, in the order a, b, other, c.
+    calls = [build_call("a", 0.0, 1000), build_call("b", 0.0, 1000), build_call("c", 2.0, 1000)]
+    programs = [
+        WorkloadProgram("p", "t", 0.0, (), calls),
+        WorkloadProgram("other", "t", 1.0, (), [build_call("a", 0.0, 500)]),
+    ]
+    write_workload(tmp_path / "w.jsonl", programs)
+    policy = PolicySettings(name="fcfs", parameters={"max_num_seqs": 1})
+    settings = SimulationSettings(engine_count=1, policy=policy)
+    outcome, other = outcomes = simulate_fleet(tmp_path / "w.jsonl", settings).outcomes
+    assert outcome.max_wait_s > 18
+    assert outcome.max_program_wait_s == pytest.approx(other.alone_s, abs=0.02)
+    assert build_report(outcomes, ScoringWindow()).max_program_wait_s == other.max_wait_s
 
 
 def test_simulate_command_takes_its_defaults_from_the_file(workload_path, tmp_path, capsys):

@@ -78,3 +78,20 @@ def test_deferred_old_calls_leave_room_for_contexts_between_calls():
         driver.submit(0, 9000, 100, OLD_US)
     driver.run(until_s=0.5)
     assert 60_000 < driver.engine.get_load()[2] <= 72_500
+
+
+def test_engine_counts_the_waiting_calls_that_are_promoted():
+    driver = EngineDriver(max_num_seqs=1)
+    for waited_s in (130.0, 125.0, 120.0, 0.0):
+        driver.submit(0, 1000, 1000, waited_s=waited_s, hints=(2.0, 0.0))
+    driver.run(until_s=0.5)
+    assert driver.engine.scheduler.count_promoted_waiting() == 2
+
+
+def test_calls_from_a_long_shard_queue_do_not_starve_a_promoted_call():
+    driver = EngineDriver(promotion_threshold_s=10, max_num_seqs=1)
+    for index in range(60):
+        driver.submit(index, 1000, 125, OLD_US, waited_s=1000.0 + index)
+    attempt_id = driver.submit(0.5, 1000, 10, OLD_US)
+    driver.run()
+    assert 10 < driver.results[attempt_id].max_wait_s < 15

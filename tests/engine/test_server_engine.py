@@ -17,6 +17,7 @@ from plas.protocol.engines import (
     Abort,
     Dispatch,
     EngineSpec,
+    EngineStatus,
     Finished,
     Grant,
     Progress,
@@ -122,6 +123,17 @@ def test_request_waits_for_its_grant_and_for_the_lease():
     assert not harness.open_requests
     harness.engine.resume(1.0)
     assert list(harness.open_requests) == [0]
+
+
+def test_call_from_a_long_shard_queue_follows_an_earlier_promoted_call():
+    harness = Harness()
+    harness.dispatch(0)
+    harness.dispatch(1)
+    harness.now = THRESHOLD_S + 1
+    harness.dispatch(2, waited_s=1000.0)
+    assert harness.list_reports(EngineStatus)[-1].promoted_count == 2
+    harness.complete(0, Usage(10, 1))
+    assert list(harness.open_requests) == [1]
 
 
 def test_promoted_call_preempts_after_a_quantum_and_the_output_continues():

@@ -155,6 +155,79 @@ def test_fan_out_spreads_only_if_its_branches_are_large(new_tokens, expected_ind
     assert set(map(fleet.get_engine_index, branches)) == expected_indexes
 
 
+def test_small_fan_outs_queue_once_they_overfill_their_engine():
+    fleet = Fleet("plas", 1)
+    parents = [fleet.submit_call(f"p{index}", 100) for index in range(30)]
+    for parent in parents:
+        fleet.finish_call(parent)
+    calls = [fleet.submit_call(parent.program.program_id, 900, parent) for parent in parents * 10]
+    assert sum(call in fleet.bound_engines for call in calls) == 200
+
+
+def test_queued_young_calls_wait_for_the_restore_watermark_once_their_program_is_old():
+    fleet = Fleet("plas", 0)
+    calls = [fleet.submit_call("p", 20_000) for _ in range(21)]
+    fleet.add_engine(0)
+    fleet.run_pass(1)
+    assert sum(call in fleet.bound_engines for call in calls) == 4
+
+
+def build_round_robin_fleet(parent_tokens, branch_tokens, program_count):
+    """Return a fleet without room, and a queued fan-out of 64 branches for each program."""
+    fleet = Fleet("plas", 1)
+    parents = []
+    for index in range(program_count):
+        parents.append(fleet.submit_call(f"p{index}", parent_tokens, service_us=OLD_US))
+        fleet.finish_call(parents[-1])
+        fleet.run_pass(fleet.now + 10)
+    fleet.submit_call("large", 200_000, service_us=OLD_US)
+    return fleet, [
+        [fleet.submit_call(parent.program.program_id, branch_tokens, parent) for _ in range(64)]
+        for parent in parents
+    ]
+
+
+def count_bound_calls(fleet, fan_outs):
+    return [sum(call in fleet.bound_engines for call in calls) for calls in fan_outs]
+
+
+def test_queue_beyond_the_bound_promotes_one_call_per_program_and_starves_none():
+    fleet, fan_outs = build_round_robin_fleet(1000, 60_000, 5)
+    queued_at = fleet.now
+    for wait_s, expected_count in [(119, 0), (190, 1), (1000, 1), (64 * 240, 64)]:
+        fleet.run_pass(queued_at + wait_s)
+        assert count_bound_calls(fleet, fan_outs) == [expected_count] * 5
+
+
+def test_siblings_share_a_turn_while_they_cost_less_than_their_parent():
+    fleet, fan_outs = build_round_robin_fleet(60_000, 5000, 20)
+    fleet.run_pass(fleet.now + 190)
+    # The parent's recompute takes 1.34 s, and a sibling's prefill and quantum take 0.32 s.
+    assert count_bound_calls(fleet, fan_outs) == [5] * 20
+
+
+def test_held_calls_preempt_a_full_engine_only_while_few_promoted_calls_wait_there():
+    fleet, fan_outs = build_round_robin_fleet(1000, 20_000, 10)
+    fleet.run_pass(fleet.now + 120)
+    assert sum(count_bound_calls(fleet, fan_outs)) == 1
+    for promoted_count, expected_count in [(1, 1), (0, 2)]:
+        status = EngineStatus(0, 0, 1, 1, promoted_count=promoted_count)
+        fleet.policy.update_engine(fleet.engines[0], status, fleet.now)
+        fleet.run_pass(fleet.now + 1)
+        assert sum(count_bound_calls(fleet, fan_outs)) == expected_count
+
+
+def test_lost_attempt_does_not_count_as_a_turn():
+    fleet, fan_outs = build_round_robin_fleet(1000, 60_000, 5)
+    fleet.run_pass(fleet.now + 190)
+    lost = fan_outs[0][0]
+    fleet.policy.release_call(lost, fleet.bound_engines.pop(lost), None, fleet.now)
+    fleet.policy.enqueue_call(lost, fleet.now)
+    assert lost not in fleet.bound_engines
+    fleet.run_pass(fleet.now + 1)
+    assert count_bound_calls(fleet, fan_outs) == [1] * 5
+
+
 def test_evicted_context_no_longer_attracts_its_program():
     fleet = Fleet("plas", 2)
     parent = fleet.submit_call("p", 20_000)

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 import msgspec
 import numpy as np
 
-from plas.bench.files import open_output_file
+from plas.bench.files import write_json_output
 from plas.bench.outcomes import ProgramOutcome
 from plas.bench.workload import ScoringWindow
 
@@ -68,6 +68,7 @@ class Report(msgspec.Struct):
     max_wait_s: float
     prefill_over_minimum: float
     intervals: list[ArrivalInterval]
+    max_program_wait_s: float | None = None
 
 
 def compute_percentiles(values: Sequence[float]) -> Percentiles:
@@ -153,11 +154,10 @@ def build_report(outcomes: Sequence[ProgramOutcome], scoring: ScoringWindow) -> 
         max_wait_s=max((outcome.max_wait_s for outcome in scored), default=0.0),
         prefill_over_minimum=sum(o.prefill_tokens for o in scored) / max(minimum_prefill_tokens, 1),
         intervals=intervals,
+        max_program_wait_s=max(filter(None, (o.max_program_wait_s for o in scored)), default=None),
     )
 
 
 def write_report(path: Path, report: Report, details: dict[str, Any]) -> None:
     """Write the file of `--report`: the report's fields, and those of `details` beside them."""
-    document = msgspec.json.encode(msgspec.structs.asdict(report) | details)
-    with open_output_file(path) as file:
-        file.write(msgspec.json.format(document) + b"\n")
+    write_json_output(path, msgspec.structs.asdict(report) | details)

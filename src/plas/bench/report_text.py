@@ -64,6 +64,7 @@ def format_report(report: Report) -> str:
         ("Programs refused at least once", f"{report.refused_share:.2%}"),
         ("Calls promoted", f"{report.promoted_call_share:.2%}"),
         ("Longest wait of a runnable call, s", format_number(report.max_wait_s)),
+        ("Longest wait of a runnable program, s", format_number(report.max_program_wait_s)),
         ("Prefill tokens over the minimum", f"{report.prefill_over_minimum:.2f}x"),
     ]
     return format_table(rows)

@@ -1,7 +1,7 @@
 """Continuous batching: which sequences hold cache, and what the next steps compute."""
 
 import math
-from bisect import insort
+from bisect import bisect_left, insort
 from collections.abc import Callable
 from operator import attrgetter
 
@@ -43,6 +43,8 @@ class BatchScheduler:
         """Counts a shared prefix once per sequence."""
         self.next_promotion_at = math.inf
         self.evicted_owners: list[Owner] = []
+        self.on_wait_end: Callable[[Sequence, float], None] | None = None
+        """Observes each sequence that starts or resumes its output."""
         self._grant_margin_ps = grant_margin_ps
         self._request_grant = request_grant
 
@@ -65,6 +67,9 @@ class BatchScheduler:
             if sequence in queue:
                 queue.remove(sequence)
                 insort(queue, sequence, key=_get_rank)
+
+    def count_promoted_waiting(self) -> int:
+        return bisect_left(self.waiting, (0,), key=_get_rank)
 
     def plan_steps(self, now: float) -> int:
         """Fill the batch. Return for how many steps it stays the same, or 0 if it is empty."""
@@ -108,9 +113,7 @@ class BatchScheduler:
         sequence.output_tokens += 1
         sequence.held_output_tokens += 1
         self.held_output_tokens += 1
-        if now - sequence.wait_started_at > sequence.max_wait_s:
-            sequence.max_wait_s = now - sequence.wait_started_at
-        sequence.wait_started_at = now
+        self._end_wait(sequence, now)
 
     def continue_sequence(self, sequence: Sequence, now: float) -> None:
         """Put a running sequence that is neither prefilling nor decoding to work."""
@@ -147,8 +150,8 @@ class BatchScheduler:
                 if not granted_steps:
                     return
             step_count = min(step_count, granted_steps)
-        if now - sequence.wait_started_at > sequence.max_wait_s:
-            sequence.max_wait_s = now - sequence.wait_started_at
+        if now > sequence.wait_started_at:
+            self._end_wait(sequence, now)
         self.batch.add_decoder(sequence, step_count)
 
     def _start_waiting(self, now: float) -> None:
@@ -273,6 +276,13 @@ class BatchScheduler:
         sequence.promotion_at = promotion_at = self.policy.get_promotion_time(sequence, now)
         if promotion_at < self.next_promotion_at:
             self.next_promotion_at = promotion_at
+
+    def _end_wait(self, sequence: Sequence, now: float) -> None:
+        if now - sequence.wait_started_at > sequence.max_wait_s:
+            sequence.max_wait_s = now - sequence.wait_started_at
+        if self.on_wait_end is not None:
+            self.on_wait_end(sequence, now)
+        sequence.wait_started_at = now
 
     def _promote_overdue(self, now: float) -> None:
         self.next_promotion_at = math.inf

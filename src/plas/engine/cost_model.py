@@ -65,15 +65,11 @@ def compute_service_s(prompt_tokens: int, cached_tokens: int, output_tokens: int
     return service_ps / PS_PER_S
 
 
-def compute_overhead_s(new_tokens: int, output_tokens: int) -> float:
-    """Return the fixed cost of the steps of a call that is alone on an engine of speed 1."""
+def compute_alone_s(prompt_tokens: int, cached_tokens: int, output_tokens: int) -> float:
+    """Return the duration of a call that is alone on an engine of speed 1."""
+    new_tokens = prompt_tokens - cached_tokens
     step_count = -(-new_tokens // MAX_STEP_TOKENS) if new_tokens > MAX_STEP_TOKENS else 1
     if output_tokens > 1:
         step_count += output_tokens - 1
-    return step_count * STEP_OVERHEAD_S
-
-
-def compute_alone_s(prompt_tokens: int, cached_tokens: int, output_tokens: int) -> float:
-    """Return the duration of a call that is alone on an engine of speed 1."""
     service_s = compute_service_s(prompt_tokens, cached_tokens, output_tokens)
-    return compute_overhead_s(prompt_tokens - cached_tokens, output_tokens) + service_s
+    return step_count * STEP_OVERHEAD_S + service_s

@@ -39,7 +39,7 @@ class Sequence(msgspec.Struct, gc=False, eq=False):
     is_streaming: bool
 
     rank: tuple[float, float] = (0.0, 0.0)
-    """Set by the policy. A lower rank runs first, and preempts a higher one."""
+    """Set by the policy. A lower rank runs first and preempts. A negative one is promoted."""
     level: int = 0
     review_service_ps: float = math.inf
     """The policy reviews the sequence once `service_ps` reaches this."""

@@ -8,6 +8,7 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from plas.bench.outcomes import ProgramOutcome, create_outcome
+from plas.bench.simulator.program_waits import ProgramWaits
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.timeline import Sample
 from plas.bench.workload import WorkloadCall, WorkloadError, WorkloadProgram
@@ -41,6 +42,7 @@ class SimulatedClients:
         send_request: Callable[[int, ProgramRequest, float], None],
     ) -> None:
         self.outcomes: list[ProgramOutcome] = []
+        self.program_waits = ProgramWaits()
         self.sample = Sample()
         """The driver replaces this at the end of each interval."""
         self.next_event_at = 0.0
@@ -84,6 +86,7 @@ class SimulatedClients:
         outcome.record_call(
             call.new_tokens, result.prefill_tokens, timing.max_wait_s, timing.was_promoted
         )
+        self.program_waits.remove_call(outcome, call.call_id, now)
         sample.completed_call_count += 1
         sample.useful_service_s += compute_service_s(
             prompt_tokens, prompt_tokens - call.new_tokens, call.output_tokens
@@ -106,6 +109,7 @@ class SimulatedClients:
         run, call = self._submitted.pop(error.request_id)
         if error.code != "program_rejected":
             raise _build_call_error(run, call, error.message)
+        self.program_waits.remove_call(run.outcome, call.call_id, now)
         run.outcome.refusal_count += 1
         self.sample.refusal_count += 1
         if self._settings.drops_refused:
@@ -183,6 +187,7 @@ class SimulatedClients:
             call.depends_on,
         )
         self._submitted[request_id] = (run, call)
+        self.program_waits.add_call(run.outcome, now)
         self._send_request(CLIENT_PEER, request, now)
 
 

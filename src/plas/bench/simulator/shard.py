@@ -41,6 +41,8 @@ class ShardSimulation:
         self._needs_commit = False
         self.shard = Shard(index, settings.policy, settings.limits, TIME_SCALE, 0.0)
         self.group = EngineGroup(index, "host", 1, TIME_SCALE, self._receive_from_host)
+        programs = iterate_shard_programs(source, index, settings.shard_count)
+        self._clients = SimulatedClients(programs, settings, self.shard.handle_request)
         speeds = settings.engine_speeds or (1.0,)
         cache_tokens = ENGINE_PRESETS[settings.engine_preset]
         for position, engine in enumerate(
@@ -48,9 +50,9 @@ class ShardSimulation:
         ):
             speed = speeds[position % len(speeds)]
             spec = EngineSpec(engine, f"engine-{engine}", cache_tokens, speed)
-            self.group.add_engine(SimulatedEngine(spec, settings.policy, random.Random(engine)), 0)
-        programs = iterate_shard_programs(source, index, settings.shard_count)
-        self._clients = SimulatedClients(programs, settings, self.shard.handle_request)
+            simulated = SimulatedEngine(spec, settings.policy, random.Random(engine))
+            simulated.scheduler.on_wait_end = self._clients.program_waits.end_wait
+            self.group.add_engine(simulated, 0)
 
     def run(self, on_sample: Callable[[Sample], object] = lambda sample: None) -> SimulationResult:
         started_cpu_s = time.process_time()
@@ -135,6 +137,7 @@ class ShardSimulation:
         self.group.flush(self._now)
         self._exchange_messages()
         self._clients.end_run(self._get_wait_s)
+        self._clients.program_waits.end_run(self._now)
         self.shard.close()
 
     def _get_wait_s(self, tenant: str, program_id: str, call_id: str) -> float:

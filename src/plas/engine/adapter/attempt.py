@@ -58,7 +58,7 @@ class Attempt:
         self.queue_s = 0.0
         self._cached_tokens = 0
         self._prompt_tokens: int | None = None
-        self._arrived_at = self._queued_at = now
+        self.arrived_at = self._queued_at = now
         self._max_wait_s = dispatch.waited_s
         self._reported_length = len(self.text)
 
@@ -149,7 +149,7 @@ class Attempt:
             build_output_segment(text, tool_calls),
             "tool_calls" if tool_calls and reason == "stop" else reason,
             self._cached_tokens,
-            now - self._arrived_at,
+            now - self.arrived_at,
             self.queue_s,
             max(self._max_wait_s, now - self.progressed_at),
             self.was_promoted,

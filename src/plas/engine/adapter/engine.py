@@ -143,7 +143,7 @@ class ServerEngine:
             if not self._is_promoted(attempt, now):
                 promotion_at = attempt.progressed_at + self._promotion_threshold_s
                 self.next_event_at = min(self.next_event_at, promotion_at)
-        self._report_status()
+        self._report_status(now)
 
     def report_progress(self, now: float, min_interval_s: float, streaming_only: bool) -> None:
         self.reports += [
@@ -156,7 +156,7 @@ class ServerEngine:
 
     def snapshot_attempts(self, now: float) -> list[Progress]:
         self._status = None  # A new owner has not seen it.
-        self._report_status()
+        self._report_status(now)
         return [
             attempt.build_progress(now, has_whole_text=True) for attempt in self._list_attempts()
         ]
@@ -182,7 +182,8 @@ class ServerEngine:
     def _get_order(self, attempt: Attempt, now: float) -> tuple[int, float]:
         """Rank 0 is promoted. Each further rank holds twice the service of the one before."""
         if self._is_promoted(attempt, now):
-            return 0, attempt.progressed_at
+            # A wait in the shard's queue beyond the threshold must not starve earlier arrivals.
+            return 0, max(attempt.progressed_at, attempt.arrived_at - self._promotion_threshold_s)
         service_ms = (attempt.attained_service_us + attempt.service_us) // 1000
         return 1 + service_ms.bit_length(), attempt.progressed_at
 
@@ -241,11 +242,12 @@ class ServerEngine:
         self._running.pop(attempt_id, None)
         self.reports.append(attempt.build_finished(outcome, reason, now))
 
-    def _report_status(self) -> None:
+    def _report_status(self, now: float) -> None:
         used_cache_tokens = sum(item.dispatch.prompt_tokens for item in self._running.values())
         status = EngineStatus(
             self.spec.engine, used_cache_tokens, len(self._running), len(self._waiting)
         )
+        status.promoted_count = sum(self._is_promoted(item, now) for item in self._waiting.values())
         if status != self._status:
             self._status = status
             self.reports.append(status)

@@ -123,7 +123,9 @@ class PlasEnginePolicy(FcfsPolicy):
 
     def promote_sequence(self, sequence: Sequence, now: float) -> None:
         sequence.level = PROMOTED_LEVEL
-        sequence.rank = (PROMOTED_LEVEL, sequence.wait_started_at)
+        # Otherwise calls that arrive from a long queue in the shard would starve the earlier ones.
+        started_at = max(sequence.wait_started_at, sequence.arrived_at - self._overdue_wait_s)
+        sequence.rank = (PROMOTED_LEVEL, started_at)
         sequence.review_output_tokens = sequence.output_tokens + PROMOTION_QUANTUM_TOKENS
 
     def get_eviction_key(self, sequence: Sequence, is_final: bool, now: float) -> float:

@@ -47,6 +47,7 @@ class QueueLoad:
         self._admitted_us = 0
         self._recent_program_count = 0.0
         """Admissions, decayed over the drain time."""
+        self._recent_follow_up_count = 0.0
         self._growth_us = 0.0
         """A high average of the prefill that a program asks for at once after its first call."""
 
@@ -60,7 +61,10 @@ class QueueLoad:
         # Over the k calls of a fan-out, this factor averages k.
         growth_us = (2 * scheduled_count - 1) * prefill_us
         window_calls = GROWTH_RISE_CALLS if growth_us > self._growth_us else GROWTH_DECAY_CALLS
-        self._growth_us += (growth_us - self._growth_us) / (window_calls * (engine_count or 1))
+        # With few recent calls, most of the window would be the initial or an outdated value.
+        self._recent_follow_up_count += 1
+        call_count = min(window_calls * (engine_count or 1), self._recent_follow_up_count)
+        self._growth_us += (growth_us - self._growth_us) / call_count
 
     def compute_with_admissions(self, total_speed: float) -> float:
         """Return `projected` plus the programs that it does not include yet."""
@@ -77,7 +81,9 @@ class QueueLoad:
         if total_speed:
             self._admitted_us = 0
             current = self._queue_weight * cost_us / 1e6 / self._drain_time_s / total_speed
-        self._recent_program_count *= math.exp(-elapsed_s / self._drain_time_s)
+        decay = math.exp(-elapsed_s / self._drain_time_s)
+        self._recent_program_count *= decay
+        self._recent_follow_up_count *= decay
         self._averages = recent, earlier = [
             current + (average - current) * math.exp(-elapsed_s / window_s)
             for average, window_s in zip(self._averages, TREND_WINDOWS_S, strict=True)

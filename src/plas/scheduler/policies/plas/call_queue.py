@@ -1,6 +1,7 @@
 """The shard's queue of calls that are not bound to an engine yet."""
 
 import heapq
+from collections.abc import Iterator
 
 from plas.scheduler.state import OpenCall
 
@@ -8,7 +9,10 @@ _Heap = list[tuple[float, int, OpenCall]]
 
 
 class CallQueue:
-    """Young and old calls each have their own order, and all are also ordered by their wait."""
+    """Young and old calls each have their own order, and two further orders span all calls.
+
+    One is by the call's wait, and one by its program's.
+    """
 
     def __init__(self) -> None:
         self.cost_us = 0
@@ -18,25 +22,58 @@ class CallQueue:
         self._young: _Heap = []
         self._old: _Heap = []
         self._by_wait: _Heap = []
+        self._by_program_wait: _Heap = []
 
     def __len__(self) -> int:
         return len(self._entries)
+
+    def __contains__(self, call: OpenCall) -> bool:
+        return call in self._entries
+
+    def __iter__(self) -> Iterator[OpenCall]:
+        """Iterate in order of arrival."""
+        return iter(self._entries)
+
+    def __reversed__(self) -> Iterator[OpenCall]:
+        return reversed(self._entries)
 
     def add_call(self, call: OpenCall, is_young: bool, key: float, cost_us: int) -> None:
         self._last_entry_id = entry_id = self._last_entry_id + 1
         self._entries[call] = (entry_id, cost_us)
         self.cost_us += cost_us
         self._push(self._young if is_young else self._old, (key, entry_id, call))
-        self._push(self._by_wait, (call.wait_started_at, entry_id, call))
+        item = (call.wait_started_at, entry_id, call)
+        self._push(self._by_wait, item)
+        self._push(self._by_program_wait, item)
 
     def remove_call(self, call: OpenCall) -> None:
         self.cost_us -= self._entries.pop(call)[1]
+
+    def move_to_old(self, call: OpenCall) -> None:
+        cost_us = self._entries[call][1]
+        self.remove_call(call)
+        self.add_call(call, False, call.wait_started_at, cost_us)
 
     def get_first(self, is_young: bool) -> OpenCall | None:
         return self._peek(self._young if is_young else self._old)
 
     def get_longest_waiting(self) -> OpenCall | None:
         return self._peek(self._by_wait)
+
+    def get_overdue(self, threshold_s: float, now: float) -> OpenCall | None:
+        """Return the longest waiting call if it has waited for `threshold_s`."""
+        call = self.get_longest_waiting()
+        return call if call is not None and now - call.wait_started_at >= threshold_s else None
+
+    def find_least_recently_served(self) -> tuple[OpenCall, float] | None:
+        """Return a call of the program that has waited longest, and the start of that wait."""
+        heap = self._by_program_wait
+        while (call := self._peek(heap)) is not None:
+            started_at, entry_id, _ = heap[0]
+            if (served_at := call.program.policy_state.served_at) <= started_at:
+                return call, started_at
+            heapq.heapreplace(heap, (served_at, entry_id, call))
+        return None
 
     def _is_current(self, item: tuple[float, int, OpenCall]) -> bool:
         entry = self._entries.get(item[2])

@@ -1,5 +1,6 @@
 """Where a program's contexts are cached, and which of them count as load."""
 
+import math
 from collections import OrderedDict
 
 import msgspec
@@ -22,6 +23,8 @@ class ProgramContexts(msgspec.Struct, gc=False, eq=False):
     branch_loads: dict[str, EngineLoad] = {}
     """The engine of the last call of each recent branch, by call ID."""
     bound_count: int = 0
+    served_at: float = -math.inf
+    """Its latest turn in the queue, or the end of its latest attempt if that had output."""
     abandoned_call_id: str = ""
     """The latest call whose context the program has abandoned."""
 

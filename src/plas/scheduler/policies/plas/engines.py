@@ -36,6 +36,8 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
     unshared_ratio: float = 1.0
     urgency: float = 0.0
     """The sum of `compute_urgency` over its young calls."""
+    promoted_count: int = 0
+    """Promoted calls that wait in the engine, or have been sent since its last status."""
 
     def add_contexts(self, count: int, tokens: int, is_young: bool) -> None:
         """Negative values remove contexts."""
@@ -49,6 +51,13 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
 
     def apply_status(self, status: EngineStatus) -> None:
         self.unshared_ratio += STATUS_SMOOTHING * (status.unshared_ratio - self.unshared_ratio)
+        self.promoted_count = status.promoted_count
+
+    def compute_mean_prefill_us(self) -> int:
+        return compute_prefill_us(0, self.context_tokens // (self.context_count or 1))
+
+    def get_promoted_occupancy(self) -> float:
+        return self.get_occupancy() * self.promoted_count / (self.context_count or 1)
 
     def get_occupancy(self, young_only: bool = False) -> float:
         """Return the used share of the cache or of the batch, whichever is greater."""
@@ -104,7 +113,7 @@ class EnginePool:
             if load.context_count:
                 total += (occupancy := load.get_occupancy())
                 if occupancy > 1:
-                    call_us = compute_prefill_us(0, load.context_tokens // load.context_count)
+                    call_us = load.compute_mean_prefill_us()
                     overflow_us += load.context_count * (1 - 1 / occupancy) * call_us
         return total / max(len(self.loads), 1), overflow_us
 

@@ -6,6 +6,8 @@ from plas.scheduler.policies.plas.parameters import PlasParameters
 from plas.scheduler.policies.plas.prefix_index import PrefixIndex
 from plas.scheduler.state import OpenCall
 
+MAX_OCCUPANCY = 2.0
+"""Above this, calls wait in the shard's queue, where admission and the round robin see them."""
 SMALL_FAN_OUT_SHARE = 0.1
 """A fan-out stays on one engine while its new tokens take at most this share of the cache."""
 URGENCY_OCCUPANCY = 0.2
@@ -31,7 +33,11 @@ def follows_siblings(call: OpenCall, load: EngineLoad) -> bool:
     """Return whether siblings pin its context on `load`, so that pausing it would free little."""
     sibling_count: int = call.program.policy_state.bound_count
     new_tokens = sibling_count * (call.prompt_tokens - call.parent_tokens)
-    return sibling_count > 0 and new_tokens <= SMALL_FAN_OUT_SHARE * load.handle.spec.cache_tokens
+    return (
+        sibling_count > 0
+        and new_tokens <= SMALL_FAN_OUT_SHARE * load.handle.spec.cache_tokens
+        and load.get_occupancy() < MAX_OCCUPANCY
+    )
 
 
 class Placement:
@@ -74,8 +80,10 @@ class Placement:
         From there it moves to another engine if one has room first.
         """
         parameters = self._parameters
+        if (occupancy := load.get_occupancy(is_young)) >= MAX_OCCUPANCY:
+            return True
         own_share = call.prompt_tokens / load.handle.spec.cache_tokens
-        excess = load.get_occupancy(is_young) + own_share - parameters.pause_watermark
+        excess = occupancy + own_share - parameters.pause_watermark
         # A paused context is recomputed at each promotion, so the small ones are paused first.
         is_small = excess * mean_prompt_tokens > parameters.pause_range * call.prompt_tokens
         return is_small and not follows_siblings(call, load)

@@ -14,12 +14,13 @@ from plas.protocol.engines import EngineStatus, Finished, ReleaseContext
 from plas.protocol.settings import Limits, PolicySettings
 from plas.scheduler.policies.interface import Dispatcher
 from plas.scheduler.policies.plas.admission import QueueLoad, TenantDemand
-from plas.scheduler.policies.plas.bounds import compute_worst_case_bound_s
+from plas.scheduler.policies.plas.bounds import compute_max_queue_wait_s, compute_worst_case_bound_s
 from plas.scheduler.policies.plas.call_queue import CallQueue
 from plas.scheduler.policies.plas.contexts import ContextTracker
 from plas.scheduler.policies.plas.engines import EngineLoad, EnginePool, get_step_s
 from plas.scheduler.policies.plas.parameters import PlasParameters
 from plas.scheduler.policies.plas.placement import Placement, follows_siblings
+from plas.scheduler.policies.plas.round_robin import RoundRobin
 from plas.scheduler.policies.plas.slack import compute_slack_s, compute_urgency
 from plas.scheduler.policies.plas.slowdown_target import SlowdownTarget
 from plas.scheduler.state import EngineHandle, OpenCall, Program
@@ -46,6 +47,7 @@ class PlasPolicy:
         self._contexts = ContextTracker(self._pool, parameters.idle_grace_s)
         self._queue = CallQueue()
         self._placement = Placement(parameters, self._pool)
+        self._round_robin = RoundRobin(settings, self._queue, self._pool, self._contexts)
         self._demand = TenantDemand()
         # The averages start from a typical coding agent's call.
         self._mean_prompt_tokens = 20_000.0
@@ -126,6 +128,7 @@ class PlasPolicy:
             return
         was_young = call.policy_state.is_young
         self._contexts.release_call(call, now)
+        call.program.policy_state.served_at = now if report and report.decode_tokens else -math.inf
         if report is not None:
             self._target.add_service(report.service_us, was_young, now - call.program.admitted_at)
             self._demand.add_service(call.program.tenant, report.service_us)
@@ -138,9 +141,7 @@ class PlasPolicy:
         self._contexts.expire_idle(now)
         self._demand.advance(now)
         if self._queue and self._pool.loads:
-            self._promote_overdue(now)
-            self._restore_queued(True, now)
-            self._restore_queued(False, now)
+            self._serve_queue(now)
         if self._queue or now >= self._next_measure_at:
             self._measure_load(now)
 
@@ -149,8 +150,8 @@ class PlasPolicy:
         program_count = max(self._get_program_limit(), len(self._contexts.programs))
         return compute_worst_case_bound_s(
             self._settings,
-            program_count * self._limits.concurrent_calls_per_program,
-            self._limits.context_tokens,
+            self._limits,
+            program_count,
             min((load.handle.spec.speed for load in self._pool.loads), default=1.0),
         )
 
@@ -209,16 +210,28 @@ class PlasPolicy:
         key = call.program.admitted_at if is_young else call.wait_started_at
         self._queue.add_call(call, is_young, key, cost_us)
 
-    def _promote_overdue(self, now: float) -> None:
+    def _serve_queue(self, now: float) -> None:
+        if self._round_robin.is_needed(now):
+            self._promote_overdue(compute_max_queue_wait_s(self._settings, self._limits), now)
+            for call, load in self._round_robin.iterate_bindings(now):
+                self._bind_queued(call, load, now)
+        else:
+            self._promote_overdue(self._settings.promotion_threshold_s, now)
+        self._restore_queued(True, now)
+        self._restore_queued(False, now)
+
+    def _promote_overdue(self, threshold_s: float, now: float) -> None:
         """The engine sees from `Dispatch.waited_s` that the call is promoted."""
-        while (call := self._queue.get_longest_waiting()) is not None:
-            if now - call.wait_started_at < self._settings.promotion_threshold_s:
-                return
+        while (call := self._queue.get_overdue(threshold_s, now)) is not None:
             load = self._placement.choose_for_promotion(self._contexts.find_cached_engine(call))
             self._bind_queued(call, load, now)
 
     def _restore_queued(self, is_young: bool, now: float) -> None:
         while (call := self._queue.get_first(is_young)) is not None:
+            if is_young and not self._is_young(call.program):
+                # It would not count towards `young_watermark`, so any number of them would bind.
+                self._queue.move_to_old(call)
+                continue
             if (load := self._placement.find_room(call, is_young)) is None:
                 return
             cached = self._contexts.find_cached_engine(call)
@@ -245,6 +258,8 @@ class PlasPolicy:
 
     def _bind_queued(self, call: OpenCall, load: EngineLoad, now: float) -> None:
         self._queue.remove_call(call)
+        call.program.policy_state.served_at = now
+        load.promoted_count += now - call.wait_started_at >= self._settings.promotion_threshold_s
         cached = self._contexts.find_cached_engine(call)
         self._bind(call, load, cached, self._is_young(call.program), now)
 
