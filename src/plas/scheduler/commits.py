@@ -6,7 +6,7 @@ import msgspec
 
 from plas.protocol.calls import AnyReply, Call
 from plas.protocol.engines import HostCommand
-from plas.scheduler.records import CallRecord, CallSummary
+from plas.scheduler.records import PACKED_LOCATION, CallRecord, CallSummary
 from plas.scheduler.state import Program
 from plas.store.interface import MAX_READ_BYTES, Read, ReadResult
 
@@ -73,6 +73,7 @@ class CommitQueue:
         """Set `record.prompt_location` to where the commit stores `content`."""
         transaction = self.transaction
         record.prompt_location = (transaction.number, transaction.prompt_bytes, len(content))
+        program.logged_prompts += PACKED_LOCATION.pack(*record.prompt_location)
         transaction.prompts.append(content)
         transaction.prompt_bytes += len(content)
         transaction.programs[program.key] = program

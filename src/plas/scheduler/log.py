@@ -6,7 +6,6 @@ stored row. A program gets a row when it becomes dormant or is deleted.
 
 import math
 from collections.abc import Iterable
-from operator import attrgetter
 from typing import Generic, TypeVar
 
 import msgspec
@@ -14,7 +13,7 @@ import msgspec
 from plas.scheduler.commits import Transaction, encode_record
 from plas.scheduler.compaction import Compaction, CompactionStart, LogLimits
 from plas.scheduler.history import iterate_newest_first
-from plas.scheduler.records import CallRecord, CallSummary, ProgramRecord, ProgramSnapshot
+from plas.scheduler.records import PACKED_LOCATION, ProgramRecord, ProgramSnapshot
 from plas.scheduler.state import Program
 from plas.store.interface import Acquisition, Batch, ProgramStatus, PromptReference
 
@@ -167,18 +166,15 @@ class LogWriter:
 
         If that size reaches `max_bytes`, some may remain.
         """
-        start_number, archived_bytes = self._compaction.log_start, 0
-        if start_number >= end_number or program.archived_call_count == program.call_count:
-            return 0
-        calls: list[CallRecord | CallSummary] = list(iterate_newest_first(program))
-        calls += [call.record for call in program.open_calls.values()]
-        for call in sorted(calls, key=attrgetter("index"))[program.archived_call_count :]:
-            number, offset, length = call.prompt_location
-            if number >= end_number or archived_bytes >= max_bytes:
+        locations, archived_bytes = program.logged_prompts, 0
+        while locations and archived_bytes < max_bytes:
+            number, offset, length = PACKED_LOCATION.unpack_from(locations)
+            if number >= end_number:
                 break
-            program.archived_call_count = call.index
-            if number >= start_number:
-                self._archived_prompts.append((program.key, call.index, number, offset, length))
+            del locations[: PACKED_LOCATION.size]
+            if number >= self._compaction.log_start:
+                index = program.call_count - len(locations) // PACKED_LOCATION.size
+                self._archived_prompts.append((program.key, index, number, offset, length))
                 archived_bytes += PROMPT_OVERHEAD_BYTES + length
         return archived_bytes
 

@@ -9,7 +9,7 @@ from plas.protocol.routing import split_program_key
 from plas.scheduler.commits import CommitQueue
 from plas.scheduler.history import decode_summary
 from plas.scheduler.policies.interface import Policy
-from plas.scheduler.records import ProgramSnapshot
+from plas.scheduler.records import PACKED_LOCATION, ProgramSnapshot
 from plas.scheduler.state import Program
 from plas.scheduler.waiters import Waiters
 from plas.store.interface import ProgramStatus, StoredProgram
@@ -28,7 +28,9 @@ def restore_dormant_program(stored: StoredProgram, now: float) -> Program:
 
 def restore_program(key: str, snapshot: ProgramSnapshot, now: float) -> Program:
     """Return the program without its open calls and attempts."""
-    record = snapshot.record
+    record, summaries = snapshot.record, list(map(decode_summary, snapshot.summaries))
+    locations = [(summary.index, summary.prompt_location) for summary in summaries]
+    locations += [(call.index, call.prompt_location) for call in record.calls]
     return Program(
         key,
         *split_program_key(key),
@@ -42,8 +44,11 @@ def restore_program(key: str, snapshot: ProgramSnapshot, now: float) -> Program:
         record.delay_s,
         record.last_engine,
         record.is_finished,
-        history={decode_summary(summary).call_id: summary for summary in snapshot.summaries},
+        history=dict(zip((call.call_id for call in summaries), snapshot.summaries, strict=True)),
         history_bytes=sum(map(len, snapshot.summaries)),
+        logged_prompts=bytearray().join(
+            PACKED_LOCATION.pack(*location) for _, location in sorted(locations)
+        ),
     )
 
 

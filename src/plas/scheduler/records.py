@@ -3,6 +3,8 @@
 They are part of the schema version: a new field goes last and has a default.
 """
 
+import struct
+
 import msgspec
 
 from plas.protocol.calls import CallStatus
@@ -10,6 +12,7 @@ from plas.protocol.engines import Sampling
 
 PromptLocation = tuple[int, int, int]
 """The commit that logged a call's text, and the offset and length in that commit's prompts."""
+PACKED_LOCATION = struct.Struct("<QII")
 
 
 class CallRecord(msgspec.Struct, array_like=True, gc=False):

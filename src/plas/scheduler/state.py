@@ -66,8 +66,8 @@ class Program(msgspec.Struct, gc=False, eq=False):
     history: dict[str, bytes] = {}
     """The encoded `CallSummary` of each final call, in sequence order."""
     history_bytes: int = 0
-    archived_call_count: int = 0
-    """The prompts of this many calls are known to be archived."""
+    logged_prompts: bytearray = bytearray()
+    """The `PACKED_LOCATION` of each of its last calls. Earlier calls' prompts are archived."""
     last_completed: CompletedCall | None = None
     scheduled_count: int = 0
     """Calls that the policy has queued or bound."""
