@@ -104,12 +104,24 @@ async def test_reads_of_large_programs_end_at_the_byte_limit(store: Store) -> No
     assert [len(read.programs) for read in outcome.reads] == [2]
 
 
+async def maintain_log(store: Store, shard: int) -> None:
+    """Do the work that PostgreSQL defers, and that SQLite does in each commit."""
+    if isinstance(store, PostgresStore):
+        async with store._pool.use_connection() as connection:
+            await connection.execute("CALL update_archive($1)", shard)
+            await connection.execute("CALL trim_log($1, 0, 0)", shard)
+
+
 async def test_only_archived_prompts_outlive_the_log(store: Store) -> None:
     references = [("archived", 1, 1, 0, 2), ("dropped", 1, 1, 2, 2), ("logged", 1, 1, 4, 2)]
-    reads = [ReadPrompts(references)]
     await store.commit([build_batch(1, prompts=b"aabbcc", archived_prompts=references[:1])])
+    await maintain_log(store, 0)
     await store.commit([build_batch(2, log_start=2, archived_prompts=references[:2])])
-    batch = build_batch(3, log_start=2, dropped_prompts=["dropped"], reads=reads)
+    batch = build_batch(3, log_start=2, reads=[ReadPrompts(references[:2])])
+    assert (await store.commit([batch]))[0].reads == [ReadResult(values=[b"aa", b"bb"])]
+    await store.commit([build_batch(4, log_start=2, dropped_prompts=["dropped"])])
+    await maintain_log(store, 0)
+    batch = build_batch(5, log_start=2, reads=[ReadPrompts(references)])
     assert (await store.commit([batch]))[0].reads == [ReadResult(values=[b"aa"])]
 
 
@@ -223,7 +235,7 @@ def draw_batch(rng: random.Random, row: ShardRow, serial: int) -> Batch:
     number = row.commit_number + rng.choice([0, 1, 1, 1, 1, 2])
     references = [(key, index, number, index * 9, 9) for key in keys for index in range(3)]
     old_references = [
-        (key, rng.randrange(3), number - rng.randrange(8), 64_000, 4000) for key in keys
+        (key, rng.randrange(3), max(1, number - rng.randrange(5)), 64_000, 4000) for key in keys
     ]
     result_ids = [serial - rng.randrange(20) for _ in range(4)]
     return build_batch(
@@ -243,6 +255,14 @@ def draw_batch(rng: random.Random, row: ShardRow, serial: int) -> Batch:
     )
 
 
+async def compare_archives(store: Store, model: SqliteDatabase, row: ShardRow) -> None:
+    await maintain_log(store, row.shard)
+    # No commit has the number 0, so these come from the archive.
+    references = [(f"{row.shard}-{key}", index, 0, 0, 9) for key in range(6) for index in range(3)]
+    batch = build_batch(row.commit_number, row.shard, row.epoch, reads=[ReadPrompts(references)])
+    assert await store.commit([batch]) == model.commit([batch])
+
+
 @pytest.mark.parametrize("seed", range(2))
 async def test_random_operations_match_the_in_memory_database(store: Store, seed: int) -> None:
     rng, scheduler = random.Random(seed), SchedulerRow("s", 1, "h:1", False)
@@ -259,3 +279,7 @@ async def test_random_operations_match_the_in_memory_database(store: Store, seed
             else:
                 batches = [draw_batch(rng, row, serial) for row in rows]
                 assert await store.commit(batches) == model.commit(batches)
+            if serial % 10 == 9:
+                for row in model.send_heartbeat(scheduler).shards[:3]:
+                    await compare_archives(store, model, row)
+                await store.send_heartbeat(scheduler)

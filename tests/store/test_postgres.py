@@ -14,6 +14,7 @@ from plas.store.interface import (
     CommitStatus,
     Layout,
     ProgramStatus,
+    ReadPrompts,
     ReadResults,
     StoreRefusedError,
     StoreUnavailableError,
@@ -122,6 +123,7 @@ async def test_log_reuses_segments_and_skips_a_locked_one(
 ) -> None:
     async def trim_log() -> list[int]:
         async with store._pool.use_connection() as connection:
+            await connection.execute("CALL update_archive(0)")
             await connection.execute("CALL trim_log(0, 0, 0)")
         return [row[0] for row in postgres.execute("SELECT number FROM plas_cell_0.log ORDER BY 1")]
 
@@ -143,8 +145,46 @@ async def test_segment_stays_while_another_shard_of_its_group_needs_it(
     async with store._pool.use_connection() as connection:
         await connection.execute("CALL trim_log(0, 0, 0)")
         await store.commit([build_batch(2, log_start=2, replay_start=2)])
+        await connection.execute("CALL update_archive(0)")
         await connection.execute("CALL trim_log(0, 0, 0)")
     assert (await store.acquire_shard(8, 0, 7)).records == [b"needed"]
+
+
+async def test_log_stays_until_its_prompts_are_archived(
+    postgres: PostgresServer, store: PostgresStore
+) -> None:
+    references = [("kept", 1, 1, 0, 2), ("dropped", 1, 1, 2, 2)]
+    first_number_query = "SELECT min(number) FROM plas_cell_0.log"
+    await store.commit([build_batch(1, prompts=b"aabb")])
+    async with store._pool.use_connection() as connection:
+        await connection.execute("CALL trim_log(0, 0, 0)")
+        await store.commit([build_batch(2, log_start=2, archived_prompts=references)])
+        for number in range(3, 29):
+            await store.commit([build_batch(number, log_start=2)])
+        await store.commit([build_batch(29, log_start=2, dropped_prompts=["dropped"])])
+        await connection.execute("CALL trim_log(0, 0, 0)")
+        assert postgres.execute(first_number_query) == [(1,)]
+        await connection.execute("CALL update_archive(0)")
+        await connection.execute("CALL trim_log(0, 0, 0)")
+    assert postgres.execute(first_number_query) == [(2,)]
+    assert postgres.execute("SELECT key FROM plas_cell_0.archived_prompts") == [("kept",)]
+    [outcome] = await store.commit([build_batch(30, log_start=2, reads=[ReadPrompts(references)])])
+    assert outcome.reads[0].values == [b"aa"]
+
+
+async def test_late_archive_update_restores_no_dropped_prompt(
+    postgres: PostgresServer, store: PostgresStore
+) -> None:
+    await store.commit([build_batch(1, prompts=b"aa", archived_prompts=[("p", 1, 1, 0, 2)])])
+    await store.commit([build_batch(2, dropped_prompts=["p"])])
+    async with store._pool.use_connection() as first, store._pool.use_connection() as second:
+        async with first.transaction():
+            await first.execute("SELECT apply_archive_changes(0, 2)")
+            late_update = asyncio.create_task(second.execute("SELECT apply_archive_changes(0, 1)"))
+            await wait_until(lambda: postgres.execute("SELECT 1 FROM pg_locks WHERE NOT granted"))
+        await late_update
+        assert await first.fetchval("SELECT max(commit_number) FROM archive_positions") == 2
+        assert await first.fetchval("SELECT count(*) FROM archived_prompts") == 0
 
 
 async def test_silent_server_fails_operations(

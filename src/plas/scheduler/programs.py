@@ -31,6 +31,7 @@ def restore_program(key: str, snapshot: ProgramSnapshot, now: float) -> Program:
     record, summaries = snapshot.record, list(map(decode_summary, snapshot.summaries))
     locations = [(summary.index, summary.prompt_location) for summary in summaries]
     locations += [(call.index, call.prompt_location) for call in record.calls]
+    assert len(locations) == record.call_count, f"the snapshot of program {key!r} lacks a call"
     return Program(
         key,
         *split_program_key(key),

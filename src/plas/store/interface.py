@@ -5,7 +5,7 @@ from typing import Protocol
 
 import msgspec
 
-SCHEMA_VERSION = 4
+SCHEMA_VERSION = 5
 LOG_PAGE_BYTES = 8 << 20
 """A takeover reads the log in pages, each of which ends once it has this size."""
 MAX_READ_BYTES = 4 << 20
@@ -61,7 +61,7 @@ class ReadResults(Row, tag="results"):
 
 
 class ReadPrompts(Row, tag="prompts"):
-    """Prompts before the shard's `log_start` come from the archive, and the rest from the log."""
+    """Returns the archived prompts and those from `log_start` on. Others can linger briefly."""
 
     references: list[PromptReference]
 
@@ -84,7 +84,7 @@ class ReadResult(Row):
 
 
 class Batch(Row):
-    """One atomic commit of one shard. Its parts apply in field order, and reads see the writes."""
+    """One atomic commit of one shard. Its parts take effect in field order, the reads last."""
 
     shard: int
     epoch: int
@@ -180,7 +180,7 @@ class Store(Protocol):
     async def send_heartbeat(self, scheduler: SchedulerRow) -> Membership:
         """Upsert the scheduler by its name, and return all schedulers and shards.
 
-        Heartbeats also drive the removal of each shard's log before its `log_start`.
+        Heartbeats also drive the removal of dropped prompts, and of logs before `log_start`.
         """
 
     async def remove_scheduler(self, name: str, incarnation: int) -> None: ...

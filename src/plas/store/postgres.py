@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import asynccontextmanager, suppress
 from importlib.resources import files
@@ -62,7 +63,8 @@ class PostgresStore:
         self._pool = PrimaryPool(url, self._schema, password)
         self._requires_standby = len(self._pool.host_urls) > 1
         self._layout: Layout | None = None
-        self._trimming: asyncio.Task[None] | None = None
+        self._maintenance: asyncio.Task[None] | None = None
+        self._next_trim_at = time.monotonic() + TRIM_INTERVAL_S
 
     async def open(self, layout: Layout) -> None:
         async with self._pool.use_connection() as connection:
@@ -120,9 +122,9 @@ class PostgresStore:
                 scheduler.host_count,
             )
         membership = msgspec.json.decode(reply, type=Membership)
-        if self._trimming is None or self._trimming.done():
+        if self._maintenance is None or self._maintenance.done():
             owned = [r for r in membership.shards if r.owner_incarnation == scheduler.incarnation]
-            self._trimming = asyncio.create_task(self._trim_logs([row.shard for row in owned]))
+            self._maintenance = asyncio.create_task(self._maintain_logs([r.shard for r in owned]))
         return membership
 
     async def remove_scheduler(self, name: str, incarnation: int) -> None:
@@ -148,21 +150,24 @@ class PostgresStore:
         return acquisition
 
     async def close(self) -> None:
-        if self._trimming is not None:
-            self._trimming.cancel()
-            await asyncio.wait([self._trimming])
+        if self._maintenance is not None:
+            self._maintenance.cancel()
+            await asyncio.wait([self._maintenance])
         await self._pool.close()
 
-    async def _trim_logs(self, shards: list[int]) -> None:
+    async def _maintain_logs(self, shards: list[int]) -> None:
         """Runs beside the heartbeats, which must not wait while a segment's files are removed."""
-        await asyncio.sleep(TRIM_INTERVAL_S)
         limits = (MAX_SEGMENT_S, MAX_SEGMENT_BYTES_PER_SHARD)
-        try:
-            for shard in shards:
+        if is_trim_due := time.monotonic() >= self._next_trim_at:
+            self._next_trim_at = time.monotonic() + TRIM_INTERVAL_S
+        for shard in shards:
+            try:
                 async with self._use_schema() as connection:
-                    await connection.execute("CALL trim_log($1, $2, $3)", shard, *limits)
-        except StoreUnavailableError as error:
-            logger.warning("cannot trim the log yet: %s", error)
+                    if is_trim_due:
+                        await connection.execute("CALL trim_log($1, $2, $3)", shard, *limits)
+                    await connection.execute("CALL update_archive($1)", shard)
+            except StoreUnavailableError as error:
+                logger.warning("cannot maintain the log of shard %d yet: %s", shard, error)
 
     @asynccontextmanager
     async def _use_schema(self) -> AsyncIterator[asyncpg.Connection]:
@@ -188,6 +193,7 @@ class PostgresStore:
                 INSERT INTO layout VALUES (
                     {SCHEMA_VERSION}, {layout.cell}, {layout.cell_count}, {layout.shard_count});
                 INSERT INTO shards (shard) SELECT generate_series(0, {layout.shard_count - 1});
+                INSERT INTO archive_positions (shard) SELECT shard FROM shards;
                 CALL create_partitions();
                 SELECT check_durability({self._requires_standby});"""
             )

@@ -1,4 +1,4 @@
--- The schema of one cell. sqlite.py has the same tables.
+-- The schema of one cell. sqlite.py has the same tables, less those that maintain the log.
 --
 -- Every write is a procedure that commits before it returns, so the server never waits for a client
 -- while it holds a row lock. Each one that a scheduler acts on writes on every path: its COMMIT
@@ -46,6 +46,7 @@ CREATE TABLE log (
     number bigint NOT NULL,
     shard integer NOT NULL,
     segment integer NOT NULL,
+    archive_changes jsonb NOT NULL,
     record bytea NOT NULL,
     prompts bytea NOT NULL,
     PRIMARY KEY (shard, number, segment)
@@ -108,6 +109,14 @@ CREATE TABLE archived_prompts (
 ) WITH (toast_tuple_target = 8160, vacuum_truncate = false);
 ALTER TABLE archived_prompts ALTER content SET STORAGE EXTERNAL;
 
+-- Changes of the archive touch old pages, so a commit only logs them. This is the last commit whose
+-- `archive_changes` have been applied, and its `log_start`.
+CREATE TABLE archive_positions (
+    shard integer PRIMARY KEY,
+    commit_number bigint NOT NULL DEFAULT 0,
+    log_start bigint NOT NULL DEFAULT 1
+) WITH (fillfactor = 20);
+
 -- Called by every write, because a reload can change any of these settings.
 CREATE FUNCTION check_durability(requires_standby boolean) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -164,8 +173,13 @@ BEGIN
         IF FOUND THEN
             statuses[i] := 0;
             applied := applied || batch_shard;
+            IF batch['archived_prompts'] <> '[]' THEN
+                PERFORM check_references(batch_shard, batch_number, batch['archived_prompts']);
+            END IF;
             INSERT INTO log
-            SELECT batch_number, batch_shard, segment, records[i], prompt_blocks[i]
+            SELECT batch_number, batch_shard, segment, jsonb_build_object(
+                'added', batch['archived_prompts'], 'dropped', batch['dropped_prompts'],
+                'log_start', batch['log_start']), records[i], prompt_blocks[i]
             FROM log_heads WHERE shard_group = get_group(batch_shard);
         ELSE
             UPDATE shards SET write_count = write_count + 1 WHERE shard = batch_shard
@@ -198,22 +212,10 @@ BEGIN
         CONTINUE WHEN statuses[i] <> 0;
         batch := batches[i - 1];
         batch_shard := batch['shard']::integer;
-        IF batch_shard = ANY (applied) THEN
-            IF batch['archived_prompts'] <> '[]' THEN
-                INSERT INTO archived_prompts
-                SELECT item[1]::integer, item ->> 0, read_logged_prompt(batch_shard, item)
-                FROM jsonb_array_elements(batch['archived_prompts']) AS item
-                ON CONFLICT DO NOTHING;
-            END IF;
-            IF batch['dropped_prompts'] <> '[]' THEN
-                DELETE FROM archived_prompts
-                WHERE key = ANY (ARRAY(SELECT jsonb_array_elements_text(batch['dropped_prompts'])));
-            END IF;
-            IF batch['dropped_results'] <> '[]' THEN
-                DELETE FROM results
-                WHERE shard_group = get_group(batch_shard) AND shard = batch_shard
-                AND id = ANY (ARRAY(SELECT jsonb_array_elements(batch['dropped_results'])::bigint));
-            END IF;
+        IF batch_shard = ANY (applied) AND batch['dropped_results'] <> '[]' THEN
+            DELETE FROM results
+            WHERE shard_group = get_group(batch_shard) AND shard = batch_shard
+            AND id = ANY (ARRAY(SELECT jsonb_array_elements(batch['dropped_results'])::bigint));
         END IF;
         read_bytes := 0;
         FOR read_index IN 0 .. jsonb_array_length(batch['reads']) - 1 LOOP
@@ -235,6 +237,18 @@ BEGIN
     COMMIT;
 END $$;
 
+-- A stored reference to a commit outside the log would stop `update_archive` permanently.
+CREATE FUNCTION check_references(checked_shard integer, last_number bigint, items jsonb)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF EXISTS (
+        SELECT FROM archive_positions, jsonb_array_elements(items) AS item
+        WHERE shard = checked_shard AND item[2]::bigint NOT BETWEEN log_start AND last_number
+    ) THEN
+        RAISE 'commit % of shard % archives a prompt outside the log', last_number, checked_shard;
+    END IF;
+END $$;
+
 -- `reference` is the JSON form of a `PromptReference`.
 CREATE FUNCTION read_logged_prompt(read_shard integer, reference jsonb) RETURNS bytea
 LANGUAGE plpgsql AS $$
@@ -243,6 +257,56 @@ BEGIN
         SELECT substr(prompts, reference[3]::integer + 1, reference[4]::integer) FROM log
         WHERE shard = read_shard AND number = reference[2]::bigint
         AND segment BETWEEN get_first_segment(read_shard) AND get_last_segment(read_shard));
+END $$;
+
+-- Applies the `archive_changes` of the shard's commits up to `last_number`, in order and once each.
+CREATE FUNCTION apply_archive_changes(archived_shard integer, last_number bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    applied_number bigint;
+    new_log_start bigint;
+    changes jsonb;
+BEGIN
+    SELECT commit_number INTO applied_number FROM archive_positions
+        WHERE shard = archived_shard AND commit_number < last_number FOR UPDATE;
+    IF NOT FOUND THEN
+        RETURN;
+    END IF;
+    FOR changes IN
+        SELECT archive_changes FROM log
+        WHERE shard = archived_shard AND number > applied_number AND number <= last_number
+        AND segment BETWEEN get_first_segment(archived_shard) AND get_last_segment(archived_shard)
+        ORDER BY number
+    LOOP
+        new_log_start := changes['log_start']::bigint;
+        IF changes['added'] <> '[]' THEN
+            INSERT INTO archived_prompts
+            SELECT item[1]::integer, item ->> 0, read_logged_prompt(archived_shard, item)
+            FROM jsonb_array_elements(changes['added']) AS item
+            ON CONFLICT DO NOTHING;
+        END IF;
+        IF changes['dropped'] <> '[]' THEN
+            DELETE FROM archived_prompts
+            WHERE key = ANY (ARRAY(SELECT jsonb_array_elements_text(changes['dropped'])));
+        END IF;
+    END LOOP;
+    UPDATE archive_positions SET commit_number = last_number, log_start = new_log_start
+        WHERE shard = archived_shard;
+END $$;
+
+-- Its transactions lock every segment, so they are short. They need no flush, because one that is
+-- lost is repeated, and any truncation that relies on it follows it in the WAL.
+CREATE PROCEDURE update_archive(archived_shard integer) LANGUAGE plpgsql AS $$
+DECLARE
+    last_number bigint := (SELECT commit_number FROM shards WHERE shard = archived_shard);
+    number bigint := (SELECT commit_number FROM archive_positions WHERE shard = archived_shard);
+BEGIN
+    WHILE number < last_number LOOP
+        number := least(number + 8, last_number);
+        SET LOCAL synchronous_commit = off;
+        PERFORM apply_archive_changes(archived_shard, number);
+        COMMIT;
+    END LOOP;
 END $$;
 
 -- `read` is the JSON form of a `Read`: its tag, then its fields.
@@ -264,12 +328,12 @@ BEGIN
                 value := (
                     SELECT body FROM results WHERE shard_group = get_group(read_shard)
                     AND shard = read_shard AND id = item::bigint);
-            ELSIF item[2]::bigint >= (SELECT log_start FROM shards WHERE shard = read_shard) THEN
-                value := read_logged_prompt(read_shard, item);
             ELSE
-                value := (
+                -- A prompt is archived before it leaves the log, so this order cannot miss it.
+                value := read_logged_prompt(read_shard, item);
+                value := coalesce(value, (
                     SELECT content FROM archived_prompts
-                    WHERE key = item ->> 0 AND call_index = item[1]::integer);
+                    WHERE key = item ->> 0 AND call_index = item[1]::integer));
             END IF;
             CONTINUE WHEN value IS NULL;
             RETURN NEXT;
@@ -281,8 +345,8 @@ END $$;
 CREATE FUNCTION is_segment_needed(segment integer, OUT is_needed boolean) LANGUAGE plpgsql AS $$
 BEGIN
     EXECUTE format(
-        'SELECT EXISTS (SELECT FROM shards
-         WHERE log_start <= (SELECT max(number) FROM log_%s WHERE shard = shards.shard))', segment)
+        'SELECT EXISTS (SELECT FROM archive_positions p
+         WHERE log_start <= (SELECT max(number) FROM log_%s WHERE shard = p.shard))', segment)
     INTO is_needed;
 END $$;
 
