@@ -45,7 +45,7 @@ def add_call(commits: CommitQueue, program: Program) -> None:
     prompt = (random.getrandbits(64), random.getrandbits(64), f"call-{index - 1}", True)
     record = CallRecord(call_id, index, *prompt, (), segment, Sampling(8), 0.0)
     commits.add_prompt(program, record, bytes(100))
-    fields = (call_id, index, index, "completed", *prompt, segment, segment, 1300)
+    fields = (call_id, index, "completed", *prompt, segment, segment, 1300)
     result = Call(call_id, "completed", index, 0, 0, 0, 0, 1, Timing(0.0))
     commits.add_result(program, CallSummary(*fields, record.prompt_location), result)
 

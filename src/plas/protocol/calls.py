@@ -221,7 +221,6 @@ class Error(Reply):
 class EngineStats(msgspec.Struct, array_like=True, gc=False):
     spec: EngineSpec
     status: EngineStatus | None
-    attempt_count: int
 
 
 class ShardStats(Reply):

@@ -74,7 +74,6 @@ class Attempts:
             record.call_id,
             link.host,
             link.incarnation,
-            link.generation,
             engine.spec.engine,
             ceiling_us,
             record.output_tokens,

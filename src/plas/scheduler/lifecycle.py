@@ -188,7 +188,6 @@ class Lifecycle:
         summary = CallSummary(
             record.call_id,
             record.index,
-            result.sequence,
             status,
             record.body_hash,
             record.prompt_key,

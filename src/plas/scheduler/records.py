@@ -46,7 +46,6 @@ class AttemptRecord(msgspec.Struct, array_like=True, gc=False):
     call_id: str
     host: str
     incarnation: int
-    generation: int
     engine: int
     ceiling_us: int
     resumed_tokens: int
@@ -80,7 +79,6 @@ class CallSummary(msgspec.Struct, array_like=True, gc=False):
 
     call_id: str
     index: int
-    sequence: int
     status: CallStatus
     body_hash: int
     prompt_key: int

@@ -201,14 +201,14 @@ class SchedulerServer:
             await asyncio.sleep(0)  # The transports read.
 
     async def _commit_until_known(self, batches: list[Batch]) -> list[Outcome]:
-        for failure_count in count():
+        failure_counts = count()
+        while True:
             try:
                 return await self._store.commit(batches)
             except StoreUnavailableError as error:
-                if failure_count % 100 == 0:
+                if next(failure_counts) % 100 == 0:
                     logger.warning("repeating a commit of unknown outcome: %s", error)
                 await asyncio.sleep(COMMIT_RETRY_INTERVAL_S)
-        raise AssertionError("unreachable")
 
     def _apply_outcome(self, shard: Shard, outcome: Outcome, now: float) -> None:
         if outcome.status == CommitStatus.COMMIT_MISSING:

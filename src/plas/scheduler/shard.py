@@ -202,7 +202,7 @@ class Shard:
                 for p in islice(reversed(live_programs), RECENT_PROGRAM_COUNT)
             ],
             [
-                EngineStats(engine.spec, engine.status, engine.attempt_count)
+                EngineStats(engine.spec, engine.status)
                 for link in links
                 for engine in link.engines.values()
                 if request.include_engines

@@ -41,14 +41,16 @@ class Waiters:
             self._commits.add_reply(waiter.peer, reply)
         if record.text and waiter.wait == Wait.STREAM:
             self._commits.add_reply(waiter.peer, TextDelta(request_id, 0, record.text))
-        self.count += 1
-        call.waiters = [*call.waiters, waiter] if call.waiters else [waiter]
+        self._attach_waiter(call, waiter)
 
     def add_poll(self, call: OpenCall, waiter: Waiter) -> None:
         """Hold a request for the state of a running call until its engine has reported."""
+        self._attach_waiter(call, waiter)
+        self._new_polls[call] = None
+
+    def _attach_waiter(self, call: OpenCall, waiter: Waiter) -> None:
         self.count += 1
         call.waiters = [*(call.waiters or ()), waiter]
-        self._new_polls[call] = None
 
     def answer_polls(self, call: OpenCall) -> None:
         waiters = call.waiters or []

@@ -46,7 +46,7 @@ PRAGMA wal_autocheckpoint = 500;
 PRAGMA journal_size_limit = 67108864;
 """
 
-# postgres.sql has the same tables, and gives the reasons for them.
+# postgres.sql gives the reasons for these tables.
 _SCHEMA = """
 CREATE TABLE layout (
     schema_version INTEGER NOT NULL, cell INTEGER NOT NULL,
