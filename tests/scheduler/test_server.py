@@ -73,7 +73,7 @@ def test_backlog_is_limited_until_the_store_returns(monkeypatch):
 
 @pytest.mark.parametrize(
     ("messages_per_s", "shard_count", "expected_s"),
-    [(100, 8, 0.0), (8000, 1, 0.003), (8000, 2, 0.006), (8000, 8, 0.010)],
+    [(100, 8, 0.0), (4000, 1, 0.003), (4000, 2, 0.006), (4000, 8, 0.010)],
 )
 def test_commit_interval_grows_with_the_shard_count(messages_per_s, shard_count, expected_s):
     assert choose_commit_interval_s(messages_per_s, shard_count) == expected_s

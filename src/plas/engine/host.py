@@ -21,7 +21,7 @@ from plas.protocol.calls import AnyReply, GetPrompt, Prompt
 from plas.protocol.engines import CommandFrame, Dispatch, Hello, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 
-FLUSH_INTERVAL_S = 0.004
+FLUSH_INTERVAL_S = 0.002
 """Wall seconds between frames to a shard. A frame costs both ends more than its reports do."""
 DRAIN_POLL_INTERVAL_S = 0.05
 PROMPT_RETRY_INTERVAL_S = 0.25

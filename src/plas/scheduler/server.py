@@ -24,7 +24,7 @@ from plas.store.interface import (
 
 # Each commit has a fixed cost in CPU and disk flushes, so commits are spaced to hold this many
 # messages per shard, within a limit on the added latency. See journal/commit-interval.md.
-TARGET_BATCH_MESSAGES = 24
+TARGET_BATCH_MESSAGES = 12
 MAX_COMMIT_INTERVAL_S = 0.010
 COMMIT_RETRY_INTERVAL_S = 0.05
 # Every request holds memory until a commit. While one commit is in flight, which lasts as long as
