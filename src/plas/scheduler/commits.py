@@ -11,7 +11,7 @@ from plas.scheduler.state import Program
 from plas.store.interface import MAX_READ_BYTES, Read, ReadResult
 
 DEFAULT_READ_BYTES = 4096
-MAX_SNAPSHOT_BYTES_PER_COMMIT = 32 << 20
+MAX_SNAPSHOT_BYTES_PER_COMMIT = 8 << 20
 # A result's ID holds its commit number above this many bits, and its index in the commit below.
 RESULT_INDEX_BITS = 24
 
@@ -64,7 +64,7 @@ class CommitQueue:
     def reserve_snapshot(self, program: Program) -> bool:
         """Return whether the next commit has room for the program's history, and count it if so."""
         snapshot_bytes = self.transaction.snapshot_bytes + program.history_bytes
-        if snapshot_bytes > MAX_SNAPSHOT_BYTES_PER_COMMIT:
+        if snapshot_bytes > max(MAX_SNAPSHOT_BYTES_PER_COMMIT, program.history_bytes):
             return False
         self.transaction.snapshot_bytes = snapshot_bytes
         return True
