@@ -177,16 +177,31 @@ class RequestHandler:
             if waiter.wait == Wait.STREAM and not call.is_streaming:
                 self._attempts.start_streaming(call)
             return
+        self._send_stored_results(
+            program,
+            waiter,
+            [call.result_id],
+            call.result_bytes,
+            lambda request_id, results: calls.CallState(request_id, results[0]),
+        )
 
-        def send_result(result: ReadResult, _now: float) -> None:
+    def _send_stored_results(
+        self,
+        program: Program,
+        waiter: Waiter,
+        result_ids: list[int],
+        expected_bytes: int,
+        build_reply: Callable[[int, list[calls.Call]], calls.AnyReply],
+    ) -> None:
+        def send_reply(result: ReadResult, _now: float) -> None:
             reply = (
-                calls.CallState(waiter.request_id, decode_call(result.values[0]))
+                build_reply(waiter.request_id, list(map(decode_call, result.values)))
                 if result.values
                 else build_deleted_error(waiter.request_id, program.program_id)
             )
             self._outbox.append((waiter.peer, reply))
 
-        self._commits.add_read(ReadResults([call.result_id]), send_result, call.result_bytes)
+        self._commits.add_read(ReadResults(result_ids), send_reply, expected_bytes)
 
     def _cancel_call(
         self, peer: int, request: calls.CancelCall, program: Program, now: float
@@ -200,19 +215,11 @@ class RequestHandler:
     def _get_results(
         self, peer: int, request: calls.GetResults, program: Program, now: float
     ) -> None:
-        def send_results(result: ReadResult, _now: float) -> None:
-            reply = (
-                calls.Results(request.request_id, [decode_call(body) for body in result.values])
-                if result.values
-                else build_deleted_error(request.request_id, program.program_id)
-            )
-            self._outbox.append((peer, reply))
-
+        waiter = Waiter(peer, request.request_id)
         if request.after_sequence < len(program.history):
             result_ids, page_bytes = select_page(program, request.after_sequence, request.limit)
-            self._commits.add_read(ReadResults(result_ids), send_results, page_bytes)
+            self._send_stored_results(program, waiter, result_ids, page_bytes, calls.Results)
         elif request.wait and (program.open_calls or not program.is_finished):
-            waiter = Waiter(peer, request.request_id)
             self._waiters.add_result_waiter(program, waiter, request.after_sequence)
         else:
             self._commits.add_reply(peer, calls.Results(request.request_id, []))
