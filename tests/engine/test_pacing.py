@@ -80,6 +80,15 @@ def test_deferred_old_calls_leave_room_for_contexts_between_calls():
     assert 60_000 < driver.engine.get_load()[2] <= 72_500
 
 
+def test_outputs_of_preempted_calls_do_not_shrink_the_batch_of_promoted_ones():
+    driver = EngineDriver(cache_tokens=100_000, promotion_threshold_s=1)
+    for _ in range(400):
+        driver.submit(0, 2000, 1000, OLD_US)
+    driver.run()
+    # One quantum of each call takes about 55 s in full batches.
+    assert max(result.max_wait_s for result in driver.results.values()) < 80
+
+
 def test_engine_counts_the_waiting_calls_that_are_promoted():
     driver = EngineDriver(max_num_seqs=1)
     for waited_s in (130.0, 125.0, 120.0, 0.0):

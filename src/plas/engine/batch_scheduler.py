@@ -158,7 +158,8 @@ class BatchScheduler:
         waiting, running = self.waiting, self.running
         while waiting:
             sequence = waiting[0]
-            if len(running) < self.policy.max_num_seqs and self._has_room(sequence):
+            has_slot = len(running) < self.policy.max_num_seqs
+            if has_slot and self._has_room(sequence):
                 del waiting[0]
                 self._start_running(sequence, now)
             elif not running:
@@ -166,7 +167,7 @@ class BatchScheduler:
                     self._drop_output(preempted)
             elif sequence.rank < running[-1].rank:
                 self._preempt(running[-1], now)
-            else:
+            elif not (has_slot and sequence.rank[0] < 0 and self._drop_last_output()):
                 return
 
     def _has_room(self, sequence: Sequence) -> bool:
@@ -221,15 +222,20 @@ class BatchScheduler:
         sequence.held_output_tokens = 0
         sequence.is_context_complete = False
 
+    def _drop_last_output(self) -> bool:
+        """Free the output of the last waiting sequence that holds one. Return whether one did."""
+        for sequence in reversed(self.waiting):
+            if sequence.held_output_tokens:
+                self._drop_output(sequence)
+                return True
+        return False
+
     def _make_room(self, now: float) -> int:
         """Free at least one token per running sequence, and return the free tokens."""
         cache, running = self.cache, self.running
         while self.capacity_tokens - cache.pinned_tokens - self.held_output_tokens < len(running):
-            holder = next((s for s in reversed(self.waiting) if s.held_output_tokens), None)
-            if holder is None:
+            if not self._drop_last_output():
                 self._preempt(running[-1], now)
-            else:
-                self._drop_output(holder)
         free_tokens = self.capacity_tokens - cache.used_tokens - self.held_output_tokens
         self.evicted_owners += cache.evict(GROWTH_STEPS * len(running) - free_tokens)
         return self.capacity_tokens - cache.used_tokens - self.held_output_tokens
