@@ -5,7 +5,10 @@ import math
 from collections.abc import Iterator
 
 from .check_results import Violations
-from .evidence import Environment, ProgramEvidence
+from .evidence import FINAL_STATUSES, Environment, ProgramEvidence
+
+Waits = Iterator[tuple[str, float, float]]
+"""What waited, and the start and end of its wait in Unix seconds."""
 
 
 def compute_cold_prefill_us(prompt_tokens: int) -> int:
@@ -76,11 +79,11 @@ def check_reruns(program: ProgramEvidence, environment: Environment) -> Violatio
                 yield f"{call_id} ran before the end of {dependency_id}"
 
 
-def iterate_waits(program: ProgramEvidence) -> Iterator[tuple[str, float, float]]:
-    """Yield the intervals in which a completed call was runnable and got no output token."""
+def iterate_waits(program: ProgramEvidence, statuses: tuple[str, ...] = ("completed",)) -> Waits:
+    """Yield the runnable interval before each output token of the calls that end in `statuses`."""
     results = program.collect_results()
     for call_id, admission in program.collect_admissions().items():
-        if results.get(call_id, {}).get("status") != "completed":
+        if results.get(call_id, {}).get("status") not in statuses:
             continue
         dependencies = admission.request.get("dependencies", ())
         start = max([admission.sent_at, *(_get_end_time(program, d) for d in dependencies)])
@@ -92,14 +95,33 @@ def iterate_waits(program: ProgramEvidence) -> Iterator[tuple[str, float, float]
                     start, decode_tokens = line["time_unix_s"], line["decode_tokens"]
 
 
+def iterate_program_waits(program: ProgramEvidence) -> Waits:
+    """Yield the intervals in which some call was runnable and no call got an output token."""
+    waits = sorted((end, start) for _, start, end in iterate_waits(program, FINAL_STATUSES))
+    runnable_at = math.inf
+    for (end, start), (previous_end, _) in itertools.pairwise([*reversed(waits), (0.0, 0.0)]):
+        runnable_at = min(runnable_at, start)
+        yield "the program", max(runnable_at, previous_end), end
+
+
 def check_progress(program: ProgramEvidence, environment: Environment) -> Violations:
-    """P5. One wall second of slack covers the interval between ledger lines."""
+    """P5 for each call."""
+    return _check_waits(iterate_waits(program), environment)
+
+
+def check_program_progress(program: ProgramEvidence, environment: Environment) -> Violations:
+    """P5 as the brief words it, for the whole program."""
+    return _check_waits(iterate_program_waits(program), environment)
+
+
+def _check_waits(waits: Waits, environment: Environment) -> Violations:
+    """One wall second of slack covers the interval between ledger lines."""
     bounds = environment.bounds
-    for call_id, start, end in iterate_waits(program):
+    for name, start, end in waits:
         if (end - start) * bounds["time_scale"] > bounds["progress_bound_s"]:
             wall_s = end - start - environment.measure_outage_s(start, end) - 1
             if (wait_s := wall_s * bounds["time_scale"]) > bounds["progress_bound_s"]:
-                yield f"{call_id} waited {wait_s:.0f} s outside outages, from {start:.1f}"
+                yield f"{name} waited {wait_s:.0f} s outside outages, from {start:.1f}"
 
 
 def _get_end_time(program: ProgramEvidence, call_id: str) -> float:

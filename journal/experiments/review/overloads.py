@@ -37,6 +37,8 @@ class Overload(NamedTuple):
     round_count: int = 1
     engine_count: int = 1
     duration_s: float = 600
+    output_tokens: int = OUTPUT_TOKENS
+    """Of each call after the first."""
 
 
 OVERLOADS = (
@@ -66,7 +68,10 @@ def list_calls(overload: Overload) -> list[dict]:
         call = {"parent": depends_on[-1], "depends_on": depends_on, "delay_s": overload.delay_s}
         for _ in range(overload.width):
             calls.append({**call, "call_id": f"c{len(calls)}", "new_tokens": overload.new_tokens})
-    return [{**call, "output_tokens": OUTPUT_TOKENS} for call in calls]
+    return [
+        {**call, "output_tokens": overload.output_tokens if call["parent"] else OUTPUT_TOKENS}
+        for call in calls
+    ]
 
 
 def simulate_overload(directory: Path, overload: Overload) -> bool:

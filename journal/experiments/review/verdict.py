@@ -24,6 +24,7 @@ CHECKS = (
     check_work.check_charge,
     check_work.check_reruns,
     check_work.check_progress,
+    check_work.check_program_progress,
 )
 EXAMPLE_COUNT = 5
 
@@ -56,11 +57,14 @@ def check_run(
     environment = Environment(bounds, faults, retention_s, clock_skew_s)
     violations: dict[str, list[str]] = defaultdict(list)
     counts: Counter[str] = Counter()
-    longest_wait_s = 0.0
+    longest_wait_s = longest_program_wait_s = 0.0
     for key, program in load_programs(directory, ledger_directory, clock_jump_s).items():
         count_evidence(program, counts)
         for _, start, end in check_work.iterate_waits(program):
             longest_wait_s = max(longest_wait_s, (end - start) * bounds["time_scale"])
+        for _, start, end in check_work.iterate_program_waits(program):
+            wait_s = (end - start) * bounds["time_scale"]
+            longest_program_wait_s = max(longest_program_wait_s, wait_s)
         for check in CHECKS:
             violations[check.__name__] += (
                 f"{'/'.join(key)}: {message}" for message in check(program, environment)
@@ -68,6 +72,7 @@ def check_run(
     print(f"{len(faults)} faults:", dict(Counter(fault["kind"] for fault in faults)))
     print(dict(sorted(counts.items())))
     print(f"longest wait with outages {longest_wait_s:.0f} s, bound {bounds['progress_bound_s']} s")
+    print(f"longest wait of a program with outages {longest_program_wait_s:.0f} s")
     for name, messages in violations.items():
         print(f"{name}: {len(messages)} violations", *messages[:EXAMPLE_COUNT], sep="\n    ")
     return not any(violations.values())
