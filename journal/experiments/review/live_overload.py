@@ -30,6 +30,8 @@ OVERLOADS = {
 }
 FAULT_DURATION_S = 100
 MAX_CANCEL_INTERVAL_S = 150
+MAX_SUBMITTING_PROGRAMS = 32
+"""Without a limit, this client saturates its core, and then all of its requests time out."""
 
 
 async def cancel_some_calls(program: Program, call_ids: list[str]) -> None:
@@ -40,18 +42,22 @@ async def cancel_some_calls(program: Program, call_ids: list[str]) -> None:
 
 async def replay_overload(arguments: argparse.Namespace, urls: list[str]) -> None:
     directory, overload = arguments.directory, OVERLOADS[arguments.name]
+    semaphore = asyncio.Semaphore(MAX_SUBMITTING_PROGRAMS)
 
     async def run_program(number: int, arrival_s: float) -> None:
         await asyncio.sleep(arrival_s / TIME_SCALE)
         program = Program(recorder, "red", f"p{number}", str(number))
         parent = program.define_call(None, (), 2000, OUTPUT_TOKENS)
-        if (await program.run_call(parent)).status != 200:
-            return
+        async with semaphore:
+            if (await program.submit_call(parent)).status == 429:
+                return
+        await program.run_call(parent)
         for _ in range(overload.round_count):
             await asyncio.sleep(overload.delay_s / TIME_SCALE)
             sizes = (overload.new_tokens, overload.output_tokens)
             branches = [program.define_call(parent, (), *sizes) for _ in range(overload.width)]
-            await asyncio.gather(*map(program.submit_call, branches))
+            async with semaphore:
+                await asyncio.gather(*map(program.submit_call, branches))
             if arguments.cancel:
                 await cancel_some_calls(program, branches[:-1])
             await program.read_results(len(program.calls), limit=100)
