@@ -286,7 +286,7 @@ idle conversations cannot keep a fleet closed. The earlier fear that a charge wo
 
 The last two rows are admitted before any growth shows. An assumed growth would cover them, but by our estimate
 only by refusing any burst above about 70 programs per engine, which is less than an ordinary peak. That is left to
-`limits.live_programs_per_engine`.
+`limits.live_programs_per_engine`. [progress-bound.md](progress-bound.md) continues from here.
 
 ### Programs just past 20 calls
 
