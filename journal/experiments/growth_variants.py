@@ -20,9 +20,8 @@ from plas.bench.simulator.fleet import simulate_fleet
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.workload import ScoringWindow
 from plas.engine.policies.plas import PROMOTED_LEVEL, PlasEnginePolicy
-from plas.scheduler.policies.plas import placement, round_robin
+from plas.scheduler.policies.plas import placement
 from plas.scheduler.policies.plas.admission import QueueLoad
-from plas.scheduler.policies.plas.engines import EngineLoad
 from plas.scheduler.policies.plas.round_robin import RoundRobin
 from tests.scheduler.growth_loads import sample_growth, simulate_growth
 from tests.scheduler.test_progress_bound import CASES
@@ -54,17 +53,11 @@ def rank_by_whole_wait():
     PlasEnginePolicy.promote_sequence = promote_by_wait
 
 
-def build_single_turn(self, call):
-    return [call], round_robin._compute_quantum_ps(call, 0)
-
-
 FULL_WINDOW = property(lambda self: math.inf, lambda self, value: None)
 PATCHES = {
     "round-robin": lambda: setattr(RoundRobin, "is_needed", lambda self, now: False),
-    "shared-turns": lambda: setattr(RoundRobin, "_build_turn", build_single_turn),
     "occupancy-limit": lambda: setattr(placement, "MAX_OCCUPANCY", math.inf),
     "short-growth-window": lambda: setattr(QueueLoad, "_recent_follow_up_count", FULL_WINDOW),
-    "preemption": lambda: setattr(EngineLoad, "get_promoted_occupancy", lambda self: math.inf),
     "rank-limit": rank_by_whole_wait,
 }
 

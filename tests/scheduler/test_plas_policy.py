@@ -199,24 +199,6 @@ def test_queue_beyond_the_bound_promotes_one_call_per_program_and_starves_none()
         assert count_bound_calls(fleet, fan_outs) == [expected_count] * 5
 
 
-def test_siblings_share_a_turn_while_they_cost_less_than_their_parent():
-    fleet, fan_outs = build_round_robin_fleet(60_000, 5000, 20)
-    fleet.run_pass(fleet.now + 190)
-    # The parent's recompute takes 1.34 s, and a sibling's prefill and quantum take 0.32 s.
-    assert count_bound_calls(fleet, fan_outs) == [5] * 20
-
-
-def test_held_calls_preempt_a_full_engine_only_while_few_promoted_calls_wait_there():
-    fleet, fan_outs = build_round_robin_fleet(1000, 20_000, 10)
-    fleet.run_pass(fleet.now + 120)
-    assert sum(count_bound_calls(fleet, fan_outs)) == 1
-    for promoted_count, expected_count in [(1, 1), (0, 2)]:
-        status = EngineStatus(0, 0, 1, 1, promoted_count=promoted_count)
-        fleet.policy.update_engine(fleet.engines[0], status, fleet.now)
-        fleet.run_pass(fleet.now + 1)
-        assert sum(count_bound_calls(fleet, fan_outs)) == expected_count
-
-
 def test_lost_attempt_does_not_count_as_a_turn():
     fleet, fan_outs = build_round_robin_fleet(1000, 60_000, 5)
     fleet.run_pass(fleet.now + 190)

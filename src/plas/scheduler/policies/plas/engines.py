@@ -56,9 +56,6 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
     def compute_mean_prefill_us(self) -> int:
         return compute_prefill_us(0, self.context_tokens // (self.context_count or 1))
 
-    def get_promoted_occupancy(self) -> float:
-        return self.get_occupancy() * self.promoted_count / (self.context_count or 1)
-
     def get_occupancy(self, young_only: bool = False) -> float:
         """Return the used share of the cache or of the batch, whichever is greater."""
         if young_only:

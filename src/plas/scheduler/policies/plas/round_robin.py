@@ -77,10 +77,7 @@ class RoundRobin:
         while (call := self._queue.get_overdue(self._threshold_s, now)) is not None:
             load, has_room = self._choose_engine(call)
             if not has_room:
-                # It can still preempt calls that are not promoted, unless turns need all the time.
-                load = min(self._pool.sample_candidates(), key=EngineLoad.get_promoted_occupancy)
-                if self._due_wait_s <= 0 or load.get_promoted_occupancy() >= TURN_WATERMARK - 1:
-                    return
+                return
             yield call, load
 
     def _iterate_due_turns(self, now: float) -> Iterator[tuple[OpenCall, EngineLoad]]:
@@ -94,7 +91,7 @@ class RoundRobin:
                 return
             contexts: ProgramContexts = call.program.policy_state
             if has_room or not contexts.bound_count:
-                yield from ((member, load) for member in self._build_turn(call)[0])
+                yield call, load
             else:
                 contexts.served_at = now  # The engine promotes its bound call.
 
@@ -104,23 +101,6 @@ class RoundRobin:
         if load is None or load.get_occupancy() >= TURN_WATERMARK:
             load = min(self._pool.sample_candidates(), key=EngineLoad.get_occupancy)
         return load, load.get_occupancy() < TURN_WATERMARK
-
-    def _build_turn(self, first: OpenCall) -> tuple[list[OpenCall], int]:
-        """Return the calls of a turn and their service in picoseconds.
-
-        Siblings share the turn while they cost less than another recompute of their parent.
-        """
-        calls, service_ps = [first], _compute_quantum_ps(first, 0)
-        max_service_ps = service_ps + compute_prefill_ps(0, first.parent_tokens)
-        for call in first.program.open_calls.values():
-            is_sibling = call is not first and call.record.parent == first.record.parent
-            if is_sibling and call in self._queue:
-                sibling_ps = _compute_quantum_ps(call, call.parent_tokens)
-                if service_ps + sibling_ps > max_service_ps:
-                    break
-                calls.append(call)
-                service_ps += sibling_ps
-        return calls, service_ps
 
     def _project_call_wait_s(self, now: float) -> float:
         calls: list[_Work] = []
@@ -141,7 +121,7 @@ class RoundRobin:
         turns: list[_Work] = []
         for program, call in first_calls.items():
             wait_s = now - max(call.wait_started_at, program.policy_state.served_at)
-            turns.append((wait_s, self._build_turn(call)[1]))
+            turns.append((wait_s, _compute_quantum_ps(call, 0)))
         _, overflow_us = self._pool.measure_occupancy()
         return max(turns)[0] + self._max_turn_wait_s - self._project_wait_s(turns, overflow_us)
 
