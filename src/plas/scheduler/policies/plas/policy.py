@@ -130,6 +130,8 @@ class PlasPolicy:
         self._contexts.release_call(call, now)
         call.program.policy_state.served_at = now if report and report.decode_tokens else -math.inf
         if report is not None:
+            if not call.program.history:
+                self._queue_load.add_ended_first_call()
             self._target.add_service(report.service_us, was_young, now - call.program.admitted_at)
             self._demand.add_service(call.program.tenant, report.service_us)
             self._mean_service_us += AVERAGE_WEIGHT * (report.service_us - self._mean_service_us)
