@@ -54,7 +54,7 @@ class RoundRobin:
         """The wait of a program at which its turn is due. Infinite if no turns are needed."""
 
     def is_needed(self, now: float) -> bool:
-        """Return whether a queued call would exceed the bound in order of arrival."""
+        """Return whether a queued call could exceed the bound in order of arrival."""
         call = self._queue.get_longest_waiting()
         backlog_s = self._queue.cost_us / 1e6 / self._pool.total_speed
         if call is None or now - call.wait_started_at + backlog_s <= self._max_turn_wait_s:
@@ -63,7 +63,7 @@ class RoundRobin:
             self._next_scan_at = now + self._scan_interval_s
             is_too_long = (
                 backlog_s > MAX_SCANNED_BACKLOG_RATIO * self._bound_s
-                or self._project_call_wait_s(now) > self._bound_s
+                or self._project_call_wait_s(now) > self._max_turn_wait_s
             )
             self._due_wait_s = self._compute_due_wait_s(now) if is_too_long else math.inf
         return self._due_wait_s < math.inf
