@@ -1,6 +1,7 @@
 """Conversations with `digest_server`, whose outputs prove which prompt reached the engine."""
 
 import asyncio
+import itertools
 import time
 from typing import Any
 
@@ -10,6 +11,7 @@ from .recorder import Exchange, Recorder, extract_text
 
 STYLES = ("native", "chat", "messages", "responses", "previous-response")
 MESSAGE_TOKENS = (5, 5, 300, 300, 6000, 6000, 50_000)
+WORKER_COUNT = 150
 
 
 class Conversation(Program):
@@ -97,3 +99,29 @@ class Conversation(Program):
 
     def _report(self, message: str) -> None:
         self._violations.append(f"{self.program_id} ({self.style}): {message:.300}")
+
+
+async def run_conversations(
+    recorder: Recorder, seed: int, duration_s: float, max_pause_s: float, violations: list[str]
+) -> list[Conversation]:
+    """Return the conversations that were admitted."""
+    deadline, numbers = time.monotonic() + duration_s, itertools.count()
+    conversations: list[Conversation] = []
+
+    async def run_worker() -> None:
+        while time.monotonic() < deadline:
+            conversation = Conversation(recorder, f"t{seed}-{next(numbers)}", violations)
+            await conversation.run(deadline, max_pause_s)
+            if len(conversation.histories) > 1:
+                conversations.append(conversation)
+            else:
+                await asyncio.sleep(1)
+
+    await asyncio.gather(*(run_worker() for _ in range(WORKER_COUNT)))
+    return conversations
+
+
+async def check_conversations(conversations: list[Conversation]) -> None:
+    for start in range(0, len(conversations), WORKER_COUNT):
+        group = conversations[start : start + WORKER_COUNT]
+        await asyncio.gather(*(conversation.check_stored_state() for conversation in group))

@@ -9,14 +9,12 @@ text. Without `--small-log` this takes about an hour.
 
 import argparse
 import asyncio
-import itertools
 import os
 import re
 import shutil
 import sqlite3
 import subprocess
 import sys
-import time
 from collections import Counter
 from contextlib import closing
 from pathlib import Path
@@ -24,14 +22,13 @@ from pathlib import Path
 import aiohttp
 import psutil
 
-from .conversations import Conversation
+from .conversations import Conversation, check_conversations, run_conversations
 from .digest_server import serve_digests
 from .local import Cluster, inject_faults
 from .patching import SMALL_LOG_PATCHES, use_patched_source
 from .recorder import AUTH_SETTINGS, Recorder
 
 TOPOLOGY = "--gateways 2 --schedulers 2"
-WORKER_COUNT = 150
 _MARKER = re.compile(rb"<(prompt|output) (t[0-9-]+)>")
 
 
@@ -84,33 +81,17 @@ def check_stored_text(
 async def run_checks(arguments: argparse.Namespace, cluster: Cluster, recorder: Recorder) -> bool:
     log_lifetime_s = 30 if arguments.small_log else 1020
     duration_s = max(arguments.duration_s, 1.2 * log_lifetime_s)
-    deadline, numbers = time.monotonic() + duration_s, itertools.count()
-    conversations: list[Conversation] = []
     violations: list[str] = []
-
-    async def run_worker() -> None:
-        while time.monotonic() < deadline:
-            conversation = Conversation(recorder, f"t{arguments.seed}-{next(numbers)}", violations)
-            await conversation.run(deadline, log_lifetime_s)
-            if len(conversation.histories) > 1:
-                conversations.append(conversation)
-            else:
-                await asyncio.sleep(1)
-
-    async def check_conversations() -> None:
-        for start in range(0, len(conversations), WORKER_COUNT):
-            group = conversations[start : start + WORKER_COUNT]
-            await asyncio.gather(*(conversation.check_stored_state() for conversation in group))
-
     faults_path = arguments.directory / "faults.jsonl"
     faults = inject_faults(cluster, faults_path, duration_s, arguments.seed)
-    await asyncio.gather(faults, *(run_worker() for _ in range(WORKER_COUNT)))
+    load = run_conversations(recorder, arguments.seed, duration_s, log_lifetime_s, violations)
+    _, conversations = await asyncio.gather(faults, load)
     print(f"{len(violations)} violations under faults", flush=True)
     await asyncio.sleep(log_lifetime_s)
     backup_directory = arguments.directory / "backup"
     await asyncio.to_thread(back_up_store, cluster, backup_directory)
     await asyncio.to_thread(restore_store, cluster, backup_directory)
-    await check_conversations()
+    await check_conversations(conversations)
     expected = {("prompt", "idle"), ("output", "idle"), ("output", "finish")}
     violations += check_stored_text(backup_directory, conversations, expected)
     await asyncio.to_thread(cluster.stop)
