@@ -87,3 +87,15 @@ every such load below number 200, and newly broke it for calls in two.
   programs that fits and must not be refused.
 - `young_retention_s = 0` changed nothing on `swing`, but took one of two `wide-fan-out` seeds from a p99 of
   3.23 to 3.82, with refusals. The bonus stays.
+
+## After the independent review
+
+- **The short growth window caused lasting refusals.** One large follow-up among one-call programs set the
+  reserve for all of them, and a fleet at 3% load refused 40% of new programs. A 64-way fan-out had done so
+  before, too. The reserve now scales with the share of programs that continue, and those loads have no
+  refusal. The cost: in the review's 30 s pause, where refused programs retry, a call waits 1,297 s instead
+  of 576. Programs wait 191 s.
+- **The trigger is now a projected 180 s.** The promise is about programs, so we reversed the choice above.
+  Of the 38 named loads, none newly misses the bound for calls, and 64 branches on 16 engines went from
+  266; 239 to 273; 173. On the fresh random loads 400 to 499, programs miss the bound in 7, all of which
+  exceed its stated condition. Calls miss it in 45; we did not run those seeds with the earlier trigger.
