@@ -10,12 +10,15 @@ python -m $review local DIR [--store postgres] [--small-log] [--cells 2 --retent
 python -m $review.stored_text DIR [--store postgres] [--small-log] [--shards 10]
 python -m $review.archive_backlog DIR      # the longest commit during a mass eviction
 python -m $review.overloads DIR [--live]   # P5 with programs that grow; exits with 1
+python -m $review.live_overload DIR NAME   # the same per program too, live; exits with 1
+python -m $review.light_load DIR           # no refusal on a nearly idle fleet
 python -m $review.large_programs DIR 260   # one tenant's effect on another
 python -m $review.probes DIR               # the public interface, without faults
 python -m $review.mutations DIR            # the checks, on a deliberately broken build
 ```
 
-`load` and `check` in place of `local` do the same for a deployment on several machines. The store's
+`load` and `check` in place of `local` do the same for a deployment on several machines, and
+`remote_text` runs the conversations of `stored_text` there. The store's
 log is first truncated after ten minutes, so `--small-log` runs a copy of the source that keeps 4 s
 of it and compacts almost continuously.
 
@@ -39,7 +42,7 @@ threshold is 40 s, so `progress_bound_s` is 80 s.
 | P2: results follow dependencies | Brief | Sequence numbers are unique, pages have no gap, and a dependent neither precedes its dependency nor starts before its end in the ledger |
 | P3: recorded service is never below the work | Brief | Every total, also with open calls and after an idle return, against the ledger at the time of its request. The ledger holds at least each result's tokens |
 | P4: only new programs are refused, and admitted calls end | Brief | Every status has a cause. 429 and 503 carry both retry headers. A refused call has no result or ledger line. `call_count` equals the number of results |
-| P5: progress within `progress_bound_s` | Brief | Intervals between a runnable call's output tokens in the ledger, less outages; a burst on one engine; seven hand-made overloads in the simulator |
+| P5: progress within `progress_bound_s` | Brief | Intervals between a runnable call's output tokens in the ledger, less outages, and the same over all calls of a program; a burst on one engine; hand-made overloads |
 | The charge is exact, plus at most a grant and a prefill per lost attempt | promises.md | Each settled total against the ledger |
 | Only an engine's failure reruns a call; a drain does not | promises.md, operations.md | Every retry has a fault of that host. No attempt runs twice or overlaps its retry |
 | A stream delivers the result's text or ends in an error | promises.md | The text of each API's stream against the native result and its resubmissions |
@@ -54,12 +57,89 @@ threshold is 40 s, so `progress_bound_s` is 80 s.
 
 With eight defects planted in a copy of the source, each of the eight matching checks failed. With
 three more, planted by hand, `stored_text` reported wrong prompts and remaining text. The progress
-and restore checks have no planted defect.
+and restore checks have no planted defect, but both progress checks fail on overloads below.
 
 ## Results of the final pass
 
+`d171570` is the final source. It differs from `14fc343` only in the policy's admission and round
+robin. No check found a violation in the runs of the next three tables, and all 133 probes pass. No run
+was repeated. **P5 at 240 s does not hold for [every overload](#progress-per-program).** The method is that of
+[the previous pass](#results-of-the-previous-pass). Waits are in model seconds and include outages.
+
+| Commit | Where | Store | Seed, seconds | Faults | Admitted calls | Retried | 429 | Complete streams | Longest wait |
+|---|---|---|---|---|---|---|---|---|---|
+| `d171570` | 12 machines | Replicated, small log | 141, 300 | 13 | 47,931 | 186 | 4,236 | 6,255 | 138 |
+| `d171570` | 12 machines | SQLite, small log | 142, 300 | 11 of those | 53,800 | 227 | 4,322 | 6,826 | 64 |
+| `d171570` | One machine | Replicated | 131, 240 | 31 | 34,512 | 823 | 2,630 | 4,137 | 88 |
+| `d171570` | One machine | SQLite, small log | 132, 240 | 32 | 36,503 | 1,178 | 2,391 | 4,124 | 74 |
+| `d171570` | One machine | SQLite | 133, 140 | 0 | 27,716 | 0 | 1,710 | 3,491 | 46 |
+| `14fc343` | One machine | Replicated, small log | 121, 180 | 23 | 26,883 | 783 | 2,651 | 3,200 | 91 |
+| `14fc343` | One machine | SQLite, small log, 2 cells, retention 40 s | 122, 150 | 21 | 22,728 | 804 | 1,818 | 2,925 | 59 |
+
+The 12 machines were VMs of 1 to 4 cores. They had seven partitions and six power losses, two of them
+of all stores. Each outage includes a recovery time that was set beforehand: 5 s, or 20 s after all
+stores lost power. `remote_text` then had five partitions and six power losses on them.
+
+| Stored text | Commit | Store | Seed | Faults | Calls |
+|---|---|---|---|---|---|
+| `stored_text` | `14fc343` | SQLite, default log | 101 | 238 | 3,451 |
+| | `14fc343` | Replicated, default log | 102 | 208 | 3,466 |
+| | `d171570` | Replicated, small log | 134 | 19 | 8,608 |
+| | `d171570` | SQLite, small log | 135 | 20 | 8,911 |
+| `remote_text`, which has no backup or search | `d171570` | Replicated, small log | 143 | 11 | 14,716 |
+| | `d171570` | SQLite, small log | 144 | 7 of those | 15,884 |
+
+| The project's own tests | Commit | Faults | Calls |
+|---|---|---|---|
+| `python -m tests.fault_simulation --first-seed 200000 --seeds 20000` | `d171570` | 368,969 | |
+| `plas chaos --store postgres --seed 136`, with its data on tmpfs | `d171570` | 44 | 163,780 |
+| The same with `--seed 111`, on disk | `14fc343` | 44 | 183,187 |
+| The three [stall runs](../docs/promises.md#stalls) | `14fc343` | 52 | 578,376 |
+
+One pause of a scheduler stalled probes for 6.0 s, and one replica with an empty disk for 2.1 s.
+Neither cause was examined. `large_programs 260` delays the other tenant by 6.9 s at `14fc343` and
+5.9 s at `d171570`, one run each, beside other load.
+
+### Progress per program
+
+The brief promises progress to each program, and `check_progress` demands it of each call. That check
+is unchanged. `check_program_progress` merges the ledgers' token times over a program's calls, and does
+not use the simulator's `max_program_wait_s`. Its first version ignored the tokens of cancelled calls,
+and was corrected after it had reported a program that did receive some. The first two runs of `rounds` ended without
+a verdict: the client saturated its core and timed out, while the gateways answered another client in about
+10 ms. It now limits its concurrent submissions.
+
+These are single live runs at `d171570` with the default settings, so the bound is 240 s. Five programs
+per second make a call of 2,000 tokens on one engine, and then fan out. Refused programs leave. Every
+admitted call became final, and no other check failed.
+
+| `live_overload` | Fan-out | Programs admitted | Longest wait of a call, s | Of a program, s |
+|---|---|---|---|---|
+| `fast` | 8 × 20,000 tokens, at 50 programs per second | 367 | **1,150** | 189 |
+| `pause-30` | 8 × 20,000 after 30 s | 180 | **596** | 189 |
+| `wide` | 64 × 20,000 | 29 | **774** | 191 |
+| `pause-100` | 8 × 20,000 after 100 s | 400 | **1,387** | 188 |
+| `long-output` | 16 × 300 with outputs of 2,000, after 100 s | 400 | **2,513** | 183 |
+| `large-40` | 2 × 40,000 after 100 s | 400 | **786** | **366** |
+| `pause-30`, changed by hand to use the adapter and `plas engine --standalone` | | 182 | **621** | 208 |
+| `rounds --faults 138`: 4 engines, 16 faults | Twice 6 × 12,000, at 40 per second | 937 | **752** | 328, within the bound without outages |
+| `pause-30 --cancel --faults 137`: 16 faults | | 332 | **973** | 442; **256** without outages |
+
+The brief's P5 has no condition. `plas` keeps it without one only for `worst_case_bound_s`, which is
+months to years. 240 s holds per program while one call of each program fits in about 200 s. That limit is partly
+physical and partly a choice. In `large-40`, 400 first tokens need 328 s and are requested within 80 s, so no
+order of service gets below 248 s. But the 400 admissions are a default, and the other 118 s are the
+policy's. Of 20 further loads, simulated to their end at `2b8bf65`, the 17 within that condition kept the bound, and
+the three beyond it waited 287 to 596 s.
+
+The turns have a cost. In those simulations a single call waited up to 12,669 s. Against order of arrival, the
+mean time at which programs ended rose by 65% in two loads, and fell by 14% and 65% in two with long outputs. CPU time showed
+no quadratic growth up to 32 engines and 5,300 programs.
+
+## Results of the previous pass
+
 No check found a violation in any run of the next table. No run was repeated, and none of these
-checks was relaxed. `5ce63a5` is the final source; the three commits after `d46191c` changed the retirement of
+checks was relaxed. `5ce63a5` was its last source; the three commits after `d46191c` changed the retirement of
 programs, SQLite's log rows and one error path. All 133 probes pass at both. Waits are in model
 seconds and include outages.
 
@@ -110,26 +190,26 @@ of 43 and 48 programs, and one prompt, remained. The check searched 5.5 minutes 
 last calls, but the log [keeps text for about 20](../docs/store.md#deleted-text). In SQLite all of it
 was in the log; the query for PostgreSQL's tables gave no output. Both data directories were then
 restarted with the small log and no retention, and had no text left after 30 s. The check now waits
-for the log's lifetime, and has not been run again with the default log. Deleted text used to leave
+for the log's lifetime, and passes with the default log in the final pass. Deleted text used to leave
 the tables at once, so this delay is a cost of the log.
 
 ### Overloads
 
-Each program makes a call of 2,000 tokens and then grows. These are the longest waits in seconds that
+Each program makes a call of 2,000 tokens and then grows. These are the longest waits of a call, in seconds, that
 `plas simulate` reports with the default settings and no fault. The bound is 240 s.
 
-| Programs per second and engine | Then | At `35c150a` | At `d46191c` |
-|---|---|---|---|
-| 5 | 8 calls of 20,000 new tokens | 895 | 122; 100 on a live cluster at `9e0f85b` |
-| 5, on four engines instead of one | The same | 774 | 139 |
-| 1 | The same | 765 | 98 |
-| 50 | The same | 1,010 | **1,072** |
-| 5 | The same, after 30 s | 1,256 | **555** |
-| 5 | 64 calls of 20,000 | 996 | **316** |
-| 5 | One call of 55,000 | 334 | 135 |
-| 5 | A sequence of 4 calls of 12,000 | 147 | 185 |
-| 5 | 3 rounds of 3 calls of 15,000 | 421 | 177 |
-| 5 | 4 calls of 12,000, after 30 s | 379 | 156 |
+| Programs per second and engine | Then | At `35c150a` | At `d46191c` | At `d171570` |
+|---|---|---|---|---|
+| 5 | 8 calls of 20,000 new tokens | 895 | 122; 100 on a live cluster at `9e0f85b` | 121 |
+| 5, on four engines instead of one | The same | 774 | 139 | 125 |
+| 1 | The same | 765 | 98 | 99 |
+| 50 | The same | 1,010 | **1,072** | **1,121** |
+| 5 | The same, after 30 s | 1,256 | **555** | **1,297** |
+| 5 | 64 calls of 20,000 | 996 | **316** | **320** |
+| 5 | One call of 55,000 | 334 | 135 | 129 |
+| 5 | A sequence of 4 calls of 12,000 | 147 | 185 | 185 |
+| 5 | 3 rounds of 3 calls of 15,000 | 421 | 177 | 174 |
+| 5 | 4 calls of 12,000, after 30 s | 379 | 156 | 147 |
 
 ### The project's own fault tests
 
@@ -152,7 +232,7 @@ the code, from probes and from the logs; all but 7 to 9 were reproduced or obser
 | 1 | **P5 violated with no fault.** Admission saw the load only every 0.4 s, so 350 simultaneous programs of 60,000 tokens were all admitted to one engine, and waited up to 493 s against a bound of 240 s | Fixed: 38 admitted, 55 s |
 | 2 | **One tenant could stop a scheduler.** Pages of results had no limit in bytes. One page of 250 MB stalled other programs for 17 s; six exceeded the frame limit, and that commit was repeated until the cluster was stopped | Fixed: pages of 1 MB, 0.07 s |
 | 3 | Each commit rewrites a program's open calls. 148 pending calls with 200 KB of parameters delayed other programs by 1.8 s | Fixed: 413 beyond 4 MiB |
-| 4 | **`progress_bound_s` can be exceeded by growth.** On one engine, 5 programs per second that make a 2,000-token call and then fan out to 8 calls of 20,000 tokens wait up to 287 s | Fixed for this load. **Open** for [three others](#overloads) |
+| 4 | **`progress_bound_s` can be exceeded by growth.** On one engine, 5 programs per second that make a 2,000-token call and then fan out to 8 calls of 20,000 tokens wait up to 287 s | Fixed for this load. Three [others](#overloads) keep the bound per program. **Open** per call, and for [larger growth](#progress-per-program) |
 | 5 | Once a program ID that was derived from the first message had been deleted or had expired, every conversation with that first message got 410 | Fixed |
 | 6 | `usage.output_tokens` of a 202 was up to 5 wall seconds old | Fixed |
 | 7 | The stated availability was too strong: an owner that reaches the store and only gateways, or only engine hosts, keeps its shards | Fixed later; see [promises.md](promises.md#partial-partitions) |
@@ -160,14 +240,14 @@ the code, from probes and from the logs; all but 7 to 9 were reproduced or obser
 | 9 | A new field of a stored record had no default, so an earlier data directory could not be read | Fixed |
 | 10 | **One tenant could stop a scheduler.** A program's snapshot had no size limit. Calls of 20,000 messages stalled another tenant for 10 s after 2,500 calls, and after 3,700 every request got 503 | Fixed: 413 beyond 8 MiB of history, 0.1 s |
 | 11 | After a takeover, all idle programs reached their timeout together. 10,000 ordinary ones made one commit archive 482 MiB, in 14 s | Fixed: limits per commit |
-| 12 | **The same stop by many programs.** 260 at the new limit, finished at once, made a commit of 1.68 GB that exceeded the frame limit and was repeated | The stop is fixed. **Open:** another tenant's call still waits 9 s |
+| 12 | **The same stop by many programs.** 260 at the new limit, finished at once, made a commit of 1.68 GB that exceeded the frame limit and was repeated | The stop is fixed. **Open:** another tenant's call still waits 6 s |
 | 13 | A change of primary between a statement's preparation and its execution raised `AttributeError`. It hit the log's truncation twice; in a commit it would have ended the scheduler | Fixed |
 
 The findings about other systems are in [external-assumptions.md](external-assumptions.md).
 
 ## The deferred prompt archive
 
-PostgreSQL's archive moved out of the commit after the final pass above. The first version of that
+PostgreSQL's archive moved out of the commit after the previous pass. The first version of that
 change had three defects, which were fixed before it was merged.
 
 | | Finding | State |
@@ -183,6 +263,17 @@ in reverse order, truncation ahead of the archive, and a read that ignores the b
 `stored_text --small-log` found no violation in five runs with 110 faults and 44,642 calls: on SQLite
 and PostgreSQL 18 before and after the fixes, and on PostgreSQL 15 before them. Nothing limits the
 backlog, and the log is not truncated beyond it; a lasting backlog was not tested.
+
+## The round robin and the growth reserve
+
+These findings are about `b7d3454` and its fixes.
+
+| | Finding | State |
+|---|---|---|
+| 17 | **Lasting refusals on a nearly idle fleet.** 16 engines served ten one-call programs per second. After one call of 100,000 tokens, or one fan-out of 8 × 20,000, by another tenant, 96% of them were refused, and still over 40% eight minutes later. That one program's growth was reserved for all, and never decayed. With 64 branches this also happened before the commit | Fixed in `2b8bf65`: `light_load` has no refusal. **The reviewer wrote this fix**, so its check is not independent |
+| 18 | **Programs missed the bound far from any physical limit.** With small branches and long outputs they waited 768 s live and up to 1,854 s in the simulator, although one call of each cost about 20 s in all | Fixed by `d2200df`: 183 and 180 s |
+| 19 | A program appears to lose its turn if the call that has it is cancelled before its first token. One of 332 waited 256 s. `release_call` resets `served_at`, but the queue's heap never lowers a key | **Open** |
+| 20 | The fix of 17 admits more programs that grow after a pause or among one-call programs. With retries and a pause of 30 s, a call waits 1,297 s instead of 576, and a program 191 instead of 185. Programs that grow to one call of 200,000 tokens, among three times as many one-call programs, wait 338 s instead of 270 | **Open** |
 
 ## Not covered
 
