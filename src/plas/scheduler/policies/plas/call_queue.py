@@ -75,6 +75,14 @@ class CallQueue:
             heapq.heapreplace(heap, (served_at, entry_id, call))
         return None
 
+    def rebuild_program_order(self) -> None:
+        """Apply decreases of `served_at`. `find_least_recently_served` sees only increases."""
+        self._by_program_wait = [
+            (max(call.wait_started_at, call.program.policy_state.served_at), entry_id, call)
+            for call, (entry_id, _) in self._entries.items()
+        ]
+        heapq.heapify(self._by_program_wait)
+
     def _is_current(self, item: tuple[float, int, OpenCall]) -> bool:
         entry = self._entries.get(item[2])
         return entry is not None and entry[0] == item[1]

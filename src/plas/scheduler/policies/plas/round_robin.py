@@ -61,6 +61,7 @@ class RoundRobin:
             return False
         if now >= self._next_scan_at:
             self._next_scan_at = now + self._scan_interval_s
+            self._queue.rebuild_program_order()
             is_too_long = (
                 backlog_s > MAX_SCANNED_BACKLOG_RATIO * self._bound_s
                 or self._project_call_wait_s(now) > self._max_turn_wait_s
