@@ -83,3 +83,6 @@ That cut the engine policy's share of a simulation from 15% to 9% in overload, a
 
 With all changes, 2,800 calls/s on 500 engines took 275, 218 and 234 µs per call on three VMs, against 304,
 266 and 257 before. At 40,000 live programs both versions saturate the core.
+
+Halving the flush interval from 4 to 2 ms halves the mean lag. Run once beside adef3c1, on a core each, the host
+took 212.7 against 209.0 s of CPU: 7% more in the first, lightly loaded 50 s, and no more at the end.

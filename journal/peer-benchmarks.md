@@ -85,3 +85,13 @@ machine had inflated the peers far less than it had plas.
 - A single vllm-router collapsed here too, at real speed and with half of the machine idle.
 - Lowering the capacity is the largest gain of our ThunderAgent baseline, so vllm-router got the same chance.
   75% instead of 95% changed its p99 by -7% to +5%.
+
+## Fresh seeds on one machine
+
+Seeds 901 to 903 ran at once on 12 to 13 cores. I had guessed that 7 cores would carry three seeds of both
+peers. They were 99% busy in the warm-up's peak, so vllm-router's seed 903 was stopped there, before any score
+was known. Its 9.38 on seed 902 is above all its earlier figures, and one run cannot tell the seed from the
+machine. Its engines logged no lag; sglang-router's logged 14 warnings.
+
+Halving the batching delays did not raise the CPU ratio at 2k: 0.44 for chat, against 0.46 before. The store's
+time rose from 141 to 162 µs per call. These two runs did not alternate.
