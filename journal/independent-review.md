@@ -11,7 +11,7 @@ python -m $review.stored_text DIR [--store postgres] [--small-log] [--shards 10]
 python -m $review.archive_backlog DIR      # the longest commit during a mass eviction
 python -m $review.overloads DIR [--live]   # P5 with programs that grow; exits with 1
 python -m $review.live_overload DIR NAME   # the same per program too, live; exits with 1
-python -m $review.light_load DIR           # no refusal on a nearly idle fleet
+python -m $review.light_load DIR           # no refusal on a nearly idle fleet; --repeat 4 exits with 1
 python -m $review.large_programs DIR 260   # one tenant's effect on another
 python -m $review.probes DIR               # the public interface, without faults
 python -m $review.mutations DIR            # the checks, on a deliberately broken build
@@ -59,9 +59,39 @@ With eight defects planted in a copy of the source, each of the eight matching c
 three more, planted by hand, `stored_text` reported wrong prompts and remaining text. The progress
 and restore checks have no planted defect, but both progress checks fail on overloads below.
 
+## Results after the last fix
+
+Another reviewer, who wrote none of the fixes, repeated the check at `2445d97` on one machine. No
+check was changed, and no run was repeated on the same source. P1 to P4 held in every checked run. **P5
+per program can still fail after a cancellation (finding 22), and `2b8bf65` is incomplete (finding 21).**
+
+| Command | Faults | Admitted calls | Result |
+|---|---|---|---|
+| `local --small-log --seed 151 --duration-s 240` | 40 | 33,914 | No violation |
+| The same with `--store postgres --seed 152` | 29 | 32,796 | No violation |
+| `probes` | | | All 133 pass |
+| `python -m tests.fault_simulation`, seeds 300000 to 311999 | 222,791 | | No failure |
+| `live_overload pause-30 --cancel --faults 137` | 16 | 2,763 | No program exceeds the bound: 310 s, and 177 without outages. 880 waits of calls do, up to **951** s (finding 4) |
+| `light_load`, also with `--repeat 1` | 0 | | No refusal |
+| `light_load --repeat 4` | 0 | | **Refusals** (finding 21) |
+
+A live run's timing varies, so one pass with seed 137 is weak evidence for the fix. The next table has a
+control. Each cell is one run of `live_overload NAME --cancel` without faults: the longest wait of a program,
+and the number of violations of `check_program_progress`. The variants are copies of the source.
+
+| Source | `pause-30` | `pause-100` |
+|---|---|---|
+| `2445d97` reverted, which also fails its unit test | **354 s**, 5 | **354 s**, 18 |
+| `2445d97` | 188 s, 0 | **296 s**, 3 |
+| Variant: a cancelled attempt with output leaves `served_at` unchanged | 188 s, 0 | **301 s**, 1 |
+| Variant: every attempt that is not `completed` resets `served_at` | 189 s, 0 | 234 s, 0 |
+
+The last variant also keeps the bound per program with seed 137. It can give a program that cancels a running call an
+extra turn; that cost was not measured.
+
 ## Results of the final pass
 
-`d171570` is the final source. It differs from `14fc343` only in the policy's admission and round
+`d171570` is the source before [the last fix](#results-after-the-last-fix). It differs from `14fc343` only in the policy's admission and round
 robin. No check found a violation in the runs of the next three tables, and all 133 probes pass. No run
 was repeated. **P5 at 240 s does not hold for [every overload](#progress-per-program).** The method is that of
 [the previous pass](#results-of-the-previous-pass). Waits are in model seconds and include outages.
@@ -270,10 +300,12 @@ These findings are about `b7d3454` and its fixes.
 
 | | Finding | State |
 |---|---|---|
-| 17 | **Lasting refusals on a nearly idle fleet.** 16 engines served ten one-call programs per second. After one call of 100,000 tokens, or one fan-out of 8 × 20,000, by another tenant, 96% of them were refused, and still over 40% eight minutes later. That one program's growth was reserved for all, and never decayed. With 64 branches this also happened before the commit | Fixed in `2b8bf65`: `light_load` has no refusal. **The reviewer wrote this fix**, so its check is not independent |
+| 17 | **Lasting refusals on a nearly idle fleet.** 16 engines served ten one-call programs per second. After one call of 100,000 tokens, or one fan-out of 8 × 20,000, by another tenant, 96% of them were refused, and still over 40% eight minutes later. That one program's growth was reserved for all, and never decayed. With 64 branches this also happened before the commit | Fixed in `2b8bf65`: `light_load` has no refusal. The reviewer wrote this fix. Another confirmed it for this load, and found 21 |
 | 18 | **Programs missed the bound far from any physical limit.** With small branches and long outputs they waited 768 s live and up to 1,854 s in the simulator, although one call of each cost about 20 s in all | Fixed by `d2200df`: 183 and 180 s |
-| 19 | A program appears to lose its turn if the call that has it is cancelled before its first token. One of 332 waited 256 s. `release_call` resets `served_at`, but the queue's heap never lowers a key | **Open** |
+| 19 | A program lost its turn if the call that had it was cancelled before its first token. One of 332 waited 256 s. `release_call` reset `served_at`, but the queue's heap never lowered a key | Fixed in `2445d97`: 177 s with the same seed. See 22 for a call with output |
 | 20 | The fix of 17 admits more programs that grow after a pause or among one-call programs. With retries and a pause of 30 s, a call waits 1,297 s instead of 576, and a program 191 instead of 185. Programs that grow to one call of 200,000 tokens, among three times as many one-call programs, wait 338 s instead of 270 | **Open** |
+| 21 | **Refusals on a mostly idle fleet, if growth repeats.** In the load of 17, four programs repeat a fan-out of 64 × 20,000. The other tenant then has 95 to 100% of its programs refused for eight minutes, at a utilization of at most 24% by the ledgers. With 8 × 20,000 it is 50 to 82% in the last four minutes, at 14%. A copy without the growth reserve refuses none, with a median latency of 2.2 s against 2.1 to 2.2. `_recent_continuation_count` counts follow-up calls, not programs. Also, `tests/scheduler` passes without the policy's call of `add_ended_first_call` | **Open** |
+| 22 | **A cancellation counts as a turn if the call had earlier output.** `release_call` sets `served_at` to the time of the cancellation, although the call's last token can be much older. In `pause-100 --cancel`, 3 of 400 programs waited 255 to 296 s, each until 186 to 188 s after such a cancellation. The same load without cancellations keeps the bound | **Open**; see [the variants](#results-after-the-last-fix) |
 
 ## Not covered
 
