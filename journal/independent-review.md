@@ -62,7 +62,8 @@ and restore checks have no planted defect, but both progress checks fail on over
 ## Results after the last fix
 
 Another reviewer, who wrote none of the fixes, repeated the check at `2445d97` on one machine. No
-check was changed, and no run was repeated on the same source. P1 to P4 held in every checked run. **P5
+check was changed, and a failed run was repeated only to diagnose it. P1 to P4 held in every checked live run.
+**One simulated seed violates P3 (finding 23), P5
 per program can still fail after a cancellation (finding 22), and `2b8bf65` is incomplete (finding 21).**
 
 | Command | Faults | Admitted calls | Result |
@@ -71,6 +72,7 @@ per program can still fail after a cancellation (finding 22), and `2b8bf65` is i
 | The same with `--store postgres --seed 152` | 29 | 32,796 | No violation |
 | `probes` | | | All 133 pass |
 | `python -m tests.fault_simulation`, seeds 300000 to 311999 | 222,791 | | No failure |
+| The same with seed 313322, the one failure of seeds 312000 to 314999 on the last variant below | | | **P3 violated** (finding 23) |
 | `live_overload pause-30 --cancel --faults 137` | 16 | 2,763 | No program exceeds the bound: 310 s, and 177 without outages. 880 waits of calls do, up to **951** s (finding 4) |
 | `light_load`, also with `--repeat 1` | 0 | | No refusal |
 | `light_load --repeat 4` | 0 | | **Refusals** (finding 21) |
@@ -306,6 +308,12 @@ These findings are about `b7d3454` and its fixes.
 | 20 | The fix of 17 admits more programs that grow after a pause or among one-call programs. With retries and a pause of 30 s, a call waits 1,297 s instead of 576, and a program 191 instead of 185. Programs that grow to one call of 200,000 tokens, among three times as many one-call programs, wait 338 s instead of 270 | **Open** |
 | 21 | **Refusals on a mostly idle fleet, if growth repeats.** In the load of 17, four programs repeat a fan-out of 64 × 20,000. The other tenant then has 95 to 100% of its programs refused for eight minutes, at a utilization of at most 24% by the ledgers. With 8 × 20,000 it is 50 to 82% in the last four minutes, at 14%. A copy without the growth reserve refuses none, with a median latency of 2.2 s against 2.1 to 2.2. `_recent_continuation_count` counts follow-up calls, not programs. Also, `tests/scheduler` passes without the policy's call of `add_ended_first_call` | **Open** |
 | 22 | **A cancellation counts as a turn if the call had earlier output.** `release_call` sets `served_at` to the time of the cancellation, although the call's last token can be much older. In `pause-100 --cancel`, 3 of 400 programs waited 255 to 296 s, each until 186 to 188 s after such a cancellation. The same load without cancellations keeps the bound | **Open**; see [the variants](#results-after-the-last-fix) |
+
+## A drain after an engine's failure
+
+| | Finding | State |
+|---|---|---|
+| 23 | **P3 violated: an attempt that ran is charged 0.** `python -m tests.fault_simulation --first-seed 313322 --seeds 1`. A store pause delays a dispatch while its engine fails and rejoins with the same index. The new engine runs the attempt, but the old `EngineHandle` counts it. At a later drain, `_release_if_drained` therefore sends `Drained` while it runs. The call stalls until the host's next snapshot, which lacks the attempt, so `_reconcile` settles it as undelivered: 214,411 µs recorded for 365,596 µs of work. The adapter can also rejoin with the same index; this was not reproduced live | **Open.** In a copy that withholds `Drained` while any attempt of the link has that index, the seed passes. Together with the last variant for 22, so do seeds 312000 to 316999 |
 
 ## Not covered
 
