@@ -24,6 +24,10 @@ def test_promises_hold_under_each_baseline(policy):
         assert Cluster(seed, policy).run().total() > 0
 
 
+def test_drain_waits_for_a_delayed_dispatch_to_an_engine_that_has_rejoined():
+    assert Cluster(313322).run().total() > 0
+
+
 def test_seed_replays_exactly():
     first, second = Cluster(7), Cluster(7)
     assert first.run() == second.run()

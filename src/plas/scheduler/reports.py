@@ -180,9 +180,13 @@ class ReportHandler:
             self._policy.remove_engine(engine, now)
 
     def _release_if_drained(self, link: HostLink, engine: EngineHandle) -> None:
-        if not engine.attempt_count and link.engines.get(engine.spec.engine) is engine:
-            del link.engines[engine.spec.engine]
-            self._hosts.add_command(link, Drained(engine.spec.engine))
+        index = engine.spec.engine
+        if engine.attempt_count or link.engines.get(index) is not engine:
+            return
+        # `attempt_count` omits a delayed dispatch to a failed engine that had the same index.
+        if not any(attempt.record.engine == index for attempt in link.attempts.values()):
+            del link.engines[index]
+            self._hosts.add_command(link, Drained(index))
 
     def release_drained_engines(self) -> None:
         """Cover attempts that closed without a report, as when their program was deleted."""
