@@ -134,7 +134,7 @@ Neither cause was examined. `large_programs 260` delays the other tenant by 6.9 
 
 ### Progress per program
 
-The brief promises progress to each program, and `check_progress` demands it of each call. That check
+P5 promises progress to each program, and `check_progress` demands it of each call. That check
 is unchanged. `check_program_progress` merges the ledgers' token times over a program's calls, and does
 not use the simulator's `max_program_wait_s`. Its first version ignored the tokens of cancelled calls,
 and was corrected after it had reported a program that did receive some. The first two runs of `rounds` ended without
@@ -157,7 +157,7 @@ admitted call became final, and no other check failed.
 | `rounds --faults 138`: 4 engines, 16 faults | Twice 6 × 12,000, at 40 per second | 937 | **752** | 328, within the bound without outages |
 | `pause-30 --cancel --faults 137`: 16 faults | | 332 | **973** | 442; **256** without outages |
 
-The brief's P5 has no condition. `plas` keeps it without one only for `worst_case_bound_s`, which is
+As first specified, P5 has no condition. `plas` keeps it without one only for `worst_case_bound_s`, which is
 months to years. 240 s holds per program while one call of each program fits in about 200 s. That limit is partly
 physical and partly a choice. In `large-40`, 400 first tokens need 328 s and are requested within 80 s, so no
 order of service gets below 248 s. But the 400 admissions are a default, and the other 118 s are the

@@ -210,11 +210,13 @@ def test_lost_attempt_does_not_count_as_a_turn():
     assert count_bound_calls(fleet, fan_outs) == [1] * 5
 
 
-def test_attempt_that_is_cancelled_without_output_does_not_count_as_a_turn():
+@pytest.mark.parametrize("decode_tokens", [0, 10])
+def test_cancelled_attempt_does_not_count_as_a_turn(decode_tokens):
     fleet, fan_outs = build_round_robin_fleet(1000, 60_000, 5)
     fleet.run_pass(fleet.now + 190)
     cancelled = fan_outs[0][0]
-    fleet.policy.release_call(cancelled, fleet.bound_engines.pop(cancelled), None, fleet.now)
+    report = Finished(0, 0, 0, 0, decode_tokens, "aborted", "", b"", "", 0, 0, 0, 0)
+    fleet.policy.release_call(cancelled, fleet.bound_engines.pop(cancelled), report, fleet.now)
     fleet.run_pass(fleet.now + 6)
     assert count_bound_calls(fleet, fan_outs) == [1] * 5
 

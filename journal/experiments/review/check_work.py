@@ -110,7 +110,7 @@ def check_progress(program: ProgramEvidence, environment: Environment) -> Violat
 
 
 def check_program_progress(program: ProgramEvidence, environment: Environment) -> Violations:
-    """P5 as the brief words it, for the whole program."""
+    """P5 for the whole program."""
     return _check_waits(iterate_program_waits(program), environment)
 
 

@@ -24,7 +24,7 @@ class ProgramContexts(msgspec.Struct, gc=False, eq=False):
     """The engine of the last call of each recent branch, by call ID."""
     bound_count: int = 0
     served_at: float = -math.inf
-    """Its latest turn in the queue, or the end of its latest attempt if that had output."""
+    """Its latest turn in the queue, or the end of its latest attempt if that completed."""
     abandoned_call_id: str = ""
     """The latest call whose context the program has abandoned."""
 

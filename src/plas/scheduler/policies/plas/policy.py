@@ -128,7 +128,9 @@ class PlasPolicy:
             return
         was_young = call.policy_state.is_young
         self._contexts.release_call(call, now)
-        call.program.policy_state.served_at = now if report and report.decode_tokens else -math.inf
+        # With any other outcome, the last output token can be much earlier than `now`.
+        is_completed = report is not None and report.outcome == "completed"
+        call.program.policy_state.served_at = now if is_completed else -math.inf
         if report is not None:
             if not call.program.history:
                 self._queue_load.add_ended_first_call()
@@ -173,6 +175,8 @@ class PlasPolicy:
         program = call.program
         new_us = compute_prefill_us(call.parent_tokens, call.prompt_tokens - call.parent_tokens)
         self._queue_load.add_follow_up(new_us, program.scheduled_count, len(self._pool.loads))
+        if len(program.history) == 1:
+            self._queue_load.add_continuation(program.scheduled_count)
         is_join = len(call.record.depends_on) > 1
         if (is_join or not call.parent_tokens) and len(program.open_calls) == 1:
             self._release_contexts(program, self._contexts.abandon_contexts(program), call.prompt)
