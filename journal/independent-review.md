@@ -38,11 +38,11 @@ threshold is 40 s, so `progress_bound_s` is 80 s.
 
 | Promise | Source | Check |
 |---|---|---|
-| P1: an acknowledged result is never lost or changed | Brief | All views of a final call are equal in every field; it is never open, unknown or missing from a later page |
-| P2: results follow dependencies | Brief | Sequence numbers are unique, pages have no gap, and a dependent neither precedes its dependency nor starts before its end in the ledger |
-| P3: recorded service is never below the work | Brief | Every total, also with open calls and after an idle return, against the ledger at the time of its request. The ledger holds at least each result's tokens |
-| P4: only new programs are refused, and admitted calls end | Brief | Every status has a cause. 429 and 503 carry both retry headers. A refused call has no result or ledger line. `call_count` equals the number of results |
-| P5: progress within `progress_bound_s` | Brief | Intervals between a runnable call's output tokens in the ledger, less outages, and the same over all calls of a program; a burst on one engine; hand-made overloads |
+| P1: an acknowledged result is never lost or changed | Specification | All views of a final call are equal in every field; it is never open, unknown or missing from a later page |
+| P2: results follow dependencies | Specification | Sequence numbers are unique, pages have no gap, and a dependent neither precedes its dependency nor starts before its end in the ledger |
+| P3: recorded service is never below the work | Specification | Every total, also with open calls and after an idle return, against the ledger at the time of its request. The ledger holds at least each result's tokens |
+| P4: only new programs are refused, and admitted calls end | Specification | Every status has a cause. 429 and 503 carry both retry headers. A refused call has no result or ledger line. `call_count` equals the number of results |
+| P5: progress within `progress_bound_s` | Specification | Intervals between a runnable call's output tokens in the ledger, less outages, and the same over all calls of a program; a burst on one engine; hand-made overloads |
 | The charge is exact, plus at most a grant and a prefill per lost attempt | promises.md | Each settled total against the ledger |
 | Only an engine's failure reruns a call; a drain does not | promises.md, operations.md | Every retry has a fault of that host. No attempt runs twice or overlaps its retry |
 | A stream delivers the result's text or ends in an error | promises.md | The text of each API's stream against the native result and its resubmissions |
@@ -59,12 +59,30 @@ With eight defects planted in a copy of the source, each of the eight matching c
 three more, planted by hand, `stored_text` reported wrong prompts and remaining text. The progress
 and restore checks have no planted defect, but both progress checks fail on overloads below.
 
-## Results after the last fix
+## Results after the fixes of findings 21 to 23
+
+A further reviewer, who wrote none of these fixes, ran each command once at `3c1eb28` on one machine, with
+unchanged checks. Findings 22 and 23 are fixed. **21 is reduced, and its fix causes finding 24.**
+
+| Command | Faults | Admitted calls | Result |
+|---|---|---|---|
+| `local --small-log --seed 161 --duration-s 240` | 39 | 34,346 | No violation |
+| The same with `--store postgres --seed 162` | 34 | 36,509 | No violation |
+| `probes` | | | All 133 pass |
+| `python -m tests.fault_simulation --first-seed 313000 --seeds 12000` | 221,801 | | No failure |
+| `live_overload pause-100 --cancel` | 0 | 3,600 | No program exceeds the bound: 211 s. 1,578 waits of calls do, up to **915** s (finding 4) |
+| `light_load --repeat 4` | 0 | | **311 of 600 programs refused** in the first minute of the 64 × 20,000 fan-outs. None later, and none in the other two cases |
+
+Eight defects were planted in a copy to judge the changed tests. Reverting any of the three fixes fails a test, and so
+does omitting `add_ended_first_call`. `test_growth_reserve.py` is weaker in one respect: without its
+fan-out of 64, it passes if each call of a fan-out counts as 1 instead of 1 / k. Its previous version failed.
+
+## Results after the fix of finding 19
 
 Another reviewer, who wrote none of the fixes, repeated the check at `2445d97` on one machine. No
 check was changed, and a failed run was repeated only to diagnose it. P1 to P4 held in every checked live run.
-**One simulated seed violates P3 (finding 23), P5
-per program can still fail after a cancellation (finding 22), and `2b8bf65` is incomplete (finding 21).**
+At that commit, one simulated seed violated P3 (finding 23), P5
+per program could still fail after a cancellation (finding 22), and `2b8bf65` was incomplete (finding 21).
 
 | Command | Faults | Admitted calls | Result |
 |---|---|---|---|
@@ -88,12 +106,12 @@ and the number of violations of `check_program_progress`. The variants are copie
 | Variant: a cancelled attempt with output leaves `served_at` unchanged | 188 s, 0 | **301 s**, 1 |
 | Variant: every attempt that is not `completed` resets `served_at` | 189 s, 0 | 234 s, 0 |
 
-The last variant also keeps the bound per program with seed 137. It can give a program that cancels a running call an
+The last variant, which `3c1eb28` adopts, also keeps the bound per program with seed 137. It can give a program that cancels a running call an
 extra turn; that cost was not measured.
 
 ## Results of the final pass
 
-`d171570` is the source before [the last fix](#results-after-the-last-fix). It differs from `14fc343` only in the policy's admission and round
+`d171570` is the source before [the fix of finding 19](#results-after-the-fix-of-finding-19). It differs from `14fc343` only in the policy's admission and round
 robin. No check found a violation in the runs of the next three tables, and all 133 probes pass. No run
 was repeated. **P5 at 240 s does not hold for [every overload](#progress-per-program).** The method is that of
 [the previous pass](#results-of-the-previous-pass). Waits are in model seconds and include outages.
@@ -306,14 +324,15 @@ These findings are about `b7d3454` and its fixes.
 | 18 | **Programs missed the bound far from any physical limit.** With small branches and long outputs they waited 768 s live and up to 1,854 s in the simulator, although one call of each cost about 20 s in all | Fixed by `d2200df`: 183 and 180 s |
 | 19 | A program lost its turn if the call that had it was cancelled before its first token. One of 332 waited 256 s. `release_call` reset `served_at`, but the queue's heap never lowered a key | Fixed in `2445d97`: 177 s with the same seed. See 22 for a call with output |
 | 20 | The fix of 17 admits more programs that grow after a pause or among one-call programs. With retries and a pause of 30 s, a call waits 1,297 s instead of 576, and a program 191 instead of 185. Programs that grow to one call of 200,000 tokens, among three times as many one-call programs, wait 338 s instead of 270 | **Open** |
-| 21 | **Refusals on a mostly idle fleet, if growth repeats.** In the load of 17, four programs repeat a fan-out of 64 × 20,000. The other tenant then has 95 to 100% of its programs refused for eight minutes, at a utilization of at most 24% by the ledgers. With 8 × 20,000 it is 50 to 82% in the last four minutes, at 14%. A copy without the growth reserve refuses none, with a median latency of 2.2 s against 2.1 to 2.2. `_recent_continuation_count` counts follow-up calls, not programs. Also, `tests/scheduler` passes without the policy's call of `add_ended_first_call` | **Open** |
-| 22 | **A cancellation counts as a turn if the call had earlier output.** `release_call` sets `served_at` to the time of the cancellation, although the call's last token can be much older. In `pause-100 --cancel`, 3 of 400 programs waited 255 to 296 s, each until 186 to 188 s after such a cancellation. The same load without cancellations keeps the bound | **Open**; see [the variants](#results-after-the-last-fix) |
+| 21 | **Refusals on a mostly idle fleet, if growth repeats.** In the load of 17, four programs repeat a fan-out of 64 × 20,000. The other tenant then has 95 to 100% of its programs refused for eight minutes, at a utilization of at most 24% by the ledgers. With 8 × 20,000 it is 50 to 82% in the last four minutes, at 14%. A copy without the growth reserve refuses none, with a median latency of 2.2 s against 2.1 to 2.2. `_recent_continuation_count` counts follow-up calls, not programs. Also, `tests/scheduler` passes without the policy's call of `add_ended_first_call` | The lasting refusals and the test are fixed in `3c1eb28`. **Open:** 52% are refused in the first minute of 64 × 20,000 |
+| 22 | **A cancellation counts as a turn if the call had earlier output.** `release_call` sets `served_at` to the time of the cancellation, although the call's last token can be much older. In `pause-100 --cancel`, 3 of 400 programs waited 255 to 296 s, each until 186 to 188 s after such a cancellation. The same load without cancellations keeps the bound | Fixed in `3c1eb28`: 211 s. See [the variants](#results-after-the-fix-of-finding-19) |
+| 24 | **No growth reserve for programs that start with parallel calls.** Since `3c1eb28`, a continuation counts only while `len(program.history) == 1`, which never holds for a call that depends on two first calls. With a second first call added by hand to `overloads.list_calls`, the simulated load of finding 4 has a longest wait of a call of **456** s, against 125 s at `1060c23`. Per program it is 185 s against 121 | **Open.** A copy that compares with the history's length at the program's first follow-up call has 125 s. It has 209 s per program in `pause-100 --cancel`, 347 refusals in `light_load --repeat 4`, and no failure in seeds 313000 to 318999 |
 
 ## A drain after an engine's failure
 
 | | Finding | State |
 |---|---|---|
-| 23 | **P3 violated: an attempt that ran is charged 0.** `python -m tests.fault_simulation --first-seed 313322 --seeds 1`. A store pause delays a dispatch while its engine fails and rejoins with the same index. The new engine runs the attempt, but the old `EngineHandle` counts it. At a later drain, `_release_if_drained` therefore sends `Drained` while it runs. The call stalls until the host's next snapshot, which lacks the attempt, so `_reconcile` settles it as undelivered: 214,411 µs recorded for 365,596 µs of work. The adapter can also rejoin with the same index; this was not reproduced live | **Open.** In a copy that withholds `Drained` while any attempt of the link has that index, the seed passes. Together with the last variant for 22, so do seeds 312000 to 316999 |
+| 23 | **P3 violated: an attempt that ran is charged 0.** `python -m tests.fault_simulation --first-seed 313322 --seeds 1`. A store pause delays a dispatch while its engine fails and rejoins with the same index. The new engine runs the attempt, but the old `EngineHandle` counts it. At a later drain, `_release_if_drained` therefore sends `Drained` while it runs. The call stalls until the host's next snapshot, which lacks the attempt, so `_reconcile` settles it as undelivered: 214,411 µs recorded for 365,596 µs of work. The adapter can also rejoin with the same index; this was not reproduced live | Fixed in `1060c23`, which withholds `Drained` while any attempt of the link has that index. The seed is now a test |
 
 ## Not covered
 
