@@ -63,6 +63,7 @@ and restore checks have no planted defect, but both progress checks fail on over
 
 A further reviewer, who wrote none of these fixes, ran each command once at `3c1eb28` on one machine, with
 unchanged checks. Findings 22 and 23 are fixed. **21 is reduced, and its fix causes finding 24.**
+That fix was then [reverted](progress-bound.md#after-the-independent-review), so admission is as at `2445d97`.
 
 | Command | Faults | Admitted calls | Result |
 |---|---|---|---|
@@ -324,9 +325,9 @@ These findings are about `b7d3454` and its fixes.
 | 18 | **Programs missed the bound far from any physical limit.** With small branches and long outputs they waited 768 s live and up to 1,854 s in the simulator, although one call of each cost about 20 s in all | Fixed by `d2200df`: 183 and 180 s |
 | 19 | A program lost its turn if the call that had it was cancelled before its first token. One of 332 waited 256 s. `release_call` reset `served_at`, but the queue's heap never lowered a key | Fixed in `2445d97`: 177 s with the same seed. See 22 for a call with output |
 | 20 | The fix of 17 admits more programs that grow after a pause or among one-call programs. With retries and a pause of 30 s, a call waits 1,297 s instead of 576, and a program 191 instead of 185. Programs that grow to one call of 200,000 tokens, among three times as many one-call programs, wait 338 s instead of 270 | **Open** |
-| 21 | **Refusals on a mostly idle fleet, if growth repeats.** In the load of 17, four programs repeat a fan-out of 64 × 20,000. The other tenant then has 95 to 100% of its programs refused for eight minutes, at a utilization of at most 24% by the ledgers. With 8 × 20,000 it is 50 to 82% in the last four minutes, at 14%. A copy without the growth reserve refuses none, with a median latency of 2.2 s against 2.1 to 2.2. `_recent_continuation_count` counts follow-up calls, not programs. Also, `tests/scheduler` passes without the policy's call of `add_ended_first_call` | The lasting refusals and the test are fixed in `3c1eb28`. **Open:** 52% are refused in the first minute of 64 × 20,000 |
+| 21 | **Refusals on a mostly idle fleet, if growth repeats.** In the load of 17, four programs repeat a fan-out of 64 × 20,000. The other tenant then has 95 to 100% of its programs refused for eight minutes, at a utilization of at most 24% by the ledgers. With 8 × 20,000 it is 50 to 82% in the last four minutes, at 14%. A copy without the growth reserve refuses none, with a median latency of 2.2 s against 2.1 to 2.2. `_recent_continuation_count` counts follow-up calls, not programs. Also, `tests/scheduler` passes without the policy's call of `add_ended_first_call` | **Open.** `3c1eb28` left refusals only in the first minute, but that change was reverted because of 24 |
 | 22 | **A cancellation counts as a turn if the call had earlier output.** `release_call` sets `served_at` to the time of the cancellation, although the call's last token can be much older. In `pause-100 --cancel`, 3 of 400 programs waited 255 to 296 s, each until 186 to 188 s after such a cancellation. The same load without cancellations keeps the bound | Fixed in `3c1eb28`: 211 s. See [the variants](#results-after-the-fix-of-finding-19) |
-| 24 | **No growth reserve for programs that start with parallel calls.** Since `3c1eb28`, a continuation counts only while `len(program.history) == 1`, which never holds for a call that depends on two first calls. With a second first call added by hand to `overloads.list_calls`, the simulated load of finding 4 has a longest wait of a call of **456** s, against 125 s at `1060c23`. Per program it is 185 s against 121 | **Open.** A copy that compares with the history's length at the program's first follow-up call has 125 s. It has 209 s per program in `pause-100 --cancel`, 347 refusals in `light_load --repeat 4`, and no failure in seeds 313000 to 318999 |
+| 24 | **No growth reserve for programs that start with parallel calls.** Since `3c1eb28`, a continuation counts only while `len(program.history) == 1`, which never holds for a call that depends on two first calls. With a second first call added by hand to `overloads.list_calls`, the simulated load of finding 4 has a longest wait of a call of **456** s, against 125 s at `1060c23`. Per program it is 185 s against 121 | Fixed by reverting that change. A copy that compares with the history's length at the program's first follow-up call has 125 s. It has 209 s per program in `pause-100 --cancel`, 347 refusals in `light_load --repeat 4`, and no failure in seeds 313000 to 318999 |
 
 ## A drain after an engine's failure
 

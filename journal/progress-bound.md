@@ -99,3 +99,6 @@ every such load below number 200, and newly broke it for calls in two.
   Of the 38 named loads, none newly misses the bound for calls, and 64 branches on 16 engines went from
   266; 239 to 273; 173. On the fresh random loads 400 to 499, programs miss the bound in 7, all of which
   exceed its stated condition. Calls miss it in 45; we did not run those seeds with the earlier trigger.
+- **Counting each program's continuation once was reverted.** It removed most refusals that a few repeating
+  fan-outs cause on an idle fleet. But the review's three rounds of three branches went from 174; 173 to
+  580; 241, and programs with two first calls got no reserve. Those refusals therefore remain.

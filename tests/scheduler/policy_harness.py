@@ -52,7 +52,7 @@ class Fleet:
         return call
 
     def finish_call(self, call, report=None):
-        self.policy.release_call(call, self.bound_engines.get(call), report, self.now)
+        self.policy.release_call(call, self.bound_engines[call], report, self.now)
         program = call.program
         del program.open_calls[call.record.call_id]
         program.history[call.record.call_id] = b""

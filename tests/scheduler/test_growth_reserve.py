@@ -2,23 +2,25 @@
 
 import pytest
 
-from tests.scheduler.policy_harness import Fleet
-from tests.scheduler.test_plas_policy import build_report
+from plas.scheduler.policies.plas.admission import QueueLoad
 
-PROGRAM_COUNT = 300
+PROGRAM_COUNT = 1000
+ENGINE_COUNT = 16
+BRANCH_PREFILL_US = 336_000
 
 
-@pytest.mark.parametrize(
-    ("growing_count", "round_count", "is_refused"), [(1, 1, False), (1, 30, False), (30, 1, True)]
-)
-def test_reserve_follows_the_share_of_programs_that_grow(growing_count, round_count, is_refused):
-    fleet, parents = Fleet("plas", 2), []
-    for index in range(PROGRAM_COUNT):
-        assert fleet.policy.check_admission("t", 100, 0) is None
-        parents.append(fleet.submit_call(f"p{index}", 100))
-        fleet.finish_call(parents[-1], build_report(1000))
-    for parent in parents[:growing_count] * round_count:
-        branches = [fleet.submit_call(parent.program.program_id, 20_000, parent) for _ in range(8)]
-        for call in branches:
-            fleet.finish_call(call)
-    assert (fleet.policy.check_admission("t", 100, 0) is not None) == is_refused
+def compute_reserve(growing_count, branch_count):
+    load = QueueLoad(drain_time_s=120)
+    for _ in range(PROGRAM_COUNT):
+        load.add_admission(2000)
+        load.add_ended_first_call()
+    for _ in range(growing_count):
+        for scheduled_count in range(1, branch_count + 1):
+            load.add_follow_up(BRANCH_PREFILL_US, scheduled_count, ENGINE_COUNT)
+    return load.compute_growth(PROGRAM_COUNT, total_speed=ENGINE_COUNT)
+
+
+@pytest.mark.parametrize("branch_count", [8, 64])
+def test_reserve_follows_the_share_of_programs_that_grow(branch_count):
+    assert compute_reserve(1, branch_count) < 0.25
+    assert compute_reserve(PROGRAM_COUNT // 10, branch_count) > 1

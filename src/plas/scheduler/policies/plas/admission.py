@@ -54,7 +54,7 @@ class QueueLoad:
         self._recent_first_call_count = 0.0
         """First calls that have ended, so that their programs could have continued."""
         self._recent_continuation_count = 0.0
-        """Calls that directly follow a first call. The k-th of a fan-out counts as 1 / k."""
+        """Follow-up calls, of which the k-th of a fan-out counts as 1 / k."""
         self._growth_us = 0.0
         """A high average of the prefill that a program asks for at once after its first call."""
 
@@ -66,9 +66,6 @@ class QueueLoad:
     def add_ended_first_call(self) -> None:
         self._recent_first_call_count += 1
 
-    def add_continuation(self, scheduled_count: int) -> None:
-        self._recent_continuation_count += 1 / scheduled_count
-
     def add_follow_up(self, prefill_us: int, scheduled_count: int, engine_count: int) -> None:
         """Record the new tokens' cost of a call, the last of its program's `scheduled_count`."""
         # Over the k calls of a fan-out, this factor averages k.
@@ -76,6 +73,7 @@ class QueueLoad:
         window_calls = GROWTH_RISE_CALLS if growth_us > self._growth_us else GROWTH_DECAY_CALLS
         # With few recent calls, most of the window would be the initial or an outdated value.
         self._recent_follow_up_count += 1
+        self._recent_continuation_count += 1 / scheduled_count
         call_count = min(window_calls * (engine_count or 1), self._recent_follow_up_count)
         self._growth_us += (growth_us - self._growth_us) / call_count
 

@@ -175,8 +175,6 @@ class PlasPolicy:
         program = call.program
         new_us = compute_prefill_us(call.parent_tokens, call.prompt_tokens - call.parent_tokens)
         self._queue_load.add_follow_up(new_us, program.scheduled_count, len(self._pool.loads))
-        if len(program.history) == 1:
-            self._queue_load.add_continuation(program.scheduled_count)
         is_join = len(call.record.depends_on) > 1
         if (is_join or not call.parent_tokens) and len(program.open_calls) == 1:
             self._release_contexts(program, self._contexts.abandon_contexts(program), call.prompt)
