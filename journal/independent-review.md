@@ -64,6 +64,8 @@ and restore checks have no planted defect, but both progress checks fail on over
 A further reviewer, who wrote none of these fixes, ran each command once at `3c1eb28` on one machine, with
 unchanged checks. Findings 22 and 23 are fixed. **21 is reduced, and its fix causes finding 24.**
 That fix was then [reverted](progress-bound.md#after-the-independent-review), so admission is as at `2445d97`.
+The revert's author repeated `local --small-log` on both stores at `cf0e49b` (seeds 171 and 172, 47 faults,
+50,427 calls) and simulated seeds 400000 to 405999, with no violation.
 
 | Command | Faults | Admitted calls | Result |
 |---|---|---|---|
