@@ -27,9 +27,6 @@ class CallQueue:
     def __len__(self) -> int:
         return len(self._entries)
 
-    def __contains__(self, call: OpenCall) -> bool:
-        return call in self._entries
-
     def __iter__(self) -> Iterator[OpenCall]:
         """Iterate in order of arrival."""
         return iter(self._entries)
