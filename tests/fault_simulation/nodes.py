@@ -15,8 +15,8 @@ from plas.scheduler.programs import decode_snapshot
 from plas.scheduler.records import ProgramRecord
 from plas.scheduler.shard import Shard
 from plas.store.interface import CommitStatus, Layout, SchedulerRow
-from plas.store.sqlite import SqliteDatabase
 from tests.fault_simulation.network import Node
+from tests.store.memory_store import MemoryStore
 
 COMMIT_TIMEOUT_S = 0.2
 
@@ -26,7 +26,7 @@ decode_commit_record = msgspec.msgpack.Decoder(CommitRecord[ProgramRecord | None
 class StoreNode(Node):
     def __init__(self, network):
         super().__init__("store", network)
-        self.database = SqliteDatabase(":memory:", clock=self.read_clock)
+        self.database = MemoryStore(clock=self.read_clock)
         self.database.open(Layout(0, 1, 1))
         self.states = {}
         """The commit number and record of each program (None if deleted), for the check of P3."""

@@ -19,7 +19,7 @@ from plas.protocol.segments import build_segment, pack_segment
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S, Limits, PolicySettings
 from plas.scheduler.shard import Shard
 from plas.store.interface import CommitStatus, Layout
-from plas.store.sqlite import SqliteDatabase
+from tests.store.memory_store import MemoryStore
 
 GATEWAY_PEER = 0
 
@@ -65,7 +65,7 @@ class Harness:
         self.program_id = "p"
         self.log_limits = log_limits
         self.settings, self.limits = PolicySettings(**settings), limits or Limits()
-        self.database = SqliteDatabase(":memory:", clock=lambda: self.now)
+        self.database = MemoryStore(clock=lambda: self.now)
         self.database.open(Layout(0, 1, 1))
         self.replies = {}
         self.hosts = {}

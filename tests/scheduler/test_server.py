@@ -12,7 +12,7 @@ from plas.protocol.segments import pack_segment
 from plas.scheduler import server as server_module
 from plas.scheduler.server import SchedulerServer, choose_commit_interval_s
 from plas.store.interface import Layout, StoreUnavailableError
-from plas.store.sqlite import SqliteDatabase
+from tests.store.memory_store import MemoryStore
 from tests.store.servers import wait_until
 
 
@@ -66,7 +66,7 @@ async def submit_during_outage(database):
 
 def test_backlog_is_limited_until_the_store_returns(monkeypatch):
     monkeypatch.setattr(server_module, "MAX_BACKLOG_BYTES", 100_000)
-    with closing(SqliteDatabase()) as database:
+    with closing(MemoryStore()) as database:
         database.open(Layout(0, 1, 1))
         asyncio.run(submit_during_outage(database))
 

@@ -6,7 +6,7 @@ import pytest
 
 from plas.store.interface import LOG_PAGE_BYTES, Batch, ProgramStatus
 from plas.store.postgres import PostgresStore
-from plas.store.sqlite import SqliteDatabase
+from tests.store.memory_store import MemoryStore
 from tests.store.postgres_server import PostgresServer
 from tests.store.servers import LAYOUT
 from tests.store.writer import build_batch, open_and_acquire
@@ -31,7 +31,7 @@ def build_history_batch(number: int) -> Batch:
 
 def test_sqlite_executes_no_more_instructions() -> None:
     instruction_counts = []
-    with closing(SqliteDatabase()) as database:
+    with closing(MemoryStore()) as database:
         database.open(LAYOUT)
         database.acquire_shard(0, 0, 1)
         for numbers in COMMIT_RANGES:

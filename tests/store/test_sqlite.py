@@ -27,6 +27,7 @@ from plas.store.interface import (
 from plas.store.sqlite import CHUNK_BYTES, SqliteDatabase
 from plas.store.sqlite_client import SqliteClient
 from plas.store.sqlite_server import DATABASE_FILE_NAME, serve_sqlite
+from tests.store.memory_store import MemoryStore
 from tests.store.servers import HOST, LAYOUT, StoreProcess, StoreServers, write_config
 from tests.store.writer import build_batch, open_and_acquire, retry_until_available, run_writer
 
@@ -135,7 +136,7 @@ def test_other_schema_version_and_foreign_file_are_refused(tmp_path: Path) -> No
 
 
 def test_prompt_is_read_without_the_rest_of_its_commit() -> None:
-    with closing(SqliteDatabase()) as database:
+    with closing(MemoryStore()) as database:
         database.open(LAYOUT)
         offset = 50 * CHUNK_BYTES - 2
         database.commit([build_batch(1, epoch=0, prompts=bytes(offset) + b"text")])
@@ -147,7 +148,7 @@ def test_prompt_is_read_without_the_rest_of_its_commit() -> None:
 
 
 def test_read_after_a_takeover_fails() -> None:
-    with closing(SqliteDatabase()) as database:
+    with closing(MemoryStore()) as database:
         database.open(LAYOUT)
         batches = [build_batch(1, epoch=0, reads=[ReadProgram("p")])]
         statuses = database.write_batches(batches)

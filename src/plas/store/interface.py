@@ -1,5 +1,6 @@
 """The store of one cell. Only schedulers use it, and every value in it is opaque to it."""
 
+from collections.abc import Awaitable, Callable
 from enum import IntEnum
 from typing import Protocol
 
@@ -154,10 +155,10 @@ class Acquisition(Row):
     records: list[bytes] = []
     """The `record` of each commit from `replay_start` to `commit_number`."""
 
-    def get_next_number(self) -> int | None:
-        """Return the first commit that `records` still lacks."""
-        number = self.replay_start + len(self.records)
-        return number if number <= self.commit_number else None
+    async def load_records(self, read_page: Callable[[int], Awaitable[list[bytes]]]) -> None:
+        """Fill `records`. `read_page` returns consecutive records from a commit number on."""
+        while (number := self.replay_start + len(self.records)) <= self.commit_number:
+            self.records += await read_page(number)
 
 
 class Store(Protocol):

@@ -5,6 +5,7 @@ import logging
 import time
 from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from importlib.resources import files
 from typing import Any
 
@@ -143,10 +144,9 @@ class PostgresStore:
                 incarnation,
             )
             acquisition = msgspec.json.decode(reply, type=Acquisition) if reply else None
-            while acquisition and (number := acquisition.get_next_number()):
-                acquisition.records += await connection.fetchval(
-                    "CALL read_log($1, $2, $3, $4, NULL)", shard, epoch + 1, number, LOG_PAGE_BYTES
-                )
+            if acquisition is not None:
+                call = f"CALL read_log($1, $2, $3, {LOG_PAGE_BYTES}, NULL)"
+                await acquisition.load_records(partial(connection.fetchval, call, shard, epoch + 1))
         return acquisition
 
     async def close(self) -> None:

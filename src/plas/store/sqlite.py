@@ -89,8 +89,8 @@ _TRIMMED_ROWS_PER_HEARTBEAT = 128
 class SqliteDatabase:
     """Every method raises `StoreUnavailableError` if the disk fails or is full.
 
-    `commit` and `acquire_shard` each consist of a write and reads. The server calls those parts
-    itself, so that writes share a transaction and reads run on other connections.
+    `Store.commit` and `Store.acquire_shard` are each split into a write and reads, so that writes
+    can share a transaction and reads can run on other connections.
     """
 
     def __init__(self, path: Path | str = ":memory:", clock: Callable[[], float] = time.time):
@@ -135,9 +135,6 @@ class SqliteDatabase:
                 )
             check_layout(self._execute("SELECT * FROM layout").fetchall()[0], layout)
 
-    def commit(self, batches: list[Batch]) -> list[Outcome]:
-        return self.read_outcomes(batches, self.write_batches(batches))
-
     def write_batches(self, batches: list[Batch]) -> list[CommitStatus]:
         with self.transaction():
             return [self._write_batch(batch) for batch in batches]
@@ -180,12 +177,6 @@ class SqliteDatabase:
             self._execute(
                 "DELETE FROM schedulers WHERE name = ? AND incarnation = ?", (name, incarnation)
             )
-
-    def acquire_shard(self, shard: int, epoch: int, incarnation: int) -> Acquisition | None:
-        acquisition = self.raise_epoch(shard, epoch, incarnation)
-        while acquisition and (number := acquisition.get_next_number()):
-            acquisition.records += self.read_log(shard, epoch + 1, number)
-        return acquisition
 
     def raise_epoch(self, shard: int, epoch: int, incarnation: int) -> Acquisition | None:
         """Return the acquisition without its records."""

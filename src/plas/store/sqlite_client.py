@@ -65,9 +65,12 @@ class SqliteClient:
         await self._call(RemoveScheduler(name, incarnation))
 
     async def acquire_shard(self, shard: int, epoch: int, incarnation: int) -> Acquisition | None:
+        async def read_page(first_number: int) -> list[bytes]:
+            return (await self._call(ReadLog(shard, epoch + 1, first_number))).records
+
         acquisition = (await self._call(RaiseEpoch(shard, epoch, incarnation))).acquisition
-        while acquisition and (number := acquisition.get_next_number()):
-            acquisition.records += (await self._call(ReadLog(shard, epoch + 1, number))).records
+        if acquisition is not None:
+            await acquisition.load_records(read_page)
         return acquisition
 
     async def close(self) -> None:
