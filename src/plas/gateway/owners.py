@@ -1,7 +1,6 @@
 """The one path from a gateway to shard owners: routing, resends and timeouts."""
 
 import asyncio
-import logging
 import math
 from copy import copy
 
@@ -12,7 +11,7 @@ from plas.gateway.cells import CellLinks
 from plas.gateway.errors import convert_error
 from plas.gateway.pending import FutureOperation, Operation, Resubmitter, ShardQueue
 from plas.gateway.timers import TimerWheel
-from plas.http.exchange import HttpError, build_internal_error
+from plas.http.exchange import HttpError, convert_exception
 from plas.protocol import calls
 from plas.protocol.calls import AnyReply, GetStats, Request, Submit, Wait
 from plas.protocol.engines import CommandFrame
@@ -20,8 +19,6 @@ from plas.protocol.routing import locate_program
 
 UNAVAILABLE_RETRY_AFTER_S = 0.5
 CLOCK_RESOLUTION_S = 0.002
-
-logger = logging.getLogger(__name__)
 
 
 class Owners:
@@ -205,10 +202,9 @@ class Owners:
                 del self._operations_by_id[request_id]
                 self._remove(operation)
                 operation.handle_reply(reply)  # type: ignore[arg-type]
-        except Exception:
+        except Exception as error:
             # Raising would close the connection, and with it fail every request on it.
-            logger.exception("cannot deliver a %s", type(reply).__name__)
-            self.fail(operation, build_internal_error())
+            self.fail(operation, convert_exception(error, type(reply).__name__))
 
     def _confirm_call(self, operation: Operation, reply: calls.Admitted) -> None:
         operation.unconfirmed_since = None
@@ -235,10 +231,7 @@ class Owners:
             self.fail(operation, _build_unavailable_error(error.code, error.message))
         elif operation.resubmit and (submit := operation.resubmit(error.code)):
             self.cancel(operation)
-            try:
-                submit()
-            except HttpError as request_error:
-                operation.handle_error(request_error)
+            submit()
         else:
             self.fail(operation, convert_error(error, self._config.time_scale))
 

@@ -1,6 +1,7 @@
 """One request and its response, as handlers see them."""
 
 import asyncio
+import logging
 import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable
@@ -20,6 +21,8 @@ _ERROR_TYPES = {
     429: "rate_limit_error",
     503: "overloaded_error",
 }
+
+logger = logging.getLogger(__name__)
 
 
 class ErrorDetail(msgspec.Struct, gc=False):
@@ -114,5 +117,12 @@ def build_body_size_error(limit_bytes: int) -> HttpError:
     return HttpError(413, "body_too_large", f"the body exceeds the limit of {limit_bytes} bytes")
 
 
-def build_internal_error() -> HttpError:
+def convert_exception(error: BaseException, handler_name: str) -> HttpError:
+    """Return the response to an exception of a handler, and log an unexpected one."""
+    if isinstance(error, HttpError):
+        return error
+    if isinstance(error, RecursionError):
+        # Only JSON codecs recurse. A value that decoded can fail to encode on a deeper call stack.
+        return HttpError(400, "invalid_request", f"the body is nested too deeply: {error}")
+    logger.error("the handler of %s failed", handler_name, exc_info=error)
     return HttpError(500, "internal_error", "the request failed; see the server's log")

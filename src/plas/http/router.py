@@ -1,18 +1,15 @@
 """Maps methods and paths to handlers, and handlers' exceptions to responses."""
 
 import asyncio
-import logging
 import re
 from collections.abc import Callable, Coroutine
 from typing import Any
 from urllib.parse import unquote
 
-from plas.http.exchange import Exchange, HttpError, build_internal_error, send_error
+from plas.http.exchange import Exchange, HttpError, convert_exception, send_error
 
 Handler = Callable[..., Coroutine[Any, Any, None] | None]
 ErrorSender = Callable[[Exchange, HttpError], None]
-
-logger = logging.getLogger(__name__)
 
 
 class Router:
@@ -41,7 +38,7 @@ class Router:
             else:
                 coroutine = self._call_matching_handler(exchange)
         except Exception as error:
-            self._report_exception(exchange, error)
+            self._send_error(exchange, convert_exception(error, exchange.route))
             return
         if coroutine is None:
             # A response can wait for minutes, and the request is most of its memory.
@@ -78,13 +75,7 @@ class Router:
     def _finish_task(self, exchange: Exchange, task: asyncio.Task[None]) -> None:
         self._tasks.discard(task)
         if not task.cancelled() and (error := task.exception()) is not None:
-            self._report_exception(exchange, error)
-
-    def _report_exception(self, exchange: Exchange, error: BaseException) -> None:
-        if not isinstance(error, HttpError):
-            logger.error("the handler of %s failed", exchange.route, exc_info=error)
-            error = build_internal_error()
-        self._send_error(exchange, error)
+            self._send_error(exchange, convert_exception(error, exchange.route))
 
 
 def _decode_parameter(value: str) -> str:

@@ -1,6 +1,6 @@
 """`POST /v1/messages` and `POST /v1/messages/count_tokens`."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -37,7 +37,8 @@ class TextBlock(msgspec.Struct, gc=False, tag="text"):
 class ToolUseBlock(msgspec.Struct, gc=False, tag="tool_use"):
     id: str
     name: str
-    input: JsonObject
+    input: Annotated[msgspec.Raw, msgspec.Meta(extra_json_schema={"type": "object"})]
+    """Encoded, so that its depth inside a response cannot exceed the recursion limit."""
 
 
 class MessageUsage(msgspec.Struct, gc=False):
@@ -102,8 +103,8 @@ class MessageRenderer(Renderer):
     def render_stream_end(self, call: Call) -> bytes:
         events = [_render_event("content_block_stop", index=0)] if self._has_text_block else []
         for index, block in enumerate(_build_tool_uses(call), len(events)):
-            delta = {"type": "input_json_delta", "partial_json": _encode(block.input).decode()}
-            block.input = {}
+            delta = {"type": "input_json_delta", "partial_json": bytes(block.input).decode()}
+            block.input = msgspec.Raw(b"{}")
             events += (
                 _render_event("content_block_start", index=index, content_block=block),
                 _render_event("content_block_delta", index=index, delta=delta),
@@ -160,9 +161,9 @@ def _build_tool_uses(call: Call) -> list[ToolUseBlock]:
     for tool_call in decode_tool_calls(call.tool_calls):
         function = tool_call.function
         try:
-            arguments = _arguments_decoder.decode(function.arguments or "{}")
+            arguments = _encode(_arguments_decoder.decode(function.arguments or "{}"))
         except (msgspec.DecodeError, RecursionError):
             # `input` must be an object. The client's validation tells the model what went wrong.
-            arguments = {"invalid_json": function.arguments}
-        blocks.append(ToolUseBlock(tool_call.id, function.name, arguments))
+            arguments = _encode({"invalid_json": function.arguments})
+        blocks.append(ToolUseBlock(tool_call.id, function.name, msgspec.Raw(arguments)))
     return blocks
