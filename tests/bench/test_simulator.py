@@ -9,9 +9,9 @@ from plas.bench.simulator.fleet import simulate_fleet
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.workload import ScoringWindow, WorkloadCall, WorkloadProgram, write_workload
 from plas.cli.main import main
-from plas.engine.cost_model import compute_alone_s
 from plas.protocol.settings import Limits, PolicySettings
 from plas.scheduler.policies.registry import POLICY_NAMES
+from tests.engine.driver import compute_alone_s
 
 
 @pytest.fixture(scope="module")

@@ -6,10 +6,16 @@ import math
 import random
 from collections.abc import Callable
 
+from plas.engine.cost_model import compute_overhead_s, compute_service_s
 from plas.engine.simulated import SimulatedEngine
 from plas.protocol.engines import Dispatch, EngineSpec, Finished, Grant, Progress, Sampling
 from plas.protocol.segments import count_tokens, pack_segment
 from plas.protocol.settings import PolicySettings
+
+
+def compute_alone_s(prompt_tokens, cached_tokens, output_tokens):
+    token_counts = (prompt_tokens, cached_tokens, output_tokens)
+    return compute_service_s(*token_counts) + compute_overhead_s(*token_counts)
 
 
 class EngineDriver:

@@ -2,10 +2,9 @@
 
 import pytest
 
-from plas.engine.cost_model import compute_alone_s
 from plas.protocol.engines import ReleaseContext
 from plas.protocol.segments import pack_segment
-from tests.engine.driver import EngineDriver
+from tests.engine.driver import EngineDriver, compute_alone_s
 
 OLD_US = 60_000_000
 

@@ -5,10 +5,9 @@ import random
 
 import pytest
 
-from plas.engine.cost_model import compute_alone_s
 from plas.protocol.engines import Abort, ReleaseContext, SetService, Stream
 from plas.protocol.segments import build_segment, pack_segment
-from tests.engine.driver import EngineDriver, check_cache
+from tests.engine.driver import EngineDriver, check_cache, compute_alone_s
 
 POLICIES = ["plas", "fcfs", "autellix"]
 

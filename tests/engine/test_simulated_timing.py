@@ -4,8 +4,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from plas.engine.cost_model import compute_alone_s, compute_decode_ps, count_decode_steps
-from tests.engine.driver import EngineDriver
+from plas.engine.cost_model import compute_decode_ps, count_decode_steps
+from tests.engine.driver import EngineDriver, compute_alone_s
 
 
 def run_step_loop(calls, token_budget, max_num_seqs, speed):

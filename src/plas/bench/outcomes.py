@@ -7,7 +7,7 @@ import msgspec
 
 from plas.bench.files import open_output_file
 from plas.bench.workload import WorkloadProgram
-from plas.engine.cost_model import compute_alone_s, compute_service_s
+from plas.engine.cost_model import compute_overhead_s, compute_service_s
 
 
 class ProgramCost(msgspec.Struct, gc=False):
@@ -27,12 +27,13 @@ def compute_program_cost(program: WorkloadProgram) -> ProgramCost:
         cached_tokens = context_tokens[call.parent]
         prompt_tokens = cached_tokens + call.new_tokens
         context_tokens[call.call_id] = prompt_tokens + call.output_tokens
-        total_service_s += compute_service_s(prompt_tokens, cached_tokens, call.output_tokens)
+        service_s = compute_service_s(prompt_tokens, cached_tokens, call.output_tokens)
+        total_service_s += service_s
         ready_s = 0.0
         for dependency_id in call.depends_on:
             if finish_s[dependency_id] > ready_s:
                 ready_s = finish_s[dependency_id]
-        alone_s = compute_alone_s(prompt_tokens, cached_tokens, call.output_tokens)
+        alone_s = service_s + compute_overhead_s(prompt_tokens, cached_tokens, call.output_tokens)
         finish_s[call.call_id] = ready_s + call.delay_s + alone_s
     return ProgramCost(max(finish_s.values()), total_service_s)
 

@@ -65,11 +65,10 @@ def compute_service_s(prompt_tokens: int, cached_tokens: int, output_tokens: int
     return service_ps / PS_PER_S
 
 
-def compute_alone_s(prompt_tokens: int, cached_tokens: int, output_tokens: int) -> float:
-    """Return the duration of a call that is alone on an engine of speed 1."""
+def compute_overhead_s(prompt_tokens: int, cached_tokens: int, output_tokens: int) -> float:
+    """Return the step overhead of a call that is alone on an engine: its duration less service."""
     new_tokens = prompt_tokens - cached_tokens
     step_count = -(-new_tokens // MAX_STEP_TOKENS) if new_tokens > MAX_STEP_TOKENS else 1
     if output_tokens > 1:
         step_count += output_tokens - 1
-    service_s = compute_service_s(prompt_tokens, cached_tokens, output_tokens)
-    return step_count * STEP_OVERHEAD_S + service_s
+    return step_count * STEP_OVERHEAD_S

@@ -19,7 +19,7 @@ from plas.http.router import Router
 from plas.http.server import HttpLimits, HttpServer
 from plas.protocol.calls import Call, Timing
 from plas.protocol.engines import Abort, Dispatch, EngineCommand, EngineSpec, Finished, Progress
-from plas.protocol.segments import count_tokens, describe_context_overflow
+from plas.protocol.segments import count_tokens, find_context_overflow
 from plas.protocol.settings import Limits, PolicySettings
 
 UNLIMITED_CEILING_US = 1 << 60
@@ -63,8 +63,7 @@ class StandaloneEngine:
         prompt_tokens = count_tokens(prompt)
         if not prompt_tokens:
             raise build_request_error("the prompt is empty: no message has content")
-        if prompt_tokens >= LIMITS.context_tokens:
-            message = describe_context_overflow(prompt_tokens, LIMITS.context_tokens)
+        if message := find_context_overflow(prompt_tokens, LIMITS.context_tokens):
             raise HttpError(413, "context_limit_exceeded", message)
         attempt_id = next(self._attempt_ids)
         call_id, is_streaming = str(attempt_id), bool(body.stream)

@@ -16,7 +16,7 @@ from plas.gateway.sampling import Parameters, Tool, build_sampling, decode_tools
 from plas.http.exchange import HttpError
 from plas.protocol.calls import Submit
 from plas.protocol.chat import TOOLS_ROLE, ChatMessage, build_message_segment
-from plas.protocol.segments import build_namespace_segment, count_tokens, describe_context_overflow
+from plas.protocol.segments import build_namespace_segment, count_tokens, find_context_overflow
 from plas.protocol.settings import Limits
 
 MAX_MESSAGE_COUNT = 20_000
@@ -117,8 +117,7 @@ class PromptEncoder:
 
     def _set_content(self, submit: Submit, segments: bytes, content: bytes) -> None:
         token_count = count_tokens(segments)
-        if token_count > self._limits.context_tokens:
-            message = describe_context_overflow(token_count, self._limits.context_tokens)
+        if message := find_context_overflow(token_count, self._limits.context_tokens):
             raise HttpError(413, "context_limit_exceeded", message)
         if submit.parent is None and not submit.base_key:
             if not token_count:

@@ -41,8 +41,11 @@ def count_tokens(segments: bytes) -> int:
     return sum(_SHORT_PROMPT_READERS.get(len(segments), list_token_counts)(segments))
 
 
-def describe_context_overflow(prompt_tokens: int, context_tokens: int) -> str:
-    """Claude Code sizes its compaction by the leading `N tokens > M`."""
+def find_context_overflow(prompt_tokens: int, context_tokens: int) -> str | None:
+    """Return an error message if the prompt leaves no room for output."""
+    if prompt_tokens < context_tokens:
+        return None
+    # Claude Code sizes its compaction by the leading `N tokens > M`.
     return (
         f"{prompt_tokens} tokens > {context_tokens - 1} maximum; the prompt must leave room for "
         f"output in the context length of {context_tokens} tokens"

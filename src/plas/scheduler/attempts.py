@@ -63,9 +63,7 @@ class Attempts:
     ) -> None:
         program, record = call.program, call.record
         link = self._hosts.by_incarnation[engine.incarnation]
-        assert call.queued_at is not None
-        call.shard_queue_s += now - call.queued_at
-        call.queued_at = None
+        call.record_dequeue(now)
         record.attempt_count += 1
         self._last_attempt_id = attempt_id = self._last_attempt_id + 1
         ceiling_us = self._grant_us + prefill_us

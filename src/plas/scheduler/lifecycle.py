@@ -7,7 +7,7 @@ sequence number exceeds theirs (P2).
 from plas.engine.cost_model import STEP_OVERHEAD_S
 from plas.protocol.calls import Call, CallStatus, Counters, Timing
 from plas.protocol.engines import Abort, Finished
-from plas.protocol.segments import count_tokens, describe_context_overflow
+from plas.protocol.segments import count_tokens, find_context_overflow
 from plas.protocol.settings import Limits
 from plas.scheduler.attempts import Attempts
 from plas.scheduler.commits import CommitQueue
@@ -72,8 +72,7 @@ class Lifecycle:
                 continue
             if not call.prompt:
                 self.resolve_prompt(call)
-            if call.prompt_tokens >= self._limits.context_tokens:
-                error = describe_context_overflow(call.prompt_tokens, self._limits.context_tokens)
+            if error := find_context_overflow(call.prompt_tokens, self._limits.context_tokens):
                 calls += self._finalize(call, "failed", error, None, now)
             else:
                 self._enqueue(call, now)
@@ -166,8 +165,7 @@ class Lifecycle:
         elif call.queued_at is not None:
             program.scheduled_count -= 1
             self._policy.release_call(call, None, None, now)
-            call.shard_queue_s += now - call.queued_at
-            call.queued_at = None
+            call.record_dequeue(now)
         elif self.held_calls is not None and call in self.held_calls:
             del self.held_calls[call]
         elif program.deferred_calls and call in program.deferred_calls:

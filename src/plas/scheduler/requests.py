@@ -8,7 +8,7 @@ from plas.protocol import calls
 from plas.protocol.calls import Counters, ProgramRequest, Wait
 from plas.protocol.engines import Poll
 from plas.protocol.routing import build_program_key
-from plas.protocol.segments import describe_context_overflow
+from plas.protocol.segments import find_context_overflow
 from plas.protocol.settings import Limits
 from plas.scheduler import submission
 from plas.scheduler.attempts import Attempts, get_recorded_service_us
@@ -132,8 +132,7 @@ class RequestHandler:
         call = OpenCall(program, record, runnable_at=now, wait_started_at=now)
         if submission.is_parent_completed(program, record):
             self._lifecycle.resolve_prompt(call)
-            if call.prompt_tokens >= self._limits.context_tokens:
-                message = describe_context_overflow(call.prompt_tokens, self._limits.context_tokens)
+            if message := find_context_overflow(call.prompt_tokens, self._limits.context_tokens):
                 raise RequestError("context_limit_exceeded", message)
         if not program.call_count:
             self._admit_program(program, call.prompt_tokens, now)

@@ -105,6 +105,11 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     engine_name: str = ""
     policy_state: Any = None
 
+    def record_dequeue(self, now: float) -> None:
+        assert self.queued_at is not None
+        self.shard_queue_s += now - self.queued_at
+        self.queued_at = None
+
 
 class Attempt(msgspec.Struct, gc=False, eq=False):
     call: OpenCall | None
