@@ -32,9 +32,9 @@ from plas.store.interface import (
     StoreUnavailableError,
 )
 from plas.store.postgres import PostgresStore
-from plas.store.sqlite import SqliteDatabase
 from plas.store.sqlite_client import SqliteClient
 from plas.store.sqlite_server import DATABASE_FILE_NAME, serve_sqlite
+from tests.store.memory_store import MemoryStore
 from tests.store.servers import HOST, LAYOUT, WAIT_TIMEOUT_S
 from tests.store.writer import build_batch, open_and_acquire
 
@@ -255,7 +255,7 @@ def draw_batch(rng: random.Random, row: ShardRow, serial: int) -> Batch:
     )
 
 
-async def compare_archives(store: Store, model: SqliteDatabase, row: ShardRow) -> None:
+async def compare_archives(store: Store, model: MemoryStore, row: ShardRow) -> None:
     await maintain_log(store, row.shard)
     # No commit has the number 0, so these come from the archive.
     references = [(f"{row.shard}-{key}", index, 0, 0, 9) for key in range(6) for index in range(3)]
@@ -266,7 +266,7 @@ async def compare_archives(store: Store, model: SqliteDatabase, row: ShardRow) -
 @pytest.mark.parametrize("seed", range(2))
 async def test_random_operations_match_the_in_memory_database(store: Store, seed: int) -> None:
     rng, scheduler = random.Random(seed), SchedulerRow("s", 1, "h:1", False)
-    with closing(SqliteDatabase()) as model:
+    with closing(MemoryStore()) as model:
         model.open(LAYOUT)
         model.acquire_shard(0, 0, 1)
         for serial in range(100):
