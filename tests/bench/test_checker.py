@@ -21,6 +21,7 @@ from plas.bench.history import (
     Streamed,
     Submitted,
     Total,
+    read_history,
 )
 from plas.cli.main import main
 
@@ -313,6 +314,21 @@ def test_command_does_not_skip_another_kind_of_file_as_a_torn_line(tmp_path, cap
     (tmp_path / "second.jsonl").write_text('{"program_id": "p1"}')
     assert main(arguments) == 2
     assert "second.jsonl, line 1" in capsys.readouterr().err
+
+
+def test_command_does_not_skip_a_file_with_cr_line_endings_as_a_torn_line(tmp_path, capsys):
+    arguments, path = write_run(Run(), tmp_path), tmp_path / "second.jsonl"
+    path.write_text(path.read_text(), newline="\r")
+    assert main(arguments) == 2
+    assert "second.jsonl, line 1" in capsys.readouterr().err
+
+
+def test_last_line_can_be_truncated_at_any_byte(tmp_path):
+    record = Submitted(1.5e-9, "é", "program", "b", ("a",))
+    line, path = msgspec.json.encode(record), tmp_path / "history.jsonl"
+    for length in range(len(line)):
+        path.write_bytes(line + b"\n" + line[:length])
+        assert list(read_history(path)) == [record]
 
 
 def test_command_reports_a_violation(tmp_path, capsys):

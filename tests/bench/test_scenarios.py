@@ -6,7 +6,8 @@ import pytest
 from plas.bench.outcomes import compute_program_cost
 from plas.bench.scenarios.catalog import SCENARIOS
 from plas.bench.scenarios.generator import GeneratedWorkload
-from plas.bench.workload import ScoringWindow, WorkloadError, read_workload, write_workload
+from plas.bench.workload import ScoringWindow, read_workload, write_workload
+from plas.cluster.config import ConfigError
 
 
 @pytest.fixture(scope="module")
@@ -65,5 +66,5 @@ def test_scenario_is_valid_and_depends_only_on_its_seed(tmp_path, name):
 
 
 def test_oversized_workload_is_refused_at_once():
-    with pytest.raises(WorkloadError, match="limit of 50,000,000 programs"):
+    with pytest.raises(ConfigError, match="limit of 50,000,000 programs"):
         GeneratedWorkload("swing", 1_000_000)

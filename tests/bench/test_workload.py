@@ -7,7 +7,6 @@ import pytest
 from plas.bench.outcomes import compute_program_cost
 from plas.bench.workload import (
     ScoringWindow,
-    WorkloadError,
     WorkloadMetadata,
     read_workload,
     scan_workload,
@@ -15,6 +14,7 @@ from plas.bench.workload import (
 )
 from plas.cli.main import main
 from plas.cluster.children import PLAS_COMMAND
+from plas.cluster.config import ConfigError
 
 
 def build_call(call_id, depends_on=(), parent=None, **fields):
@@ -57,6 +57,7 @@ def test_unselected_programs_are_skipped_without_validation(tmp_path):
     ("line", "cause"),
     [
         (build_line("p2")[:-9], "truncated"),
+        pytest.param('{"note":' + "[" * 100_000, "recursion", id="nested"),
         ("[]", "Expected `object`"),
         (build_line("p2", []), "calls"),
         (build_line("p2", arrival_s=4), "sort the file"),
@@ -74,20 +75,20 @@ def test_unselected_programs_are_skipped_without_validation(tmp_path):
     ],
 )
 def test_error_names_the_line_and_the_cause(tmp_path, line, cause):
-    with pytest.raises(WorkloadError, match=f"line 3: .*{cause}"):
+    with pytest.raises(ConfigError, match=f"line 3: .*{cause}"):
         read_text(tmp_path, f"{build_line()}\n\n{line}\n")
 
 
 def test_missing_and_empty_files_are_errors(tmp_path):
-    with pytest.raises(WorkloadError, match="No such file"):
+    with pytest.raises(ConfigError, match="No such file"):
         scan_workload(tmp_path / "missing.jsonl")
-    with pytest.raises(WorkloadError, match="has no programs"):
+    with pytest.raises(ConfigError, match="has no programs"):
         read_text(tmp_path, "\n")
 
 
 def test_pipe_is_refused_before_a_run(tmp_path):
     os.mkfifo(tmp_path / "pipe")
-    with pytest.raises(WorkloadError, match="must be a regular file"):
+    with pytest.raises(ConfigError, match="must be a regular file"):
         scan_workload(tmp_path / "pipe")
 
 

@@ -4,17 +4,15 @@ Each process writes its own file, and the checker merges any number of them. Tim
 seconds on the writer's clock, so all events of one program must come from one machine.
 """
 
-import codecs
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Self
 
 import msgspec
 from xxhash import xxh3_64_hexdigest
 
+from plas.bench.files import read_json_lines
 from plas.cluster.config import ConfigError
-
-T = TypeVar("T")
 
 
 class Record(msgspec.Struct, tag=True, omit_defaults=True, gc=False):
@@ -139,21 +137,6 @@ class HistoryWriter:
         self._file.close()
 
 
-def read_json_lines(path: Path, decode: Callable[[bytes], T]) -> Iterator[T]:
-    """Yield each decoded line. A last line that a crash has cut short is skipped."""
-    try:
-        with path.open("rb") as file:
-            for line_number, line in enumerate(file, 1):
-                if line.isspace():
-                    continue
-                try:
-                    yield decode(line.removeprefix(codecs.BOM_UTF8))
-                except (msgspec.DecodeError, UnicodeError) as error:
-                    if line.endswith(b"\n") or isinstance(error, msgspec.ValidationError):
-                        raise ConfigError(f"{path}, line {line_number}: {error}") from error
-    except OSError as error:
-        raise ConfigError(f"cannot read {path}: {error}") from error
-
-
 def read_history(path: Path) -> Iterator[AnyRecord]:
-    return read_json_lines(path, msgspec.json.Decoder(AnyRecord).decode)
+    decode = msgspec.json.Decoder(AnyRecord).decode
+    return read_json_lines(path, "history", decode, skips_truncated_line=True)

@@ -1,13 +1,12 @@
 """The workload file: JSON Lines, one program per line, sorted by `arrival_s`."""
 
-import codecs
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 
-from plas.bench.files import open_output_file
+from plas.bench.files import open_output_file, read_json_lines
 from plas.cluster.config import ConfigError
 from plas.protocol.settings import PositiveFloat, PositiveInt
 
@@ -16,10 +15,6 @@ Identifier = Annotated[str, msgspec.Meta(min_length=1, pattern=r"\A[^\x00-\x1f\x
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
 TokenCount = Annotated[int, msgspec.Meta(ge=0, le=100_000_000)]
 MAX_ARRIVAL_S = 1e9
-
-
-class WorkloadError(ConfigError):
-    """A workload or trace file cannot be read or is invalid."""
 
 
 class ScoringWindow(msgspec.Struct, frozen=True):
@@ -94,23 +89,23 @@ def _is_ancestor(call_id: str, call: WorkloadCall, earlier_calls: dict[str, Work
 
 
 def validate_calls(program: WorkloadProgram) -> None:
-    """Raise `WorkloadError` unless the calls form a dependency graph in topological order."""
+    """Raise `ConfigError` unless the calls form a dependency graph in topological order."""
     earlier_calls: dict[str, WorkloadCall] = {}
     for call in program.calls:
         if not call.call_id or not call.call_id.isprintable():
-            raise WorkloadError(f"call_id {call.call_id!r} is empty or has a control character")
+            raise ConfigError(f"call_id {call.call_id!r} is empty or has a control character")
         if call.call_id in earlier_calls:
-            raise WorkloadError(f"call_id {call.call_id!r} is repeated")
+            raise ConfigError(f"call_id {call.call_id!r} is repeated")
         for dependency in call.depends_on:
             if dependency not in earlier_calls:
-                raise WorkloadError(
+                raise ConfigError(
                     f"call {call.call_id!r} depends on {dependency!r}, which is not an earlier call"
                 )
         parent = call.parent
         if not (
             parent is None or parent in call.depends_on or _is_ancestor(parent, call, earlier_calls)
         ):
-            raise WorkloadError(
+            raise ConfigError(
                 f"parent {parent!r} of call {call.call_id!r} is not a direct or indirect dependency"
             )
         earlier_calls[call.call_id] = call
@@ -126,24 +121,24 @@ class _FileValidator:
 
     def validate_program(self, program: WorkloadProgram) -> None:
         if program.arrival_s < self._last_arrival_s:
-            raise WorkloadError(
+            raise ConfigError(
                 f"arrival_s {program.arrival_s} is below the previous program's "
                 f"{self._last_arrival_s}; sort the file by arrival_s"
             )
         if program.arrival_s > MAX_ARRIVAL_S:
-            raise WorkloadError(
+            raise ConfigError(
                 f"arrival_s {program.arrival_s} exceeds {MAX_ARRIVAL_S:g}; it counts from the "
                 "start of the run, and is not a Unix time"
             )
         self._last_arrival_s = program.arrival_s
         key = (program.tenant, program.program_id)
         if key in self._program_ids:
-            raise WorkloadError(f"program_id {key[1]!r} is repeated for tenant {key[0]!r}")
+            raise ConfigError(f"program_id {key[1]!r} is repeated for tenant {key[0]!r}")
         self._program_ids.add(key)
         for part in program.prefix:
             earlier_tokens = self._prefix_tokens.setdefault(part.id, part.tokens)
             if earlier_tokens != part.tokens:
-                raise WorkloadError(
+                raise ConfigError(
                     f"prefix {part.id!r} has {part.tokens} tokens here and {earlier_tokens} earlier"
                 )
         validate_calls(program)
@@ -152,33 +147,28 @@ class _FileValidator:
 def read_workload(
     path: Path, is_selected: Callable[[str, str], bool] | None = None
 ) -> Iterator[WorkloadProgram]:
-    """Yield the file's programs as a stream. A `WorkloadError` names the line and the cause.
+    """Yield the file's programs as a stream. A `ConfigError` names the line and the cause.
 
     A program for which `is_selected(tenant, program_id)` is false is skipped without validation.
     """
     validator = _FileValidator()
+
+    def decode_program(line: bytes) -> WorkloadProgram | None:
+        if is_selected is not None:
+            key = _key_decoder.decode(line)
+            if not is_selected(key.tenant, key.program_id):
+                return None
+        program = _decoder.decode(line)
+        validator.validate_program(program)
+        return program
+
     is_empty = True
-    try:
-        with path.open("rb") as file:
-            for line_number, line in enumerate(file, 1):
-                line = line.removeprefix(codecs.BOM_UTF8).rstrip()
-                if not line:
-                    continue
-                is_empty = False
-                try:
-                    if is_selected is not None:
-                        key = _key_decoder.decode(line)
-                        if not is_selected(key.tenant, key.program_id):
-                            continue
-                    program = _decoder.decode(line)
-                    validator.validate_program(program)
-                except (msgspec.DecodeError, UnicodeError, WorkloadError) as error:
-                    raise WorkloadError(f"{path}, line {line_number}: {error}") from error
-                yield program
-    except OSError as error:
-        raise WorkloadError(f"cannot read workload file {path}: {error.strerror}") from error
+    for program in read_json_lines(path, "workload", decode_program):
+        is_empty = False
+        if program is not None:
+            yield program
     if is_empty:
-        raise WorkloadError(f"workload file {path} has no programs")
+        raise ConfigError(f"workload file {path} has no programs")
 
 
 class WorkloadSummary(msgspec.Struct):
@@ -196,7 +186,7 @@ class WorkloadSummary(msgspec.Struct):
 def scan_workload(path: Path) -> WorkloadSummary:
     """Validate the whole file, so that a broken line is reported before a run starts."""
     if path.exists() and not path.is_file():
-        raise WorkloadError(f"{path} is read more than once, so it must be a regular file")
+        raise ConfigError(f"{path} is read more than once, so it must be a regular file")
     summary = WorkloadSummary(WorkloadMetadata())
     for program in read_workload(path):
         if summary.program_count == 0 and program.metadata is not None:
@@ -218,5 +208,5 @@ def write_workload(
             file.write(encoder.encode(program) + b"\n")
             summary.add_program(program)
         if summary.program_count == 0:
-            raise WorkloadError(f"there are no programs to write to {path}")
+            raise ConfigError(f"there are no programs to write to {path}")
     return summary

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 
+from plas.bench.files import read_json_lines
 from plas.bench.history import (
     AnyEvent,
     AnyRecord,
@@ -18,7 +19,6 @@ from plas.bench.history import (
     Submitted,
     Total,
     read_history,
-    read_json_lines,
 )
 from plas.cluster.config import ConfigError
 
@@ -215,7 +215,7 @@ def read_ledgers(directories: Iterable[Path]) -> Iterator[LedgerLine]:
         if not paths:
             raise ConfigError(f"ledger directory {directory} has no *.jsonl file")
         for path in paths:
-            yield from read_json_lines(path, decode)
+            yield from read_json_lines(path, "ledger", decode, skips_truncated_line=True)
 
 
 def load_evidence(

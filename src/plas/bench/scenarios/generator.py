@@ -8,7 +8,8 @@ import numpy as np
 
 from plas.bench.scenarios.catalog import SCENARIOS, STEADY_RATE, Stream
 from plas.bench.scenarios.programs import ProgramSampler, estimate_mean_service_s
-from plas.bench.workload import ScoringWindow, WorkloadError, WorkloadMetadata, WorkloadProgram
+from plas.bench.workload import ScoringWindow, WorkloadMetadata, WorkloadProgram
+from plas.cluster.config import ConfigError
 
 REFERENCE_LOAD = 0.55
 MAX_PROGRAM_COUNT = 50_000_000
@@ -43,7 +44,7 @@ class GeneratedWorkload:
             for stream in self._streams
         ]
         if sum(self._program_rates) * self.duration_s > MAX_PROGRAM_COUNT:
-            raise WorkloadError(
+            raise ConfigError(
                 f"{engine_count} engines at load {load:g} for {self.duration_s:g} s need more than "
                 f"the limit of {MAX_PROGRAM_COUNT:,} programs per file"
             )

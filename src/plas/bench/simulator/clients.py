@@ -11,7 +11,8 @@ from plas.bench.outcomes import ProgramOutcome, create_outcome
 from plas.bench.simulator.program_waits import ProgramWaits
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.timeline import Sample
-from plas.bench.workload import WorkloadCall, WorkloadError, WorkloadProgram
+from plas.bench.workload import WorkloadCall, WorkloadProgram
+from plas.cluster.config import ConfigError
 from plas.engine.cost_model import compute_service_s
 from plas.protocol.calls import CallState, Error, FinishProgram, ProgramRequest, Submit, Wait
 from plas.protocol.engines import Sampling
@@ -191,6 +192,6 @@ class SimulatedClients:
         self._send_request(CLIENT_PEER, request, now)
 
 
-def _build_call_error(run: _ProgramRun, call: WorkloadCall, cause: str | None) -> WorkloadError:
+def _build_call_error(run: _ProgramRun, call: WorkloadCall, cause: str | None) -> ConfigError:
     program_id = run.program.program_id
-    return WorkloadError(f"call {call.call_id!r} of program {program_id!r} failed: {cause}")
+    return ConfigError(f"call {call.call_id!r} of program {program_id!r} failed: {cause}")

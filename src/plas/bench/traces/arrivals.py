@@ -11,7 +11,8 @@ from plas.bench.outcomes import compute_program_cost
 from plas.bench.scenarios.generator import MAX_PROGRAM_COUNT
 from plas.bench.traces.conversion import Adjustment, ImportLimits, TraceConverter
 from plas.bench.traces.reader import Trace
-from plas.bench.workload import PrefixPart, WorkloadError, WorkloadProgram
+from plas.bench.workload import PrefixPart, WorkloadProgram
+from plas.cluster.config import ConfigError
 
 Conversation = list[WorkloadProgram]
 
@@ -29,7 +30,7 @@ def convert_traces(
         else:
             counts[Adjustment.EMPTY_TRACE] += 1
     if not conversations:
-        raise WorkloadError("the traces contain no request")
+        raise ConfigError("the traces contain no request")
     return [conversations[trace_id] for trace_id in sorted(conversations)]
 
 
@@ -50,7 +51,7 @@ def repeat_conversations(
     """Yield copies of the conversations, in random order, until they offer `service_s`."""
     costs_s = [sum(compute_program_cost(p).service_s for p in item) for item in conversations]
     if service_s / sum(costs_s) * sum(map(len, conversations)) > MAX_PROGRAM_COUNT:
-        raise WorkloadError(f"--load needs more than the limit of {MAX_PROGRAM_COUNT:,} programs")
+        raise ConfigError(f"--load needs more than the limit of {MAX_PROGRAM_COUNT:,} programs")
     for copy_index in count():
         for index in rng.permutation(len(conversations)).tolist():
             if service_s <= 0:

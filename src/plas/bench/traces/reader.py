@@ -9,7 +9,8 @@ from pathlib import Path, PurePosixPath
 
 import msgspec
 
-from plas.bench.workload import Identifier, Seconds, TokenCount, WorkloadError
+from plas.bench.workload import Identifier, Seconds, TokenCount
+from plas.cluster.config import ConfigError
 from plas.protocol.settings import PositiveInt
 
 
@@ -81,9 +82,9 @@ def read_traces(paths: Iterable[Path]) -> Iterator[Trace]:
                 try:
                     trace = _decoder.decode(document.removeprefix(codecs.BOM_UTF8))
                 except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-                    raise WorkloadError(f"{source} is not a Claude Code trace: {error}") from error
+                    raise ConfigError(f"{source} is not a Claude Code trace: {error}") from error
                 yield trace
         except (OSError, EOFError, tarfile.TarError, lzma.LZMAError, zlib.error) as error:
-            raise WorkloadError(f"cannot read {path}: {error}") from error
+            raise ConfigError(f"cannot read {path}: {error}") from error
         if source is None:
-            raise WorkloadError(f"{path} contains no .json file")
+            raise ConfigError(f"{path} contains no .json file")
