@@ -4,7 +4,7 @@ Usage: PYTHONPATH=. python journal/experiments/growth_variants.py [--review | --
 
 It runs the named variants, the independent review's overloads, or one random load per seed. The
 columns are the growing programs admitted, and the longest wait of a call and of a program.
-`--without NAME` disables one mechanism of journal/progress-bound.md.
+`--without NAME` disables one mechanism of journal/progress-bound.md or growth-forecast.md.
 """
 
 import argparse
@@ -21,7 +21,7 @@ from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.workload import ScoringWindow
 from plas.engine.policies.plas import PROMOTED_LEVEL, PlasEnginePolicy
 from plas.scheduler.policies.plas import placement
-from plas.scheduler.policies.plas.admission import QueueLoad
+from plas.scheduler.policies.plas.growth import GrowthForecast
 from plas.scheduler.policies.plas.round_robin import RoundRobin
 from tests.scheduler.growth_loads import sample_growth, simulate_growth
 from tests.scheduler.test_progress_bound import CASES
@@ -53,11 +53,10 @@ def rank_by_whole_wait():
     PlasEnginePolicy.promote_sequence = promote_by_wait
 
 
-FULL_WINDOW = property(lambda self: math.inf, lambda self, value: None)
 PATCHES = {
     "round-robin": lambda: setattr(RoundRobin, "is_needed", lambda self, now: False),
     "occupancy-limit": lambda: setattr(placement, "MAX_OCCUPANCY", math.inf),
-    "short-growth-window": lambda: setattr(QueueLoad, "_recent_follow_up_count", FULL_WINDOW),
+    "forecast": lambda: setattr(GrowthForecast, "compute_load", lambda self, total_speed: 0.0),
     "rank-limit": rank_by_whole_wait,
 }
 

@@ -18,6 +18,7 @@ def simulate_growth(
     engine_count=1,
     program_rate=5.0,
     duration_s=200,
+    first_call_count=1,
     chain_call_count=1,
     chain_tokens=100,
     delay_s=0.0,
@@ -29,6 +30,7 @@ def simulate_growth(
     seed=0,
     limits=None,
     stop_s=None,
+    drops_refused=True,
 ):
     """Programs arrive for `duration_s`, make a chain of small calls and fan out after `delay_s`.
 
@@ -38,7 +40,9 @@ def simulate_growth(
     for index in range(1, chain_call_count):
         parent = calls[-1].call_id
         calls.append(WorkloadCall(f"c{index}", (parent,), parent, 0.0, chain_tokens, 200))
-    depends_on = (calls[-1].call_id,)
+    parallel_ids = [f"a{index}" for index in range(1, first_call_count)]
+    depends_on = (*parallel_ids, calls[-1].call_id)
+    calls += [WorkloadCall(call_id, (), None, 0.0, 2000, 200) for call_id in parallel_ids]
     for round_index in range(round_count):
         branch_ids = tuple(f"b{round_index}-{index}" for index in range(branch_count))
         calls += [
@@ -61,7 +65,7 @@ def simulate_growth(
         engine_count=engine_count,
         limits=limits or Limits(),
         scoring=ScoringWindow(stop_s=stop_s),
-        drops_refused=True,
+        drops_refused=drops_refused,
     )
     return simulate_fleet(path, settings).outcomes
 

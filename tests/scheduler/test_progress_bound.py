@@ -12,6 +12,15 @@ CASES = {
     "one-large-call": {"branch_count": 1, "branch_tokens": 100_000},
     "one-200k-call": {"branch_count": 1, "branch_tokens": 200_000},
     "after-four-calls": {"chain_call_count": 4},
+    "after-two-parallel-calls": {"first_call_count": 2},
+    "three-rounds-with-retries": {
+        "duration_s": 60,
+        "delay_s": 2.0,
+        "branch_count": 3,
+        "branch_tokens": 15_000,
+        "round_count": 3,
+        "drops_refused": False,
+    },
     "after-a-pause": {"delay_s": 10.0},
     "after-a-long-pause-with-a-lower-limit": {
         "delay_s": 100.0,
@@ -29,7 +38,7 @@ CASES = {
 @pytest.mark.parametrize("case", CASES)
 def test_growing_programs_keep_the_progress_bound(tmp_path, case):
     outcomes = simulate_growth(tmp_path / "growth.jsonl", **CASES[case])
-    admitted = [outcome for outcome in outcomes if not outcome.refusal_count]
+    admitted = [outcome for outcome in outcomes if outcome.finish_s or not outcome.refusal_count]
     assert len(admitted) >= 3
     assert all(outcome.finish_s is not None for outcome in admitted)
     assert max(outcome.max_wait_s for outcome in admitted) < PolicySettings().get_progress_bound_s()

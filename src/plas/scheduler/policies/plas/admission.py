@@ -12,13 +12,6 @@ SHORT_DRAIN_RANGE_S = (30.0, 120.0)
 SHORT_DRAIN_WEIGHT = 1.5
 """The queue counts this many times at the shorter drain time, and once at the longer. It then holds
 too few calls to bridge a peak, so its recomputes only cost throughput."""
-GROWTH_RISE_CALLS = 20
-GROWTH_DECAY_CALLS = 200
-"""Calls per engine over which the growth follows larger and smaller values. If it decayed quickly,
-the cheap early calls of the next programs would erase it."""
-UNSEEN_FOLLOW_UP_RATIO = 4
-"""At most this many programs are expected to continue for each one that has. Most of them can still
-be pausing after their first call."""
 DEMAND_WINDOW_S = 120.0
 MAX_DEMAND_RATIO = 1.6
 """Of demand to the service that a tenant received before its refusals began. Without this limit,
@@ -48,47 +41,14 @@ class QueueLoad:
         self._queue_weight = SHORT_DRAIN_WEIGHT * (1 - long_share) + long_share
         self._averages = [0.0, 0.0]
         self._admitted_us = 0
-        self._recent_program_count = 0.0
-        """Admissions, decayed over the drain time."""
-        self._recent_follow_up_count = 0.0
-        self._recent_first_call_count = 0.0
-        """First calls that have ended, so that their programs could have continued."""
-        self._recent_continuation_count = 0.0
-        """Follow-up calls, of which the k-th of a fan-out counts as 1 / k."""
-        self._growth_us = 0.0
-        """A high average of the prefill that a program asks for at once after its first call."""
 
     def add_admission(self, prompt_tokens: int) -> None:
         """Count a new program at once, so that a burst cannot pass between two updates."""
         self._admitted_us += compute_prefill_us(0, prompt_tokens)
-        self._recent_program_count += 1
-
-    def add_ended_first_call(self) -> None:
-        self._recent_first_call_count += 1
-
-    def add_follow_up(self, prefill_us: int, scheduled_count: int, engine_count: int) -> None:
-        """Record the new tokens' cost of a call, the last of its program's `scheduled_count`."""
-        # Over the k calls of a fan-out, this factor averages k.
-        growth_us = (2 * scheduled_count - 1) * prefill_us
-        window_calls = GROWTH_RISE_CALLS if growth_us > self._growth_us else GROWTH_DECAY_CALLS
-        # With few recent calls, most of the window would be the initial or an outdated value.
-        self._recent_follow_up_count += 1
-        self._recent_continuation_count += 1 / scheduled_count
-        call_count = min(window_calls * (engine_count or 1), self._recent_follow_up_count)
-        self._growth_us += (growth_us - self._growth_us) / call_count
 
     def compute_with_admissions(self, total_speed: float) -> float:
         """Return `projected` plus the programs that it does not include yet."""
         return self.projected + self._admitted_us / 1e6 / self._drain_time_s / total_speed
-
-    def compute_growth(self, program_count: int, total_speed: float) -> float:
-        """Return the load that recently admitted programs add if they all grow like the others."""
-        growth_us = min(self._recent_program_count, program_count) * self._growth_us
-        # Otherwise one program's growth would be reserved for every one-call program, permanently.
-        continuing_count = UNSEEN_FOLLOW_UP_RATIO * self._recent_continuation_count
-        if continuing_count < self._recent_first_call_count:
-            growth_us *= continuing_count / self._recent_first_call_count
-        return growth_us / 1e6 / self._drain_time_s / total_speed
 
     def update(self, elapsed_s: float, total_speed: float, cost_us: float) -> None:
         # Without engines there is an outage, not an overload, so only new programs count.
@@ -96,11 +56,6 @@ class QueueLoad:
         if total_speed:
             self._admitted_us = 0
             current = self._queue_weight * cost_us / 1e6 / self._drain_time_s / total_speed
-        decay = math.exp(-elapsed_s / self._drain_time_s)
-        self._recent_program_count *= decay
-        self._recent_follow_up_count *= decay
-        self._recent_first_call_count *= decay
-        self._recent_continuation_count *= decay
         self._averages = recent, earlier = [
             current + (average - current) * math.exp(-elapsed_s / window_s)
             for average, window_s in zip(self._averages, TREND_WINDOWS_S, strict=True)

@@ -18,6 +18,7 @@ from plas.scheduler.policies.plas.bounds import compute_max_queue_wait_s, comput
 from plas.scheduler.policies.plas.call_queue import CallQueue
 from plas.scheduler.policies.plas.contexts import ContextTracker
 from plas.scheduler.policies.plas.engines import EngineLoad, EnginePool, get_step_s
+from plas.scheduler.policies.plas.growth import GrowthForecast
 from plas.scheduler.policies.plas.parameters import PlasParameters
 from plas.scheduler.policies.plas.placement import Placement, follows_siblings
 from plas.scheduler.policies.plas.round_robin import RoundRobin
@@ -57,6 +58,7 @@ class PlasPolicy:
         self._measured_at: float | None = None
         self._queue_wait_s = compute_overdue_wait_s(settings)
         self._queue_load = QueueLoad(settings.get_drain_time_s())
+        self._growth = GrowthForecast(settings.get_drain_time_s())
         self._target = SlowdownTarget(parameters)
 
     def add_engine(self, engine: EngineHandle, now: float) -> None:
@@ -81,7 +83,7 @@ class PlasPolicy:
         queue_load = self._queue_load.compute_with_admissions(total_speed)
         usage = max(
             queue_load / parameters.max_queue_load,
-            queue_load + self._queue_load.compute_growth(program_count, total_speed),
+            queue_load + self._growth.compute_load(total_speed),
             program_count / self._get_program_limit(),
         )
         headroom, share_range = 1 - usage, parameters.fair_share_range
@@ -94,16 +96,21 @@ class PlasPolicy:
 
     def add_program(self, program: Program, now: float) -> None:
         self._contexts.add_program(program)
+        self._growth.add_program(program, now)
 
     def remove_program(self, program: Program, now: float) -> None:
         self._release_contexts(program, self._contexts.remove_program(program))
+        self._growth.remove_program(program)
 
     def enqueue_call(self, call: OpenCall, now: float) -> None:
         program = call.program
         self._contexts.deactivate(program.policy_state)
         self._mean_prompt_tokens += AVERAGE_WEIGHT * (call.prompt_tokens - self._mean_prompt_tokens)
+        new_us = compute_prefill_us(call.parent_tokens, call.prompt_tokens - call.parent_tokens)
+        is_first_call = not program.history and program.scheduled_count == 1
+        self._growth.add_call(program, 0 if is_first_call else new_us, now)
         if program.history:
-            self._record_follow_up(call)
+            self._release_abandoned_contexts(call)
         is_young = self._is_young(program)
         cached = self._contexts.find_cached_engine(call)
         if cached is None:
@@ -117,12 +124,14 @@ class PlasPolicy:
             self._bind(call, cached, cached, is_young, now)
 
     def adopt_call(self, call: OpenCall, engine: EngineHandle, now: float) -> None:
+        self._growth.add_call(call.program, 0, now)
         is_young = self._is_young(call.program)
         self._contexts.bind_call(call, self._pool.get_load(engine), is_young, 0.0)
 
     def release_call(
         self, call: OpenCall, engine: EngineHandle | None, report: Finished | None, now: float
     ) -> None:
+        self._growth.remove_call(call.program, now)
         if engine is None:
             self._queue.remove_call(call)
             return
@@ -132,8 +141,6 @@ class PlasPolicy:
         is_completed = report is not None and report.outcome == "completed"
         call.program.policy_state.served_at = now if is_completed else -math.inf
         if report is not None:
-            if not call.program.history:
-                self._queue_load.add_ended_first_call()
             self._target.add_service(report.service_us, was_young, now - call.program.admitted_at)
             self._demand.add_service(call.program.tenant, report.service_us)
             self._mean_service_us += AVERAGE_WEIGHT * (report.service_us - self._mean_service_us)
@@ -144,6 +151,7 @@ class PlasPolicy:
         self._next_schedule_at = now + SCHEDULE_INTERVAL_S
         self._contexts.expire_idle(now)
         self._demand.advance(now)
+        self._growth.age_idle_programs(now)
         if self._queue and self._pool.loads:
             self._serve_queue(now)
         if self._queue or now >= self._next_measure_at:
@@ -171,10 +179,8 @@ class PlasPolicy:
             and program.attained_service_us < service_limit_us
         )
 
-    def _record_follow_up(self, call: OpenCall) -> None:
+    def _release_abandoned_contexts(self, call: OpenCall) -> None:
         program = call.program
-        new_us = compute_prefill_us(call.parent_tokens, call.prompt_tokens - call.parent_tokens)
-        self._queue_load.add_follow_up(new_us, program.scheduled_count, len(self._pool.loads))
         is_join = len(call.record.depends_on) > 1
         if (is_join or not call.parent_tokens) and len(program.open_calls) == 1:
             self._release_contexts(program, self._contexts.abandon_contexts(program), call.prompt)
@@ -254,6 +260,7 @@ class PlasPolicy:
         occupancy, overflow_us = pool.measure_occupancy()
         cost_us = self._queue.cost_us + overflow_us
         self._queue_load.update(elapsed_s, pool.total_speed, cost_us)
+        self._growth.decay_samples(elapsed_s, len(pool.loads), has_backlog=cost_us > 0)
         if elapsed_s > 0 and pool.loads:
             self._target.update(elapsed_s, pool.total_speed, occupancy, self._queue_load.projected)
         is_idle = occupancy < IDLE_OCCUPANCY and not cost_us
