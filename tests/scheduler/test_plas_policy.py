@@ -320,6 +320,16 @@ def test_retries_do_not_keep_an_unserved_tenant_refused():
     assert demand.compute_excess("large") > 0.5
 
 
+def test_largest_tenant_keeps_half_of_the_range_until_it_retries():
+    demand = TenantDemand()
+    demand.add_service("large", 1_000_000_000)
+    for index in range(50):
+        demand.add_service(f"small-{index}", 1_000_000)
+    assert demand.compute_excess("large") == 0.5
+    demand.add_refusal("large", 10_000_000_000)
+    assert demand.compute_excess("large") > 0.9
+
+
 def test_refused_tenant_keeps_its_share_until_its_refusals_end():
     demand = TenantDemand()
     demand.add_service("greedy", 9_000_000)

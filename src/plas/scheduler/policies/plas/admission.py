@@ -118,13 +118,14 @@ class TenantDemand:
 
     def compute_excess(self, tenant: str) -> float:
         """Return 0 for a tenant within an equal share, and up to 1 for one far above it."""
-        excess = min(
-            self._demanded.compute_excess(tenant),
-            MAX_DEMAND_RATIO * self._get_served_excess(tenant),
-        )
+        served_excess = self._get_served_excess(tenant)
+        excess = min(self._demanded.compute_excess(tenant), MAX_DEMAND_RATIO * served_excess)
         # Squared, so that the largest of many ordinary tenants keeps nearly the whole limit.
         large = interpolate(excess, 0, LARGE_EXCESS_SHARE) ** 2
-        return (large + interpolate(excess, *DOMINANT_EXCESS_RANGE)) / 2
+        # Service counts as at most half of all, so that only refusals make a tenant dominant.
+        refused_share = (excess - served_excess) / (1 - served_excess)
+        dominant = interpolate(min(excess, (1 + refused_share) / 2), *DOMINANT_EXCESS_RANGE)
+        return (large + dominant) / 2
 
     def _get_served_excess(self, tenant: str) -> float:
         excess = self._excess_before_refusals.get(tenant)
