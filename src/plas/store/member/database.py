@@ -1,11 +1,13 @@
 """Creates, inspects and discards the member's PostgreSQL data."""
 
 import asyncio
+import os
 import shutil
 import signal
 import sys
 from collections.abc import Iterable
 from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -16,7 +18,7 @@ from psycopg.rows import namedtuple_row
 
 from plas.cluster.config import StoreMemberSettings
 from plas.cluster.data_directory import sync_directory, write_json
-from plas.store.member.context import SUPERUSER, MemberContext, wait_until
+from plas.store.member.context import SUPERUSER, TICK_S, MemberContext, wait_until
 from plas.store.member.patroni import format_standby_names
 from plas.store.member.processes import MemberError, run_to_completion
 from plas.store.member.reaper import end_processes
@@ -95,6 +97,18 @@ class Database:
         self._context.replay_marker_path.unlink(missing_ok=True)
         self.confirm_promotion()
         await asyncio.to_thread(shutil.rmtree, discarded_directory, ignore_errors=True)
+
+    async def run_writeback(self) -> None:
+        """Write a base backup to the disk while it arrives.
+
+        pg_basebackup alone flushes all of it at the end, which stalls commits on the same disk.
+        """
+        while True:
+            await asyncio.sleep(TICK_S)
+            with suppress(OSError):
+                status = self.read_file_status()
+                if status.state == "copying" and not status.system_id:  # pg_control arrives last.
+                    await asyncio.to_thread(_start_writeback, self._directory)
 
     def prepare_start(self) -> None:
         if server := self._find_server():  # Its reaper was killed.
@@ -247,3 +261,11 @@ class Database:
             if (member.host, str(member.postgres_port)) == address:
                 return member.name
         return None
+
+
+def _start_writeback(directory: Path) -> None:
+    # Unlike fsync, this leaves a write error for pg_basebackup's own fsync to report.
+    for path in directory.rglob("*"):
+        with suppress(OSError), path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    sync_directory(directory)  # Flushes the device's cache, which is large on a virtual disk.

@@ -64,6 +64,7 @@ class MemberSupervisor:
                         tasks.create_task(self._peers.follow_peer(peer))
                     tasks.create_task(self._failover.publish_statuses())
                     tasks.create_task(self._failover.run_elections())
+                    tasks.create_task(self._database.run_writeback())
                     tasks.create_task(self._repeat(self._etcd.run_session))
                     tasks.create_task(self._repeat(self._run_patroni))
             except* ConfigError as errors:
