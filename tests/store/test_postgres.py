@@ -16,6 +16,7 @@ from plas.store.interface import (
     ProgramStatus,
     ReadPrompts,
     ReadResults,
+    SchedulerRow,
     StoreRefusedError,
     StoreUnavailableError,
 )
@@ -185,6 +186,28 @@ async def test_late_archive_update_restores_no_dropped_prompt(
         await late_update
         assert await first.fetchval("SELECT max(commit_number) FROM archive_positions") == 2
         assert await first.fetchval("SELECT count(*) FROM archived_prompts") == 0
+
+
+async def test_commits_reduce_the_backlog_only_while_the_archive_lags(
+    postgres: PostgresServer, store: PostgresStore, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def maintain_log() -> None:
+        await store.send_heartbeat(SchedulerRow("s", 1, "h:1", False))
+        await store._maintenance
+
+    async def commit_and_count_archived(number: int) -> int:
+        references = [("p", number, number, 0, 1)]
+        await store.commit([build_batch(number, prompts=b"a", archived_prompts=references)])
+        return len(postgres.execute("SELECT 1 FROM plas_cell_0.archived_prompts"))
+
+    monkeypatch.setattr("plas.store.postgres.MAX_ARCHIVE_LAG_S", 0.0)
+    assert [await commit_and_count_archived(number) for number in (1, 2, 3)] == [0, 0, 0]
+    postgres.execute("ALTER TABLE plas_cell_0.archived_prompts ADD CONSTRAINT fails CHECK (false)")
+    await maintain_log()
+    postgres.execute("ALTER TABLE plas_cell_0.archived_prompts DROP CONSTRAINT fails")
+    assert [await commit_and_count_archived(number) for number in (4, 5, 6)] == [2, 4, 5]
+    await maintain_log()
+    assert [await commit_and_count_archived(number) for number in (7, 8)] == [6, 6]
 
 
 async def test_silent_server_fails_operations(

@@ -6,7 +6,7 @@ from typing import Protocol
 
 import msgspec
 
-SCHEMA_VERSION = 5
+SCHEMA_VERSION = 6
 LOG_PAGE_BYTES = 8 << 20
 """A takeover reads the log in pages, each of which ends once it has this size."""
 MAX_READ_BYTES = 4 << 20

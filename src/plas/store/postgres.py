@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import asynccontextmanager, suppress
@@ -37,6 +38,8 @@ TRIM_INTERVAL_S = 5.0
 # The log moves to its next segment after either of these. Three segments hold what a shard retains.
 MAX_SEGMENT_S = 240.0
 MAX_SEGMENT_BYTES_PER_SHARD = 500 << 20
+MAX_ARCHIVE_LAG_S = 60.0
+"""Once `_maintain_logs` is incomplete for this long, each commit first archives two others."""
 
 _COMMIT_CALL = (
     "CALL commit_batches($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, NULL, NULL, NULL)"
@@ -66,6 +69,7 @@ class PostgresStore:
         self._layout: Layout | None = None
         self._maintenance: asyncio.Task[None] | None = None
         self._next_trim_at = time.monotonic() + TRIM_INTERVAL_S
+        self._archive_deadline = math.inf
 
     async def open(self, layout: Layout) -> None:
         async with self._pool.use_connection() as connection:
@@ -88,6 +92,9 @@ class PostgresStore:
         ordered = sorted(batches, key=lambda batch: batch.shard)
         json_parts = [{name: getattr(batch, name) for name in _JSON_FIELDS} for batch in ordered]
         async with self._use_schema() as connection:
+            if time.monotonic() >= self._archive_deadline:
+                for batch in ordered:
+                    await connection.execute("CALL update_archive($1, 2)", batch.shard)
             [(statuses, read_counts, read_rows)] = await connection.fetch(
                 _COMMIT_CALL,
                 self._requires_standby,
@@ -160,6 +167,8 @@ class PostgresStore:
         limits = (MAX_SEGMENT_S, MAX_SEGMENT_BYTES_PER_SHARD)
         if is_trim_due := time.monotonic() >= self._next_trim_at:
             self._next_trim_at = time.monotonic() + TRIM_INTERVAL_S
+        self._archive_deadline = min(self._archive_deadline, time.monotonic() + MAX_ARCHIVE_LAG_S)
+        is_complete = True
         for shard in shards:
             try:
                 async with self._use_schema() as connection:
@@ -168,6 +177,9 @@ class PostgresStore:
                     await connection.execute("CALL update_archive($1)", shard)
             except StoreUnavailableError as error:
                 logger.warning("cannot maintain the log of shard %d yet: %s", shard, error)
+                is_complete = False
+        if is_complete:
+            self._archive_deadline = math.inf
 
     @asynccontextmanager
     async def _use_schema(self) -> AsyncIterator[asyncpg.Connection]:

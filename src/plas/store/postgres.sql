@@ -296,10 +296,12 @@ END $$;
 
 -- Its transactions lock every segment, so they are short. They need no flush, because one that is
 -- lost is repeated, and any truncation that relies on it follows it in the WAL.
-CREATE PROCEDURE update_archive(archived_shard integer) LANGUAGE plpgsql AS $$
+CREATE PROCEDURE update_archive(archived_shard integer, max_commit_count integer DEFAULT NULL)
+LANGUAGE plpgsql AS $$
 DECLARE
-    last_number bigint := (SELECT commit_number FROM shards WHERE shard = archived_shard);
     number bigint := (SELECT commit_number FROM archive_positions WHERE shard = archived_shard);
+    last_number bigint := least(  -- It ignores a null.
+        number + max_commit_count, (SELECT commit_number FROM shards WHERE shard = archived_shard));
 BEGIN
     WHILE number < last_number LOOP
         number := least(number + 8, last_number);
