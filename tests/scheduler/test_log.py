@@ -165,3 +165,17 @@ def test_reads_that_the_store_defers_are_repeated(harness, monkeypatch):
     for harness.program_id in "abc":
         assert harness.send(calls.GetProgram)[0].code == "program_deleted"
     assert harness.database._execute("SELECT * FROM results").fetchall() == []
+
+
+@pytest.mark.parametrize("limiting_module", [sqlite, commits])
+def test_tenants_share_the_reads_of_commits_in_a_round_robin(harness, monkeypatch, limiting_module):
+    for harness.program_id in "abcd":
+        harness.submit("call")
+        harness.host.complete_next()
+        harness.send(calls.FinishProgram)
+    monkeypatch.setattr(limiting_module, "MAX_READ_BYTES", 1)
+    harness.replies.clear()
+    for request_id, key in enumerate(zip("ttttu", "abcda", strict=True)):
+        harness.shard.handle_request(0, calls.GetProgram(request_id, 0, *key), harness.now)
+    harness.commit()
+    assert list(harness.replies) == [0, 4, 1, 2, 3]

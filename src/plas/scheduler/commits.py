@@ -19,6 +19,8 @@ encode_record = msgspec.msgpack.Encoder().encode
 
 
 class PendingRead(msgspec.Struct):
+    tenant: str | None
+    """None for the shard's own reads."""
     read: Read
     on_result: Callable[[ReadResult, float], None]
     expected_bytes: int
@@ -95,12 +97,23 @@ class CommitQueue:
 
     def add_read(
         self,
+        tenant: str | None,
         read: Read,
         on_result: Callable[[ReadResult, float], None],
         expected_bytes: int = DEFAULT_READ_BYTES,
     ) -> None:
         """The read joins the next commit that has room for it."""
-        self.transaction.reads.append(PendingRead(read, on_result, expected_bytes))
+        self.transaction.reads.append(PendingRead(tenant, read, on_result, expected_bytes))
+
+    def requeue_reads(self, reads: list[PendingRead], performed_count: int) -> None:
+        """Queue the rest of a commit's `reads` again, and move the first one's tenant to the end.
+
+        One read can fill a commit, so without this round robin one tenant's backlog delays all.
+        """
+        if reads:
+            pending_reads = self.transaction.reads
+            pending_reads[:0] = reads[performed_count:]
+            pending_reads.sort(key=lambda pending: pending.tenant == reads[0].tenant)
 
     def take_transaction(self) -> Transaction:
         transaction = self.transaction

@@ -25,16 +25,18 @@ class PromptRead:
         self._bodies: list[bytes] | None = None
 
     def start(self) -> None:
-        key = self._call.program.key
+        key, tenant = self._call.program.key, self._call.program.tenant
         records: list[CallRecord | CallSummary] = [ancestor for ancestor, _ in self._ancestors]
         records.append(self._call.record)
         self._commits.add_read(
+            tenant,
             ReadPrompts([(key, record.index, *record.prompt_location) for record in records]),
             self._keep_contents,
             self._call.prompt_tokens * BYTES_PER_TOKEN,
         )
         outputs = [ancestor for ancestor, includes_output in self._ancestors if includes_output]
         self._commits.add_read(
+            tenant,
             ReadResults([output.result_id for output in outputs]),
             self._keep_bodies,
             sum(output.result_bytes for output in outputs),

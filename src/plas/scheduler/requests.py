@@ -75,7 +75,9 @@ class RequestHandler:
             self.loading[key].append((peer, request))
         elif not isinstance(request, calls.Unsubscribe):
             self.loading[key] = [(peer, request)]
-            self._commits.add_read(ReadProgram(key), partial(self._finish_load, key))
+            self._commits.add_read(
+                request.tenant, ReadProgram(key), partial(self._finish_load, key)
+            )
 
     def handle_disconnect(self, peer: int) -> None:
         for requests in self.loading.values():
@@ -200,7 +202,7 @@ class RequestHandler:
             )
             self._outbox.append((waiter.peer, reply))
 
-        self._commits.add_read(ReadResults(result_ids), send_reply, expected_bytes)
+        self._commits.add_read(program.tenant, ReadResults(result_ids), send_reply, expected_bytes)
 
     def _cancel_call(
         self, peer: int, request: calls.CancelCall, program: Program, now: float

@@ -132,9 +132,9 @@ class Shard:
                     self._lifecycle.delete_program(restore_dormant_program(stored, now), now)
                     has_deleted = True
             if has_deleted:
-                self._commits.add_read(read, delete_programs)
+                self._commits.add_read(None, read, delete_programs)
 
-        self._commits.add_read(read, delete_programs)
+        self._commits.add_read(None, read, delete_programs)
 
     def take_batch(self, now: float) -> Batch | None:
         """Run the policy, and return the next commit unless one is in flight or none is needed."""
@@ -154,7 +154,7 @@ class Shard:
         self.commit_number += 1
         self.counters.commits += 1
         self._send_messages(transaction)
-        self._commits.transaction.reads[:0] = transaction.reads[len(results) :]
+        self._commits.requeue_reads(transaction.reads, len(results))
         for pending, result in zip(transaction.reads, results, strict=False):
             pending.on_result(result, now)
 
