@@ -20,7 +20,7 @@ from plas.bench.simulator.fleet import simulate_fleet
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.workload import ScoringWindow
 from plas.engine.policies.plas import PROMOTED_LEVEL, PlasEnginePolicy
-from plas.scheduler.policies.plas import placement
+from plas.scheduler.policies.plas import placement, surge
 from plas.scheduler.policies.plas.growth import GrowthForecast
 from plas.scheduler.policies.plas.round_robin import RoundRobin
 from tests.scheduler.growth_loads import sample_growth, simulate_growth
@@ -56,7 +56,8 @@ def rank_by_whole_wait():
 PATCHES = {
     "round-robin": lambda: setattr(RoundRobin, "is_needed", lambda self, now: False),
     "occupancy-limit": lambda: setattr(placement, "MAX_OCCUPANCY", math.inf),
-    "forecast": lambda: setattr(GrowthForecast, "compute_load", lambda self, total_speed: 0.0),
+    "forecast": lambda: setattr(GrowthForecast, "compute_load", lambda *_: 0.0),
+    "surge": lambda: setattr(surge, "UNSEEN_GROWTH_RATIO", 0),
     "rank-limit": rank_by_whole_wait,
 }
 

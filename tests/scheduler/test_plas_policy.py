@@ -350,6 +350,15 @@ def test_tiny_young_call_passes_a_queue_of_young_programs():
     assert list(map(fleet.get_engine_index, calls)) == [0, 0, None, 0]
 
 
+def test_idle_programs_of_others_refuse_a_large_tenant_only_at_the_full_limit():
+    fleet = Fleet("plas", 1, Limits(live_programs_per_engine=10))
+    fleet.policy._demand.add_service("large", 9_000_000)
+    for index in range(10):
+        assert fleet.policy.check_admission("large", 1, 0) is None
+        fleet.finish_call(fleet.submit_call(f"p{index}", 10), build_report(1000))
+    assert fleet.policy.check_admission("large", 1, 0) is not None
+
+
 def test_live_programs_are_capped_per_engine():
     fleet = Fleet("plas", 2, Limits(live_programs_per_engine=3))
     for index in range(6):

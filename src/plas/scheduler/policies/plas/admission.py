@@ -1,6 +1,7 @@
 """Refusal of new programs when promoted work stops fitting, the most demanding tenant first."""
 
 import math
+from collections import Counter
 
 from plas.engine.cost_model import compute_prefill_us
 
@@ -21,6 +22,9 @@ LARGE_EXCESS_SHARE = 0.4
 DOMINANT_EXCESS_RANGE = (0.55, 0.85)
 """It gets the rest over this range, which its retries reach in a lasting overload. They would
 otherwise keep the queue too long for the other tenants' next peak."""
+DOMINANT_REFUSED_RANGE = (0.1, 0.7)
+"""Its refusals must also be this share of all demand. Otherwise a tenant with most of the traffic
+would be refused well below capacity."""
 
 
 def interpolate(value: float, low: float, high: float) -> float:
@@ -80,12 +84,16 @@ class _TenantShares:
         self._previous_us, self._current_us = self._current_us, {}
         self._previous_total_us, self._current_total_us = self._current_total_us, 0.0
 
+    def get_service_us(self, tenant: str) -> float:
+        return self._current_us.get(tenant, 0.0) + self._previous_us.get(tenant, 0.0)
+
+    def compute_share(self, service_us: float) -> float:
+        return service_us / (self._current_total_us + self._previous_total_us or 1)
+
     def compute_excess(self, tenant: str) -> float:
         """Return the tenant's share of the total, less an equal share."""
-        service_us = self._current_us.get(tenant, 0.0) + self._previous_us.get(tenant, 0.0)
-        if not service_us:
+        if not (share := self.compute_share(self.get_service_us(tenant))):
             return 0.0
-        share = service_us / (self._current_total_us + self._previous_total_us)
         return share - 1 / max(len(self._current_us), len(self._previous_us))
 
 
@@ -93,11 +101,19 @@ class TenantDemand:
     """A tenant's demand is the service that it has received, or has asked for and been refused."""
 
     def __init__(self) -> None:
+        self.program_counts: Counter[str] = Counter()
         self._served = _TenantShares()
         self._demanded = _TenantShares()
         self._excess_before_refusals: dict[str, float] = {}
         self._refused_in_window: dict[str, float] = {}
         self._window_end_at = -math.inf
+
+    def add_program(self, tenant: str) -> None:
+        self.program_counts[tenant] += 1
+
+    def remove_program(self, tenant: str) -> None:
+        if remaining_count := self.program_counts.pop(tenant) - 1:
+            self.program_counts[tenant] = remaining_count
 
     def add_service(self, tenant: str, service_us: float) -> None:
         self._served.add_service(tenant, service_us)
@@ -118,14 +134,16 @@ class TenantDemand:
 
     def compute_excess(self, tenant: str) -> float:
         """Return 0 for a tenant within an equal share, and up to 1 for one far above it."""
-        served_excess = self._get_served_excess(tenant)
-        excess = min(self._demanded.compute_excess(tenant), MAX_DEMAND_RATIO * served_excess)
+        excess = min(
+            self._demanded.compute_excess(tenant),
+            MAX_DEMAND_RATIO * self._get_served_excess(tenant),
+        )
         # Squared, so that the largest of many ordinary tenants keeps nearly the whole limit.
         large = interpolate(excess, 0, LARGE_EXCESS_SHARE) ** 2
-        # Service counts as at most half of all, so that only refusals make a tenant dominant.
-        refused_share = (excess - served_excess) / (1 - served_excess)
-        dominant = interpolate(min(excess, (1 + refused_share) / 2), *DOMINANT_EXCESS_RANGE)
-        return (large + dominant) / 2
+        refused_us = self._demanded.get_service_us(tenant) - self._served.get_service_us(tenant)
+        refused_share = self._demanded.compute_share(refused_us)
+        dominant = interpolate(excess, *DOMINANT_EXCESS_RANGE)
+        return (large + min(dominant, interpolate(refused_share, *DOMINANT_REFUSED_RANGE))) / 2
 
     def _get_served_excess(self, tenant: str) -> float:
         excess = self._excess_before_refusals.get(tenant)

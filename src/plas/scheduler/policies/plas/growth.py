@@ -6,35 +6,40 @@ counts pauses and calls, but no waits, so an overload does not change it.
 See journal/growth-forecast.md.
 """
 
+import bisect
 import math
 
 import msgspec
 
+from plas.scheduler.policies.plas.surge import SurgeReserve
 from plas.scheduler.state import Program
 
 CALL_AGE_S = 1.0
 """What one call adds to its program's age."""
-AGE_BUCKET_COUNT = 12
-AGE_BUCKET_RATIO = 1.5
-MAX_AGE_RATIO = 2
-"""Growth after this multiple of the drain time is not forecast."""
+MAX_AGES_S = (*(2.8 * 1.5**exponent for exponent in range(18)), math.inf)
+"""Of each bucket. Growth in the last one, after 46 minutes, is not forecast."""
 SCAN_INTERVAL_SHARE = 0.1
 """A bucket's idle programs age once in this share of its maximum age."""
 WINDOW_AGE_RATIO = 4
 """A bucket averages over this multiple of its maximum age, so that earlier traffic hides little."""
+MAX_WINDOW_S = 120.0
+"""It applies only without a backlog."""
 MIN_SAMPLE_COUNT = 5
 """Programs per engine that a bucket remembers during a backlog, when few new ones are admitted."""
+MEMBER_SAMPLE_AGE_S = 150.0
+"""A member is half way through its bucket on average, and counts as half a sample from this age on.
+Younger ones count less, because the members of a burst can all be about to grow."""
 SAFETY_FACTOR = 1.5
 """It covers decoding and recomputes."""
 
 
 class _ProgramDemand(msgspec.Struct, gc=False, eq=False):
     aged_at: float
-    age_s: float = 0.0
-    bucket_index: int = 0
+    age_s: float
+    bucket_index: int
+    peak_us: int
     call_count: int = 0
     demand_us: int = 0
-    peak_us: int = 0
     growth_us: int = 0
     """Since it entered its bucket."""
 
@@ -43,6 +48,7 @@ class _AgeBucket:
     def __init__(self, max_age_s: float) -> None:
         self.max_age_s = max_age_s
         self.next_scan_at = -math.inf
+        self._member_weight = 0.5 * min(max_age_s / MEMBER_SAMPLE_AGE_S, 1.0)
         self.members: dict[_ProgramDemand, None] = {}
         """Not a set, whose order would differ between simulations of one seed."""
         self._member_growth_us = 0
@@ -82,25 +88,28 @@ class _AgeBucket:
         mean_us = self._exit_growth_us / sample_count
         if not (member_us := self._member_growth_us):
             return mean_us
-        # Members count with their growth but not as samples, since the others may be about to grow.
-        # At most, all of them grow by the size-weighted mean of those that have.
+        sample_count += self._member_weight * len(self.members)
+        # At most, all members grow by the size-weighted mean of those that have grown.
         limit_us = self._member_squared_growth / member_us
-        return max(mean_us, min(mean_us + member_us / sample_count, limit_us))
+        return max(mean_us, min((self._exit_growth_us + member_us) / sample_count, limit_us))
 
 
 class GrowthForecast:
     def __init__(self, drain_time_s: float) -> None:
         self._drain_time_s = drain_time_s
         self._demands: dict[Program, _ProgramDemand] = {}
-        self._buckets = [
-            _AgeBucket(MAX_AGE_RATIO * drain_time_s / AGE_BUCKET_RATIO**exponent)
-            for exponent in reversed(range(AGE_BUCKET_COUNT))
-        ]
-        self._buckets.append(_AgeBucket(math.inf))
+        self._buckets = [_AgeBucket(max_age_s) for max_age_s in MAX_AGES_S]
+        self._surge = SurgeReserve()
+        self._updated_at = math.inf
 
     def add_program(self, program: Program, now: float) -> None:
-        self._demands[program] = demand = _ProgramDemand(now)
-        self._buckets[0].members[demand] = None
+        """After a takeover or an idle period, the program's totals give its age and its peak."""
+        admitted_for_s = max(now - program.admitted_at, 0.0)
+        age_s = max(admitted_for_s - program.delay_s, 0.0)
+        bucket_index, peak_us = bisect.bisect(MAX_AGES_S, age_s), program.attained_service_us
+        self._demands[program] = demand = _ProgramDemand(now, age_s, bucket_index, peak_us)
+        self._buckets[bucket_index].members[demand] = None
+        self._surge.add_program(program.tenant, admitted_for_s, now)
 
     def remove_program(self, program: Program) -> None:
         demand = self._demands.pop(program)
@@ -115,6 +124,7 @@ class GrowthForecast:
         if (increase_us := demand.demand_us - demand.peak_us) > 0:
             self._buckets[demand.bucket_index].set_growth(demand, demand.growth_us + increase_us)
             demand.peak_us = demand.demand_us
+            self._surge.add_growth(program.tenant, increase_us, demand.peak_us, now)
 
     def remove_call(self, program: Program, now: float) -> None:
         demand = self._demands[program]
@@ -122,19 +132,19 @@ class GrowthForecast:
         demand.call_count -= 1
         self._advance_age(demand, CALL_AGE_S, now)
 
-    def age_idle_programs(self, now: float) -> None:
+    def update(self, engine_count: int, has_backlog: bool, now: float) -> None:
+        """Decay the samples, and age the idle programs."""
+        elapsed_s, self._updated_at = max(now - self._updated_at, 0.0), now
+        max_factor = 1.0 if has_backlog else math.exp(-elapsed_s / MAX_WINDOW_S)
+        self._surge.expire_tenants(now)
         for bucket in self._buckets[:-1]:
+            bucket.decay_exits(elapsed_s, MIN_SAMPLE_COUNT * engine_count, max_factor)
             if now >= bucket.next_scan_at:
                 bucket.next_scan_at = now + SCAN_INTERVAL_SHARE * bucket.max_age_s
                 for demand in [demand for demand in bucket.members if not demand.call_count]:
                     self._advance_age(demand, now - demand.aged_at, now)
 
-    def decay_samples(self, elapsed_s: float, engine_count: int, has_backlog: bool) -> None:
-        max_factor = 1.0 if has_backlog else math.exp(-elapsed_s / self._drain_time_s)
-        for bucket in self._buckets:
-            bucket.decay_exits(elapsed_s, MIN_SAMPLE_COUNT * engine_count, max_factor)
-
-    def compute_load(self, total_speed: float) -> float:
+    def compute_load(self, tenant: str, total_speed: float, now: float) -> float:
         """Return the engine time to reserve for the expected growth, over the drain time."""
         total_us = remaining_us = 0.0
         for bucket in reversed(self._buckets[:-1]):
@@ -143,7 +153,8 @@ class GrowthForecast:
             remaining_us *= bucket.estimate_survival(prior_count=total_speed)
             remaining_us += weight * bucket.estimate_growth_us(prior_count=total_speed)
             total_us += len(bucket.members) * remaining_us
-        return SAFETY_FACTOR * total_us / 1e6 / self._drain_time_s / total_speed
+        reserve_us = SAFETY_FACTOR * max(total_us, self._surge.compute_reserve_us(tenant, now))
+        return reserve_us / 1e6 / self._drain_time_s / total_speed
 
     def _advance_age(self, demand: _ProgramDemand, increase_s: float, now: float) -> None:
         demand.age_s += increase_s

@@ -76,15 +76,18 @@ class PlasPolicy:
 
     def check_admission(self, tenant: str, prompt_tokens: int, now: float) -> float | None:
         parameters = self._parameters
-        program_count = len(self._contexts.programs)
+        program_count, program_limit = len(self._contexts.programs), self._get_program_limit()
         total_speed = (
             self._pool.total_speed or program_count // self._limits.live_programs_per_engine + 1
         )
+        if program_count < program_limit:
+            # Other tenants' idle programs must not count towards this tenant's reduced limit.
+            program_count = self._demand.program_counts[tenant]
         queue_load = self._queue_load.compute_with_admissions(total_speed)
         usage = max(
             queue_load / parameters.max_queue_load,
-            queue_load + self._growth.compute_load(total_speed),
-            program_count / self._get_program_limit(),
+            queue_load + self._growth.compute_load(tenant, total_speed, now),
+            program_count / program_limit,
         )
         headroom, share_range = 1 - usage, parameters.fair_share_range
         if headroom > share_range or headroom > share_range * self._demand.compute_excess(tenant):
@@ -97,10 +100,12 @@ class PlasPolicy:
     def add_program(self, program: Program, now: float) -> None:
         self._contexts.add_program(program)
         self._growth.add_program(program, now)
+        self._demand.add_program(program.tenant)
 
     def remove_program(self, program: Program, now: float) -> None:
         self._release_contexts(program, self._contexts.remove_program(program))
         self._growth.remove_program(program)
+        self._demand.remove_program(program.tenant)
 
     def enqueue_call(self, call: OpenCall, now: float) -> None:
         program = call.program
@@ -151,7 +156,7 @@ class PlasPolicy:
         self._next_schedule_at = now + SCHEDULE_INTERVAL_S
         self._contexts.expire_idle(now)
         self._demand.advance(now)
-        self._growth.age_idle_programs(now)
+        self._growth.update(len(self._pool.loads), self._queue_load.projected > 0, now)
         if self._queue and self._pool.loads:
             self._serve_queue(now)
         if self._queue or now >= self._next_measure_at:
@@ -260,7 +265,6 @@ class PlasPolicy:
         occupancy, overflow_us = pool.measure_occupancy()
         cost_us = self._queue.cost_us + overflow_us
         self._queue_load.update(elapsed_s, pool.total_speed, cost_us)
-        self._growth.decay_samples(elapsed_s, len(pool.loads), has_backlog=cost_us > 0)
         if elapsed_s > 0 and pool.loads:
             self._target.update(elapsed_s, pool.total_speed, occupancy, self._queue_load.projected)
         is_idle = occupancy < IDLE_OCCUPANCY and not cost_us
