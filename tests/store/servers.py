@@ -10,11 +10,11 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-import msgspec
 import psutil
 
 from plas.cluster.children import spawn_child
 from plas.cluster.config import CellSettings, ClusterConfig, StoreMemberSettings
+from plas.cluster.launcher import encode_config
 from plas.cluster.ports import PortReservations
 from plas.store.interface import Layout
 
@@ -112,9 +112,4 @@ class StoreServers(ExitStack):
 
 
 def write_config(path: Path, config: ClusterConfig) -> None:
-    def drop_unset(value: object) -> object:
-        if isinstance(value, dict):
-            return {key: drop_unset(item) for key, item in value.items() if item is not None}
-        return value
-
-    path.write_bytes(msgspec.toml.encode(drop_unset(msgspec.to_builtins(config))))
+    path.write_bytes(encode_config(config))

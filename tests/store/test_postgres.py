@@ -188,15 +188,15 @@ async def test_late_archive_update_restores_no_dropped_prompt(
         assert await first.fetchval("SELECT count(*) FROM archived_prompts") == 0
 
 
-async def test_commits_reduce_the_backlog_only_while_the_archive_lags(
+async def test_commits_archive_as_many_prompts_as_they_add_only_while_the_archive_lags(
     postgres: PostgresServer, store: PostgresStore, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def maintain_log() -> None:
         await store.send_heartbeat(SchedulerRow("s", 1, "h:1", False))
         await store._maintenance
 
-    async def commit_and_count_archived(number: int) -> int:
-        references = [("p", number, number, 0, 1)]
+    async def commit_and_count_archived(number: int, prompt_count: int = 1) -> int:
+        references = [(f"p{index}", number, number, 0, 1) for index in range(prompt_count)]
         await store.commit([build_batch(number, prompts=b"a", archived_prompts=references)])
         return len(postgres.execute("SELECT 1 FROM plas_cell_0.archived_prompts"))
 
@@ -205,9 +205,14 @@ async def test_commits_reduce_the_backlog_only_while_the_archive_lags(
     postgres.execute("ALTER TABLE plas_cell_0.archived_prompts ADD CONSTRAINT fails CHECK (false)")
     await maintain_log()
     postgres.execute("ALTER TABLE plas_cell_0.archived_prompts DROP CONSTRAINT fails")
-    assert [await commit_and_count_archived(number) for number in (4, 5, 6)] == [2, 4, 5]
+    assert await commit_and_count_archived(4, prompt_count=0) == 0
+    assert await commit_and_count_archived(5, prompt_count=2) == 2
+    assert await commit_and_count_archived(6, prompt_count=9) == 5
+    async with store._pool.use_connection() as connection:
+        await connection.execute("CALL update_archive(0)")
+    assert await commit_and_count_archived(7) == 14
     await maintain_log()
-    assert [await commit_and_count_archived(number) for number in (7, 8)] == [6, 6]
+    assert [await commit_and_count_archived(number) for number in (8, 9)] == [15, 15]
 
 
 async def test_silent_server_fails_operations(

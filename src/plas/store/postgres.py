@@ -39,7 +39,7 @@ TRIM_INTERVAL_S = 5.0
 MAX_SEGMENT_S = 240.0
 MAX_SEGMENT_BYTES_PER_SHARD = 500 << 20
 MAX_ARCHIVE_LAG_S = 60.0
-"""Once `_maintain_logs` is incomplete for this long, each commit first archives two others."""
+"""Once an update has lasted this long, a commit first archives as many prompts as it adds."""
 
 _COMMIT_CALL = (
     "CALL commit_batches($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, NULL, NULL, NULL)"
@@ -94,7 +94,8 @@ class PostgresStore:
         async with self._use_schema() as connection:
             if time.monotonic() >= self._archive_deadline:
                 for batch in ordered:
-                    await connection.execute("CALL update_archive($1, 2)", batch.shard)
+                    if count := len(batch.archived_prompts):
+                        await connection.execute("CALL update_archive($1, $2)", batch.shard, count)
             [(statuses, read_counts, read_rows)] = await connection.fetch(
                 _COMMIT_CALL,
                 self._requires_standby,

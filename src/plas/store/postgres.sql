@@ -296,17 +296,32 @@ END $$;
 
 -- Its transactions lock every segment, so they are short. They need no flush, because one that is
 -- lost is repeated, and any truncation that relies on it follows it in the WAL.
-CREATE PROCEDURE update_archive(archived_shard integer, max_commit_count integer DEFAULT NULL)
+-- With `prompt_count`, it stops after the commit that completes that many prompts.
+CREATE PROCEDURE update_archive(archived_shard integer, prompt_count integer DEFAULT NULL)
 LANGUAGE plpgsql AS $$
 DECLARE
-    number bigint := (SELECT commit_number FROM archive_positions WHERE shard = archived_shard);
-    last_number bigint := least(  -- It ignores a null.
-        number + max_commit_count, (SELECT commit_number FROM shards WHERE shard = archived_shard));
+    last_number bigint := (SELECT commit_number FROM shards WHERE shard = archived_shard);
+    applied_number bigint := (
+        SELECT commit_number FROM archive_positions WHERE shard = archived_shard);
+    added_count integer;
 BEGIN
-    WHILE number < last_number LOOP
-        number := least(number + 8, last_number);
+    IF prompt_count IS NOT NULL THEN
+        FOR last_number, added_count IN
+            SELECT number, jsonb_array_length(archive_changes['added']) FROM log
+            WHERE shard = archived_shard AND number > applied_number AND segment
+                BETWEEN get_first_segment(archived_shard) AND get_last_segment(archived_shard)
+            ORDER BY number
+        LOOP
+            prompt_count := prompt_count - added_count;
+            EXIT WHEN prompt_count <= 0;
+        END LOOP;
+    END IF;
+    WHILE applied_number < last_number LOOP
+        applied_number := least(applied_number + 8, last_number);
         SET LOCAL synchronous_commit = off;
-        PERFORM apply_archive_changes(archived_shard, number);
+        -- Unlike the row lock, this one is granted in order, so no concurrent call starves.
+        PERFORM pg_advisory_xact_lock('archive_positions'::regclass::integer, archived_shard);
+        PERFORM apply_archive_changes(archived_shard, applied_number);
         COMMIT;
     END LOOP;
 END $$;
