@@ -24,7 +24,7 @@ last fix below.
 
 ## Each mechanism by itself
 
-`--seeds 300 340 --without NAME`. In every row, 18 of the 40 loads have a call over the bound.
+`--seeds 300 340 --without NAME`, which no longer has the names of removed mechanisms. In every row, 18 of the 40 loads have a call over the bound.
 
 | Without | Loads with a program over the bound | Mean of the longest waits |
 |---|---|---|
@@ -101,4 +101,4 @@ every such load below number 200, and newly broke it for calls in two.
   exceed its stated condition. Calls miss it in 45; we did not run those seeds with the earlier trigger.
 - **Counting each program's continuation once was reverted.** It removed most refusals that a few repeating
   fan-outs cause on an idle fleet. But the review's three rounds of three branches went from 174; 173 to
-  580; 241, and programs with two first calls got no reserve. Those refusals therefore remain.
+  580; 241, and programs with two first calls got no reserve. [growth-forecast.md](growth-forecast.md) replaces that reserve.
