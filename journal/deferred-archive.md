@@ -31,6 +31,30 @@ of all shards, so a truncation could stall every commit.
 - The scheduler spent 6% of its samples decoding whole histories to find a few old prompts. It now keeps 16
   bytes per logged prompt.
 
+## A limit on the backlog
+
+Deferring removed the archive's backpressure. Single runs of `python -m journal.experiments.archive_lag DIR`, with
+one scheduler's commits on tmpfs and every prompt archived:
+
+| Load | Backlog without a limit |
+|---|---|
+| 2,500 calls/s of 6.3 KB, the planned rate | 2 MiB |
+| Saturation with prompts of 60 or 250 KB | One or two commits |
+| Saturation with 6.3 KB, 13,000 calls/s | Grows by 12 MiB/s |
+| The planned rate with `--read-delay-ms 1`, a model of a slow disk that archives 400 prompts/s | Grows by 755 MiB a minute |
+
+The last load, with `--duration-s 360` and backpressure from a lag of 60 s on:
+
+| Each commit first archives | Largest backlog, MiB | Calls/s in the last four minutes | Longest commit, s |
+|---|---|---|---|
+| Nothing (`--max-lag-s inf`) | 4,533, rising | 2,500 | 0.07 |
+| Two earlier commits | 963 | 41 to 331 | 34 |
+| As many prompts as it adds, under an advisory lock (chosen) | 936 | 346 to 371 | 2.2 |
+
+The first attempt was a wrong guess. Slower commits are larger, so their count does not measure the work, and a row
+lock is not granted in order. The two corrections were not measured apart. A commit can still wait for a background
+transaction of eight large commits: with `--max-lag-s 2` the longest took 10 s. A commit that archives nothing never waits.
+
 ## Wrong guesses
 
 - Garbage collections of 180 ms turned out to run at exit. The others took up to 60 ms, while the heap grew.

@@ -73,6 +73,29 @@ successive versions, lost no commit and ended with three members that had caught
 round timed out because an unrelated import error kept the members from restarting; its seed passed
 on a clean checkout.
 
+## A replica with an empty disk
+
+One `replica-empty-disk` fault of `plas chaos` stalled the probes for 2.1 s on a busy machine. **That size was not
+reproduced:** 25 further faults without the change below stalled them for at most 0.93 s.
+
+On tmpfs, five faults stalled nothing (0.27 s, against 0.28 without a fault), which rules out the list of synchronous
+standbys. On the disk, samples of process states put the stall at the end of `pg_basebackup`, not at its
+checkpoint. It flushes its whole copy at once, 700 MB in one case, and the other members' WAL flushes queue behind that,
+because all three share the disk. A busier disk or a larger database should lengthen this.
+
+The supervisor now starts the copy's writeback every 0.1 s. It uses `posix_fadvise`, because an `fsync` could consume a write
+error that `pg_basebackup` must see. The versions alternated from fault to fault, in one run per row of
+`plas chaos --store postgres --time-scale 8 --warmup-s 200 --seed 1 --fault-count 12 --faults replica-empty-disk`.
+Adding `replica-full-disk` puts each member on a loop device.
+
+| Disk | Change | Stalls without, s | Stalls with, s |
+|---|---|---|---|
+| Shared | Writeback | 0.81, 0.65, 0.93, 0.63, 0.77, 0.82 | 0.50, 0.44, 0.45, 0.43, 0.44, 0.52 |
+| Loop devices | Writeback, which reaches only the page cache of the image | 0.54, 0.70, 0.66 | 0.83, 0.85, 0.67 |
+| Loop devices | Writeback and an `fsync` of the directory (kept) | 0.50, 0.69, 0.66 | 0.57, 0.55, 0.55 |
+
+`--max-rate` was not tried: it lengthens the time without redundancy, and leaves the final flush.
+
 ## Left as it is
 
 A crashed primary is slow to rejoin, and until then the store cannot lose another member without a

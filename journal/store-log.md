@@ -59,6 +59,22 @@ PostgreSQL at 20,000 calls/s:
   A finished program now stays live until a commit has room for its row.
 - **Steal time spoiled half of the runs** before `plas bench` reported it.
 
+## Reads in a round robin
+
+Finishing 260 programs with 8 MiB of history each delayed another tenant for 5.9 s. Live programs were not the cause:
+with all of them live, that tenant waited 0.07 s. A dormant program is read first, one such read fills a commit, and the
+lookup of each new program waited in the same FIFO queue. The tenant whose read was first in a commit now moves to the end.
+
+| The other tenant's longest call, all programs dormant, one run each | FIFO | Round robin |
+|---|---|---|
+| `python -m journal.experiments.finish_burst DIR 260 20`, second process | 9.9 s | 0.46 s |
+| The same run, as `review.large_programs` measures it | 14.4 s | 0.5 s |
+| 260 threads instead, on a restarted cluster | 11.9 s | 0.26 s |
+
+In the last row the finishes took 11.9 and 11.8 s. Unchanged, `review.large_programs` leaves most programs live on a fast machine, and
+reported 2.7 s with either queue. Its probe shares an event loop with 260 connections, and that process used a whole
+core during the finishes of a profiled run. `finish_burst DIR 260 1000` is the same load, and measured 0.25 s.
+
 ## Not tried
 
 - Two commits in flight: a commit now takes 3 to 4 ms, and the scheduler's CPU is the limit first.
