@@ -11,15 +11,17 @@ python -m $review.stored_text DIR [--store postgres] [--small-log] [--shards 10]
 python -m $review.archive_backlog DIR      # the longest commit during a mass eviction
 python -m $review.overloads DIR [--live]   # P5 with programs that grow; exits with 1
 python -m $review.live_overload DIR NAME   # the same per program too, live; exits with 1
-python -m $review.light_load DIR           # no refusal on a nearly idle fleet; --repeat 4 exits with 1
+python -m $review.light_load DIR           # no refusal on a nearly idle fleet, also with --repeat 4
+python -m $review.takeover DIR             # no refusal after a scheduler's restart
+python -m $review.mixed_loads 4 'a-*' 1 2  # simulated mixed loads: processes, case names, seeds
 python -m $review.large_programs DIR 260   # one tenant's effect on another
 python -m $review.probes DIR               # the public interface, without faults
 python -m $review.mutations DIR            # the checks, on a deliberately broken build
 ```
 
 `load` and `check` in place of `local` do the same for a deployment on several machines, and
-`remote_text` runs the conversations of `stored_text` there. The store's
-log is first truncated after ten minutes, so `--small-log` runs a copy of the source that keeps 4 s
+`remote_text` runs the conversations of `stored_text` there. `align_clocks` converts their ledgers to
+the client's clock. The store's log is first truncated after ten minutes, so `--small-log` runs a copy of the source that keeps 4 s
 of it and compacts almost continuously.
 
 ## The load
@@ -59,11 +61,48 @@ With eight defects planted in a copy of the source, each of the eight matching c
 three more, planted by hand, `stored_text` reported wrong prompts and remaining text. The progress
 and restore checks have no planted defect, but both progress checks fail on overloads below.
 
-## Results after the fixes of findings 21 to 23
+## Results at `e7218fb`
 
-A further reviewer, who wrote none of these fixes, ran each command once at `3c1eb28` on one machine, with
+This source has the [growth forecast](growth-forecast.md), the fixes of findings 25 to 28, the archive's
+backpressure and the round robin of reads. One reviewer ran the commands on one machine. Another ran
+`mixed_loads` and the 12 machines. No check was changed and no failed run was repeated. P1 to P4 held.
+**P5 held per program in every checked run, but still fails per call in some overloads.** Waits are in model seconds.
+
+| Where | Store, with the small log | Seed, seconds | Faults | Admitted calls | Retried | 429 | Complete streams | Longest wait, with outages | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 12 machines | Replicated | 191, 200 | 12 | 30,898 | 228 | 2,468 | 3,930 | 82 | **4** with raw clocks, 0 with aligned ones |
+| 12 machines | SQLite | 192, 200 | 11 of those | 34,856 | 307 | 2,270 | 4,409 | 61 | **11** with raw clocks, 0 with aligned ones |
+| One machine | Replicated | 182, 240 | 33 | 39,640 | 720 | 3,618 | 5,150 | 73 | 0 |
+| One machine | SQLite | 181, 240 | 34 | 36,882 | 1,275 | 2,957 | 4,301 | 86 | 0 |
+
+The 12 machines were VMs of 2 cores, one role each, with both deployments side by side. Four partitions
+cut off the primary, a minority with the next primary, a scheduler from all engine hosts, and a scheduler
+from the stores' replies. A scheduler, an engine host and a standby were paused. Five power losses hit an
+engine host, a gateway, one scheduler, both schedulers and all stores. Each outage includes a recovery time
+that was set beforehand: 5 s, or 20 s after all stores lost power. Outages thus cover about two thirds
+of these runs, which makes them weak evidence for P5.
+
+**Both checks on 12 machines failed at first.** `check_reruns` reported 15 calls that ran 0.5 to 21 ms
+before the end of a dependency. All ran on one host, and their dependencies on two others. The client's
+round trips show that this host's clock was behind theirs, by 17 to 56 ms and by 5 to 49 ms. None of the
+58,569 dependencies within one host was out of order. `align_clocks` was written after this failure. It
+estimates each host's offset from those round trips alone, and the same records then pass with a tolerance of 0.
+
+| Command | Faults | Calls | Result |
+|---|---|---|---|
+| `probes` | | | All 133 pass |
+| `stored_text --store postgres --small-log --seed 183` | 22 | 7,798 | No violation |
+| The same with `--seed 184`, on a copy with `MAX_ARCHIVE_LAG_S = 0` to force backpressure | 20 | 8,320 | No violation |
+| `light_load`, also with `--repeat 4` | 0 | | No refusal |
+| `takeover`, once by each reviewer | 1 each | | No refusal |
+| `live_overload pause-30 --cancel --faults 185` | 19 | 2,187 | No program exceeds the bound outside outages; 281 s with them. **501 waits of calls do**, up to 534 s with outages (finding 4) |
+| `overloads` | 0 | | **Calls exceed 240 s in 3 of 10 loads**: 1,121 s at 50 programs per second, 576 s after a pause of 30 s, and 320 s with 64 branches. The others have 91 to 153 s |
+
+## Results at `3c1eb28`
+
+A further reviewer, who wrote none of the fixes of findings 21 to 23, ran each command once at `3c1eb28` on one machine, with
 unchanged checks. Findings 22 and 23 are fixed. **21 is reduced, and its fix causes finding 24.**
-That fix was then [reverted](progress-bound.md#after-the-independent-review), so admission is as at `2445d97`.
+That fix was then [reverted](progress-bound.md#after-the-independent-review), so admission was again as at `2445d97`.
 The revert's author repeated `local --small-log` on both stores at `cf0e49b` (seeds 171 and 172, 47 faults,
 50,427 calls) and simulated seeds 400000 to 405999, with no violation.
 
@@ -80,7 +119,7 @@ Eight defects were planted in a copy to judge the changed tests. Reverting any o
 does omitting `add_ended_first_call`. `test_growth_reserve.py` is weaker in one respect: without its
 fan-out of 64, it passes if each call of a fan-out counts as 1 instead of 1 / k. Its previous version failed.
 
-## Results after the fix of finding 19
+## Results at `2445d97`
 
 Another reviewer, who wrote none of the fixes, repeated the check at `2445d97` on one machine. No
 check was changed, and a failed run was repeated only to diagnose it. P1 to P4 held in every checked live run.
@@ -112,12 +151,12 @@ and the number of violations of `check_program_progress`. The variants are copie
 The last variant, which `3c1eb28` adopts, also keeps the bound per program with seed 137. It can give a program that cancels a running call an
 extra turn; that cost was not measured.
 
-## Results of the final pass
+## Results at `d171570`
 
-`d171570` is the source before [the fix of finding 19](#results-after-the-fix-of-finding-19). It differs from `14fc343` only in the policy's admission and round
+`d171570` is the source before [the fix of finding 19](#results-at-2445d97). It differs from `14fc343` only in the policy's admission and round
 robin. No check found a violation in the runs of the next three tables, and all 133 probes pass. No run
 was repeated. **P5 at 240 s does not hold for [every overload](#progress-per-program).** The method is that of
-[the previous pass](#results-of-the-previous-pass). Waits are in model seconds and include outages.
+[the pass at `5ce63a5`](#results-at-5ce63a5). Waits are in model seconds and include outages.
 
 | Commit | Where | Store | Seed, seconds | Faults | Admitted calls | Retried | 429 | Complete streams | Longest wait |
 |---|---|---|---|---|---|---|---|---|---|
@@ -189,7 +228,7 @@ The turns have a cost. In those simulations a single call waited up to 12,669 s.
 mean time at which programs ended rose by 65% in two loads, and fell by 14% and 65% in two with long outputs. CPU time showed
 no quadratic growth up to 32 engines and 5,300 programs.
 
-## Results of the previous pass
+## Results at `5ce63a5`
 
 No check found a violation in any run of the next table. No run was repeated, and none of these
 checks was relaxed. `5ce63a5` was its last source; the three commits after `d46191c` changed the retirement of
@@ -243,7 +282,7 @@ of 43 and 48 programs, and one prompt, remained. The check searched 5.5 minutes 
 last calls, but the log [keeps text for about 20](../docs/store.md#deleted-text). In SQLite all of it
 was in the log; the query for PostgreSQL's tables gave no output. Both data directories were then
 restarted with the small log and no retention, and had no text left after 30 s. The check now waits
-for the log's lifetime, and passes with the default log in the final pass. Deleted text used to leave
+for the log's lifetime, and passes with the default log at `14fc343`. Deleted text used to leave
 the tables at once, so this delay is a cost of the log.
 
 ### Overloads
@@ -293,14 +332,14 @@ the code, from probes and from the logs; all but 7 to 9 were reproduced or obser
 | 9 | A new field of a stored record had no default, so an earlier data directory could not be read | Fixed |
 | 10 | **One tenant could stop a scheduler.** A program's snapshot had no size limit. Calls of 20,000 messages stalled another tenant for 10 s after 2,500 calls, and after 3,700 every request got 503 | Fixed: 413 beyond 8 MiB of history, 0.1 s |
 | 11 | After a takeover, all idle programs reached their timeout together. 10,000 ordinary ones made one commit archive 482 MiB, in 14 s | Fixed: limits per commit |
-| 12 | **The same stop by many programs.** 260 at the new limit, finished at once, made a commit of 1.68 GB that exceeded the frame limit and was repeated | The stop is fixed. **Open:** another tenant's call still waits 6 s |
+| 12 | **The same stop by many programs.** 260 at the new limit, finished at once, made a commit of 1.68 GB that exceeded the frame limit and was repeated | Fixed. Another tenant's call still waited 6 s until `ea6fec8`. That fix's author measured [0.5 s](store-log.md#reads-in-a-round-robin), and 2.7 s with the unchanged `large_programs`, whose client saturates a core. No reviewer repeated it |
 | 13 | A change of primary between a statement's preparation and its execution raised `AttributeError`. It hit the log's truncation twice; in a commit it would have ended the scheduler | Fixed |
 
 The findings about other systems are in [external-assumptions.md](external-assumptions.md).
 
 ## The deferred prompt archive
 
-PostgreSQL's archive moved out of the commit after the previous pass. The first version of that
+PostgreSQL's archive moved out of the commit after `5ce63a5`. The first version of that
 change had three defects, which were fixed before it was merged.
 
 | | Finding | State |
@@ -314,8 +353,10 @@ were restated. Each of four defects planted in `postgres.sql` then failed a test
 in reverse order, truncation ahead of the archive, and a read that ignores the backlog.
 
 `stored_text --small-log` found no violation in five runs with 110 faults and 44,642 calls: on SQLite
-and PostgreSQL 18 before and after the fixes, and on PostgreSQL 15 before them. Nothing limits the
-backlog, and the log is not truncated beyond it; a lasting backlog was not tested.
+and PostgreSQL 18 before and after the fixes, and on PostgreSQL 15 before them. Nothing limited the
+backlog then. Since `3a96326` and `f8e18c4`, commits slow down to the archive's speed once it lags by 60 s. Their author
+[measured](deferred-archive.md#a-limit-on-the-backlog) a backlog of at most 936 MiB on a model of a slow disk, against
+4,533 MiB and rising. The review checked only that text stays intact [with backpressure under faults](#results-at-e7218fb).
 
 ## The round robin and the growth reserve
 
@@ -326,9 +367,9 @@ These findings are about `b7d3454` and its fixes.
 | 17 | **Lasting refusals on a nearly idle fleet.** 16 engines served ten one-call programs per second. After one call of 100,000 tokens, or one fan-out of 8 × 20,000, by another tenant, 96% of them were refused, and still over 40% eight minutes later. That one program's growth was reserved for all, and never decayed. With 64 branches this also happened before the commit | Fixed in `2b8bf65`: `light_load` has no refusal. The reviewer wrote this fix. Another confirmed it for this load, and found 21 |
 | 18 | **Programs missed the bound far from any physical limit.** With small branches and long outputs they waited 768 s live and up to 1,854 s in the simulator, although one call of each cost about 20 s in all | Fixed by `d2200df`: 183 and 180 s |
 | 19 | A program lost its turn if the call that had it was cancelled before its first token. One of 332 waited 256 s. `release_call` reset `served_at`, but the queue's heap never lowered a key | Fixed in `2445d97`: 177 s with the same seed. See 22 for a call with output |
-| 20 | The fix of 17 admits more programs that grow after a pause or among one-call programs. With retries and a pause of 30 s, a call waits 1,297 s instead of 576, and a program 191 instead of 185. Programs that grow to one call of 200,000 tokens, among three times as many one-call programs, wait 338 s instead of 270 | **Open** |
-| 21 | **Refusals on a mostly idle fleet, if growth repeats.** In the load of 17, four programs repeat a fan-out of 64 × 20,000. The other tenant then has 95 to 100% of its programs refused for eight minutes, at a utilization of at most 24% by the ledgers. With 8 × 20,000 it is 50 to 82% in the last four minutes, at 14%. A copy without the growth reserve refuses none, with a median latency of 2.2 s against 2.1 to 2.2. `_recent_continuation_count` counts follow-up calls, not programs. Also, `tests/scheduler` passes without the policy's call of `add_ended_first_call` | **Open.** `3c1eb28` left refusals only in the first minute, but that change was reverted because of 24 |
-| 22 | **A cancellation counts as a turn if the call had earlier output.** `release_call` sets `served_at` to the time of the cancellation, although the call's last token can be much older. In `pause-100 --cancel`, 3 of 400 programs waited 255 to 296 s, each until 186 to 188 s after such a cancellation. The same load without cancellations keeps the bound | Fixed in `3c1eb28`: 211 s. See [the variants](#results-after-the-fix-of-finding-19) |
+| 20 | The fix of 17 admits more programs that grow after a pause or among one-call programs. With retries and a pause of 30 s, a call waits 1,297 s instead of 576, and a program 191 instead of 185. Programs that grow to one call of 200,000 tokens, among three times as many one-call programs, wait 338 s instead of 270 | The growth forecast undoes the first regression: 576 s in `overloads`, which still exceeds the bound (finding 4). No reviewer repeated the second load; the author has [94 s](growth-forecast.md#the-steps) for large calls after one-call programs |
+| 21 | **Refusals on a mostly idle fleet, if growth repeats.** In the load of 17, four programs repeat a fan-out of 64 × 20,000. The other tenant then has 95 to 100% of its programs refused for eight minutes, at a utilization of at most 24% by the ledgers. With 8 × 20,000 it is 50 to 82% in the last four minutes, at 14%. A copy without the growth reserve refuses none, with a median latency of 2.2 s against 2.1 to 2.2. `_recent_continuation_count` counts follow-up calls, not programs. Also, `tests/scheduler` passes without the policy's call of `add_ended_first_call` | Fixed by the growth forecast: `light_load --repeat 4` has no refusal at `e7218fb`. An earlier fix, `3c1eb28`, was reverted because of 24 |
+| 22 | **A cancellation counts as a turn if the call had earlier output.** `release_call` sets `served_at` to the time of the cancellation, although the call's last token can be much older. In `pause-100 --cancel`, 3 of 400 programs waited 255 to 296 s, each until 186 to 188 s after such a cancellation. The same load without cancellations keeps the bound | Fixed in `3c1eb28`: 211 s. See [the variants](#results-at-2445d97) |
 | 24 | **No growth reserve for programs that start with parallel calls.** Since `3c1eb28`, a continuation counts only while `len(program.history) == 1`, which never holds for a call that depends on two first calls. With a second first call added by hand to `overloads.list_calls`, the simulated load of finding 4 has a longest wait of a call of **456** s, against 125 s at `1060c23`. Per program it is 185 s against 121 | Fixed by reverting that change. A copy that compares with the history's length at the program's first follow-up call has 125 s. It has 209 s per program in `pause-100 --cancel`, 347 refusals in `light_load --repeat 4`, and no failure in seeds 313000 to 318999 |
 
 ## A drain after an engine's failure
@@ -336,6 +377,24 @@ These findings are about `b7d3454` and its fixes.
 | | Finding | State |
 |---|---|---|
 | 23 | **P3 violated: an attempt that ran is charged 0.** `python -m tests.fault_simulation --first-seed 313322 --seeds 1`. A store pause delays a dispatch while its engine fails and rejoins with the same index. The new engine runs the attempt, but the old `EngineHandle` counts it. At a later drain, `_release_if_drained` therefore sends `Drained` while it runs. The call stalls until the host's next snapshot, which lacks the attempt, so `_reconcile` settles it as undelivered: 214,411 µs recorded for 365,596 µs of work. The adapter can also rejoin with the same index; this was not reproduced live | Fixed in `1060c23`, which withholds `Drained` while any attempt of the link has that index. The seed is now a test |
+
+## The growth forecast and fair shares
+
+These findings are about `ad54567` and `ed2863d`, and `b2936eb` has [the fixes](growth-forecast.md). The loads
+are cases of `mixed_loads`. "Before" is the source without the forecast, and the states were measured at `e7218fb`.
+Ranges are over seeds 1 to 3, and single figures are for seed 1.
+
+| | Finding | State |
+|---|---|---|
+| 25 | **No reserve for growth after an age of 240 s.** In a burst of programs that pause for 300 s and then fan out (`b-warm-build`), a call waited 1,023 s, against 113 s before | Fixed for this load: 139 s. **Open** for a pause of 600 s (`c-pause-600*burst`): calls wait 290 to 356 s, and programs up to 172 s |
+| 26 | **Refusals after a takeover, at a load below 0.1.** Every restored idle program got the age 0. In `takeover`, 67, 260 and 123 of 420 programs per minute were refused, against none before | Fixed: no refusal |
+| 27 | **Other traffic dilutes the growth of a surge.** Beside small tool loops, calls of 32-way fan-outs (`a-recovery-32`) waited 458 to 615 s, against 96 to 152 s before | Fixed for one tenant's surge: 145 to 189 s. **Open** if it is spread over 4 or 40 tenants (`f-*tenants`): calls wait 518 to 697 s, and programs up to 172 s |
+| 28 | **Small tenants were refused beside a dominant one.** With nine of them (`t-peak-9-retries-False`), 149 to 170 of their about 700 programs were refused, against 0 to 53 at `ad54567` | Fixed: no refusal |
+| 29 | **Another tenant's surge gets more small programs refused.** In `a-after-overload`, 670 are refused against 363 before, and refusals last three minutes longer. In `f-4-tenants` it is 2,436 against 573, and in `f-40-tenants` 2,249 against 749 | **Open** |
+
+Seven of 18 defects planted in the policy passed `tests/scheduler`. They were two omitted removals from the
+forecast, a constant `has_backlog` of either value, `CALL_AGE_S = 0`, no weighting by age, and a shorter
+forecast horizon. At `e7218fb` each fails a test, and an unchanged copy passes.
 
 ## Not covered
 
