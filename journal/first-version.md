@@ -36,3 +36,10 @@ on 16 engines at time scale 40, with every answer right.
 At `5ce63a5`, three alternating runs gave a p99 of 44 to 54 ms against 117 to 130 ms, 606 to 646 µs per call
 against 768 to 783, and 18 KB of disk writes against 67. Most of the CPU gain is the store's. The scheduler
 costs 7% more, probably because it now compacts the log and a faster store makes its batches smaller.
+
+## On two days
+
+At `d171570`, the p99 was 23 to 24 ms against 85 to 103, and a call cost 639 to 678 µs against 731 to 760. On a
+later day both versions were slower, and [the first version used less CPU](../docs/performance.md#the-benchmark).
+Its latency was then 15 times as high, so its batches were probably much larger. `ea3fc45`, which has the call path of
+`d171570`, cost 974 to 998 µs on that day.

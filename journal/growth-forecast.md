@@ -9,7 +9,7 @@ The replacement is a life table. Each program counts once, with its peak demand,
 earlier programs did from its present age on. A one-call program thus leaves the reserve once it is older than
 the programs were when they grew.
 
-The simulator is deterministic, so each figure is one run. Waits are the longest of a call and of a program,
+The simulator is deterministic, so each simulated figure is one run. Waits are the longest of a call and of a program,
 in seconds. "Before" is `ea3fc45`.
 
 ```
@@ -31,8 +31,14 @@ python -m journal.experiments.review.mixed_loads PROCESS_COUNT PATTERN SEED...
 | Overloads 300 to 399 | 36; 3 | **39; 4** |
 | A surge of 32-way fan-outs, spread over 4 or 40 tenants (`f-*tenants`, seeds 7 and 8) | Calls 78 to 176 | **587 to 701**; 172 |
 | A burst of fan-outs after a 600 s pause (`c-pause-600*burst`) | Calls 77 to 139 | **289 to 305**; 172 |
+| Another tenant's programs refused around those spread surges, seed 1 | 573 and 749 | **2,436 and 2,249** |
+| `plas bench`, three alternating runs on a slow host: scheduler CPU per call, µs | 318, 321, 326 | **344, 344, 350** |
+| The same: added p99, ms | 47, 46, 46 | **53, 51, 62** |
 
-The last rows are the cost. The old average stopped admission at the first large fan-out, which was right in those
+The benchmark also includes that version's changes to the store, and runs the forecast's timers 40 times as fast.
+We did not separate the two.
+
+The bold rows are the cost. The old average stopped admission at the first large fan-out, which was right in those
 overloads and wrong on a light fleet. We chose the design under which programs keep the bound in both.
 
 ## The steps
