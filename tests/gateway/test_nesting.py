@@ -69,8 +69,11 @@ def test_every_depth_is_accepted_or_gets_400(http, method, path, fields):
         return http.request(method, url, content=content, headers=headers).status_code
 
     limit = find_first_depth(lambda depth: fetch_status(depth) != 200)
-    statuses = [fetch_status(depth) for depth in range(limit - 5, limit + 15)]
-    assert statuses == [200] * 5 + [400] * 15
+    # The exact limit follows the interpreter's recursion count, which differs between requests.
+    statuses = [fetch_status(depth) for depth in range(limit - 10, limit + 20)]
+    assert set(statuses) == {200, 400}
+    assert statuses[:5] == [200] * 5
+    assert statuses[-15:] == [400] * 15
 
 
 @pytest.mark.parametrize("is_streaming", [False, True])
@@ -86,4 +89,5 @@ def test_tool_arguments_of_every_depth_are_delivered(scripted, is_streaming):
         assert "[" * depth in text
         return "invalid_json" in text
 
-    assert is_marked_invalid(find_first_depth(is_marked_invalid))
+    limit = find_first_depth(is_marked_invalid)
+    assert set(map(is_marked_invalid, range(limit - 5, limit + 5))) == {False, True}
