@@ -9,6 +9,19 @@ def configure_agent(**options):
     return partial(build_agent, **options)
 
 
+ONE_PAUSE = {"step_range": (2, 2), "is_regular": True}
+TOOL_LOOP = {"step_range": (8, 14), "step_tokens": 300}
+
+
+def build_burst_case(
+    burst_end_s: int = 1200, burst_rate: int = 3, options: dict | None = None, **agent: object
+) -> tuple:
+    """Agents arrive at a low rate throughout, and in a burst from 900 s."""
+    build = configure_agent(width=8, **agent)
+    streams = [("t", 0, 1800, 0.15, build), ("t", 900, burst_end_s, burst_rate, build)]
+    return 2, 2400, streams, options or {}
+
+
 # name: (engines, stop_s, [(tenant, start_s, end_s, programs per second, builder)], options)
 CASES = {
     "a-cold-mix": (
@@ -153,81 +166,11 @@ CASES = {
         ],
         {},
     ),
-    "b-warm-build": (
-        2,
-        2400,
-        [
-            (
-                "t",
-                start_s,
-                end_s,
-                rate,
-                configure_agent(step_range=(2, 2), pause_s=300, is_regular=True, width=8),
-            )
-            for start_s, end_s, rate in ((0, 1800, 0.15), (900, 1200, 3))
-        ],
-        {},
-    ),
-    "b-warm-loop": (
-        2,
-        2400,
-        [
-            (
-                "t",
-                start_s,
-                end_s,
-                rate,
-                configure_agent(step_range=(8, 14), pause_s=30, width=8, step_tokens=300),
-            )
-            for start_s, end_s, rate in ((0, 1800, 0.15), (900, 1200, 3))
-        ],
-        {},
-    ),
-    "b-warm-150": (
-        2,
-        2400,
-        [
-            (
-                "t",
-                start_s,
-                end_s,
-                rate,
-                configure_agent(step_range=(2, 2), pause_s=150, is_regular=True, width=8),
-            )
-            for start_s, end_s, rate in ((0, 1800, 0.15), (900, 960, 10))
-        ],
-        {},
-    ),
-    "b-warm-60": (
-        2,
-        2400,
-        [
-            (
-                "t",
-                start_s,
-                end_s,
-                rate,
-                configure_agent(step_range=(2, 2), pause_s=60, is_regular=True, width=8),
-            )
-            for start_s, end_s, rate in ((0, 1800, 0.15), (900, 1200, 3))
-        ],
-        {},
-    ),
-    "b-warm-threshold-30": (
-        2,
-        2400,
-        [
-            (
-                "t",
-                start_s,
-                end_s,
-                rate,
-                configure_agent(step_range=(8, 14), pause_s=7, width=8, step_tokens=300),
-            )
-            for start_s, end_s, rate in ((0, 1800, 0.15), (900, 1200, 3))
-        ],
-        {"threshold_s": 30},
-    ),
+    "b-warm-build": build_burst_case(**ONE_PAUSE, pause_s=300),
+    "b-warm-loop": build_burst_case(**TOOL_LOOP, pause_s=30),
+    "b-warm-150": build_burst_case(**ONE_PAUSE, pause_s=150, burst_end_s=960, burst_rate=10),
+    "b-warm-60": build_burst_case(**ONE_PAUSE, pause_s=60),
+    "b-warm-threshold-30": build_burst_case(**TOOL_LOOP, pause_s=7, options={"threshold_s": 30}),
     "b-rounds": (
         2,
         1800,
