@@ -14,7 +14,7 @@ from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.shard import ShardSimulation, SimulationResult
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample
 from plas.bench.workload import ScoringWindow
-from plas.cluster.topology import count_usable_cores
+from plas.deploy.topology import count_usable_cores
 from plas.protocol.settings import PolicySettings
 
 ENGINE_COUNT = 16

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from plas.cluster.local import LocalCluster
+from plas.deploy.local import LocalCluster
 
 
 @pytest.fixture

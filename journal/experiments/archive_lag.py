@@ -12,8 +12,8 @@ import time
 from pathlib import Path
 
 from journal.experiments.review.archive_backlog import send_heartbeats
-from plas.store import postgres
 from plas.store.interface import Batch
+from plas.store.postgres import client as postgres
 from tests.store.postgres_server import PostgresServer
 from tests.store.writer import open_and_acquire
 

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from plas.bench.chaos.nodes import Nodes
 from plas.bench.history import HistoryWriter, Outage
-from plas.cluster.local import LocalCluster
+from plas.deploy.local import LocalCluster
 
 HOST_COUNT = 10
 LOSS_AT_S = 2400 + 1440 + 240 + 240

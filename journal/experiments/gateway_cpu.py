@@ -21,10 +21,10 @@ from pathlib import Path
 import psutil
 import uvloop
 
-from plas.cluster.config import load_config
-from plas.cluster.security import build_credentials
 from plas.protocol import calls, rpc
 from plas.protocol.wire import Announcement, Ping, ToScheduler
+from plas.runtime.config import load_config
+from plas.runtime.security import build_credentials
 
 CASES = [
     "health:0",

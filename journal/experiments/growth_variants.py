@@ -19,12 +19,12 @@ from journal.experiments.review.overloads import OVERLOADS, Overload, iterate_ar
 from plas.bench.simulator.fleet import simulate_fleet
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.workload import ScoringWindow
-from plas.engine.policies.plas import PROMOTED_LEVEL, PlasEnginePolicy
-from plas.scheduler.policies.plas import placement, surge
-from plas.scheduler.policies.plas.growth import GrowthForecast
-from plas.scheduler.policies.plas.round_robin import RoundRobin
-from tests.scheduler.growth_loads import sample_growth, simulate_growth
-from tests.scheduler.test_progress_bound import CASES
+from plas.engine.simulated.policies.plas import PROMOTED_LEVEL, PlasEnginePolicy
+from plas.policy import placement, surge
+from plas.policy.growth import GrowthForecast
+from plas.policy.round_robin import RoundRobin
+from tests.policy.growth_loads import sample_growth, simulate_growth
+from tests.policy.test_progress_bound import CASES
 
 VARIANTS = CASES | {
     "16-engines": {"engine_count": 16, "program_rate": 80},

@@ -5,7 +5,7 @@ Usage: PYTHONPATH=. python journal/experiments/rebalancing_variants.py
 
 import statistics
 
-from plas.engine import rebalancing
+from plas.engine.host import rebalancing
 from tests.engine.test_rebalancing import Cell
 
 VARIANTS = {

@@ -18,7 +18,7 @@ from plas.bench.scenarios.generator import GeneratedWorkload
 from plas.bench.simulator.fleet import simulate_fleet
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.workload import ScoringWindow, write_workload
-from tests.scheduler.light_loads import sample_light_load, simulate_light_load
+from tests.policy.light_loads import sample_light_load, simulate_light_load
 
 ENGINE_COUNT = 8
 DURATION_S = 2400

@@ -13,10 +13,10 @@ from plas.bench.report import build_report
 from plas.bench.scenarios.generator import GeneratedWorkload
 from plas.bench.simulator.fleet import simulate_fleet
 from plas.bench.simulator.settings import SimulationSettings
-from plas.engine.policies import plas as engine_policy
+from plas.engine.simulated.policies import plas as engine_policy
+from plas.policy import admission, placement, policy, slowdown_target
+from plas.policy.placement import Placement
 from plas.protocol.settings import PolicySettings
-from plas.scheduler.policies.plas import admission, placement, policy, slowdown_target
-from plas.scheduler.policies.plas.placement import Placement
 
 ENGINE_COUNT = 16
 UNPACED = dict.fromkeys(["min_slowdown_target", "slowdown_target", "overload_slowdown_target"], 99)

@@ -13,6 +13,7 @@ import time
 import uuid
 from pathlib import Path
 
+from plas.bench.baselines.registry import create_policy
 from plas.protocol.calls import Call, Timing
 from plas.protocol.engines import Sampling
 from plas.protocol.routing import build_program_key
@@ -73,7 +74,15 @@ async def time_takeovers(store: Store, total_call_count: int) -> None:
         started_at = time.monotonic()
         acquisition = await store.acquire_shard(0, epoch, 1)
         read_s = time.monotonic() - started_at
-        live = Shard(0, PolicySettings(), Limits(), 1.0, time.time(), acquisition).programs.live
+        live = Shard(
+            0,
+            PolicySettings(),
+            Limits(),
+            1.0,
+            time.time(),
+            acquisition,
+            create_policy=create_policy,
+        ).programs.live
         print(
             f"after {call_count} calls: read {sum(map(len, acquisition.records)) / 1e6:.0f} MB in "
             f"{read_s:.2f} s, ready in {time.monotonic() - started_at:.2f} s, {len(live)} "

@@ -6,8 +6,8 @@ import os
 import sys
 from pathlib import Path
 
-from plas.cluster.data_directory import CONFIG_FILE, write_json
-from plas.cluster.launcher import encode_config
+from plas.deploy.data_directory import CONFIG_FILE, write_json
+from plas.deploy.launcher import encode_config
 from scripts.scale_out import check, load, server, summary
 from scripts.scale_out.fleet import Fleet, load_fleet
 

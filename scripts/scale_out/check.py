@@ -12,8 +12,8 @@ from pathlib import Path
 
 from plas.bench.checker.evidence import LEDGER_INTERVAL_S
 from plas.bench.history import Event, HistoryWriter, Outage, read_history
-from plas.cluster.children import PLAS_COMMAND
-from plas.cluster.status_client import create_status_client
+from plas.deploy.status_client import create_status_client
+from plas.runtime.children import PLAS_COMMAND
 from scripts.scale_out.fleet import FILE_PORT, Fleet, derive_key
 from scripts.scale_out.load import locate_cell
 

@@ -7,8 +7,8 @@ from pathlib import Path
 import httpx
 import msgspec
 
-from plas.cluster.config import AuthSettings, CellSettings, ClusterConfig
 from plas.protocol.routing import choose_shard_count
+from plas.runtime.config import AuthSettings, CellSettings, ClusterConfig
 
 STORE_PORT, FILE_PORT, FIRST_SCHEDULER_PORT, FIRST_GATEWAY_PORT = 7000, 7001, 7100, 7200
 TENANT = "benchmark"

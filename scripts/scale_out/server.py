@@ -9,11 +9,11 @@ from pathlib import Path
 import httpx
 import psutil
 
-from plas.cluster.data_directory import CONFIG_FILE, lock_cluster, read_process_list
-from plas.cluster.launcher import watch_for_stop
-from plas.cluster.status_client import create_status_client
-from plas.cluster.supervisor import ProcessSpec, Supervisor
-from plas.cluster.topology import split_evenly
+from plas.deploy.data_directory import CONFIG_FILE, lock_cluster, read_process_list
+from plas.deploy.launcher import watch_for_stop
+from plas.deploy.status_client import create_status_client
+from plas.deploy.supervisor import ProcessSpec, Supervisor
+from plas.deploy.topology import split_evenly
 from scripts.scale_out.fleet import (
     FIRST_GATEWAY_PORT,
     FIRST_SCHEDULER_PORT,

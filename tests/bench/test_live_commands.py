@@ -13,7 +13,7 @@ import pytest
 from plas.bench.history import Result, read_history
 from plas.bench.scenarios.programs import sample_programs
 from plas.bench.workload import write_workload
-from plas.cluster.local import LocalCluster
+from plas.deploy.local import LocalCluster
 
 PROGRAM_COUNT = 24
 PROCESS_ARGUMENTS = ("--gateways", 1, "--schedulers", 1, "--engine-hosts", 1)

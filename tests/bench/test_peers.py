@@ -10,8 +10,8 @@ from plas.bench.peers.cpu import Measurement, format_measurements, measure_cpu
 from plas.bench.peers.deployment import Fleet, deploy_peer
 from plas.bench.peers.routers import RouterSettings, build_router_command
 from plas.bench.workload import validate_calls, write_workload
-from plas.cluster.config import ConfigError
-from plas.engine.cost_model import STEP_OVERHEAD_S, compute_prefill_us
+from plas.protocol.cost_model import STEP_OVERHEAD_S, compute_prefill_us
+from plas.runtime.config import ConfigError
 
 MISSING_ROUTER = RouterSettings("sglang-router", "/nonexistent/python")
 FLEET = Fleet(2, "small-cache", 50.0, 1)

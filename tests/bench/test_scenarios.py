@@ -7,7 +7,7 @@ from plas.bench.outcomes import compute_program_cost
 from plas.bench.scenarios.catalog import SCENARIOS
 from plas.bench.scenarios.generator import GeneratedWorkload
 from plas.bench.workload import ScoringWindow, read_workload, write_workload
-from plas.cluster.config import ConfigError
+from plas.runtime.config import ConfigError
 
 
 @pytest.fixture(scope="module")

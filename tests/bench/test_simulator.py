@@ -3,6 +3,7 @@ import json
 import msgspec
 import pytest
 
+from plas.bench.baselines.registry import POLICY_NAMES
 from plas.bench.report import build_report
 from plas.bench.scenarios.generator import GeneratedWorkload
 from plas.bench.simulator.fleet import simulate_fleet
@@ -10,7 +11,6 @@ from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.workload import ScoringWindow, WorkloadCall, WorkloadProgram, write_workload
 from plas.cli.main import main
 from plas.protocol.settings import Limits, PolicySettings
-from plas.scheduler.policies.registry import POLICY_NAMES
 from tests.engine.driver import compute_alone_s
 
 

@@ -13,8 +13,8 @@ from plas.bench.workload import (
     write_workload,
 )
 from plas.cli.main import main
-from plas.cluster.children import PLAS_COMMAND
-from plas.cluster.config import ConfigError
+from plas.runtime.children import PLAS_COMMAND
+from plas.runtime.config import ConfigError
 
 
 def build_call(call_id, depends_on=(), parent=None, **fields):

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from plas.client import ApiError, CallRequest, Client, PlasError, Simulation
-from plas.cluster.local import LocalCluster
+from plas.deploy.local import LocalCluster
 
 PROCESS_ARGUMENTS = ("--gateways", 2, "--schedulers", 1, "--engine-hosts", 1)
 

@@ -6,8 +6,8 @@ import math
 import random
 from collections.abc import Callable
 
-from plas.engine.cost_model import compute_overhead_s, compute_service_s
-from plas.engine.simulated import SimulatedEngine
+from plas.engine.simulated.engine import SimulatedEngine
+from plas.protocol.cost_model import compute_overhead_s, compute_service_s
 from plas.protocol.engines import Dispatch, EngineSpec, Finished, Grant, Progress, Sampling
 from plas.protocol.segments import count_tokens, pack_segment
 from plas.protocol.settings import PolicySettings

@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 import httpx
 
 from plas.client.models import CallRequest
-from plas.cluster.local import LocalCluster
+from plas.deploy.local import LocalCluster
 
 TIMEOUT_S = 120.0
 

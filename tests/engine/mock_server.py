@@ -9,7 +9,7 @@ from typing import Any
 
 from aiohttp import web
 
-from plas.cluster.ports import PortReservations
+from plas.runtime.ports import PortReservations
 
 TOKEN_INTERVAL_S = 0.002
 CACHED_TOKENS = 3

@@ -9,7 +9,7 @@ import httpx
 import pytest
 
 from plas.client import Client
-from plas.cluster.local import LocalCluster
+from plas.deploy.local import LocalCluster
 from plas.engine.adapter.attempt import compute_call_service_us
 from tests.engine.helpers import TIMEOUT_S, build_request, get_chunk_text, stream_chat, wait_until
 from tests.engine.mock_server import (

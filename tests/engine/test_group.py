@@ -2,8 +2,8 @@
 
 import random
 
-from plas.engine.group import EngineGroup
-from plas.engine.simulated import SimulatedEngine
+from plas.engine.host.group import EngineGroup
+from plas.engine.simulated.engine import SimulatedEngine
 from plas.protocol.engines import CommandFrame, Dispatch, EngineSpec, Progress, Sampling, Stream
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import PolicySettings

@@ -13,9 +13,9 @@ import pytest
 from plas.cli.main import main
 from plas.client import Client
 from plas.client.models import Simulation
-from plas.cluster.children import spawn_child
-from plas.cluster.local import LocalCluster
+from plas.deploy.local import LocalCluster
 from plas.engine.clock import LAG_WINDOW_S, ModelClock
+from plas.runtime.children import spawn_child
 from tests.engine.helpers import TIMEOUT_S, build_request, read_ledger, wait_until
 
 StartCluster = Callable[..., LocalCluster]

@@ -9,10 +9,10 @@ from pathlib import Path
 import pytest
 
 from plas.client import Client
-from plas.cluster.children import spawn_child
-from plas.cluster.local import LocalCluster
-from plas.cluster.ports import PortReservations
+from plas.deploy.local import LocalCluster
 from plas.engine.adapter.attempt import compute_call_service_us
+from plas.runtime.children import spawn_child
+from plas.runtime.ports import PortReservations
 from tests.engine.helpers import (
     build_request,
     get_chunk_text,

@@ -3,7 +3,7 @@ import random
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from plas.engine.rebalancing import (
+from plas.engine.host.rebalancing import (
     STABLE_CHECK_COUNT,
     Rebalancer,
     ShardLoad,

@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from plas.engine.cost_model import compute_decode_ps, count_decode_steps
+from plas.protocol.cost_model import compute_decode_ps, count_decode_steps
 from tests.engine.driver import EngineDriver, compute_alone_s
 
 

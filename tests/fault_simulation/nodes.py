@@ -4,12 +4,13 @@ import random
 
 import msgspec
 
-from plas.cluster.leases import LeaseTable
-from plas.engine.group import EngineGroup
-from plas.engine.simulated import SimulatedEngine
+from plas.bench.baselines.registry import create_policy
+from plas.engine.host.group import EngineGroup
+from plas.engine.simulated.engine import SimulatedEngine
 from plas.protocol.engines import EngineSpec, Hello, ReportFrame, Work
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.wire import Announcement
+from plas.scheduler.leases import LeaseTable
 from plas.scheduler.log import CommitRecord
 from plas.scheduler.programs import decode_snapshot
 from plas.scheduler.records import ProgramRecord
@@ -100,6 +101,7 @@ class SchedulerNode(Node):
                 self.read_clock(),
                 acquisition,
                 cluster.log_limits,
+                create_policy=create_policy,
             )
             self.batch = None
             cluster.shards[acquisition.epoch] = self.shard

@@ -1,10 +1,10 @@
 import pytest
 
-from plas.engine.group import EngineGroup
+from plas.bench.baselines.registry import POLICY_NAMES
+from plas.engine.host.group import EngineGroup
 from plas.scheduler.attempts import Attempts
-from plas.scheduler.policies.registry import POLICY_NAMES
 from plas.scheduler.shard import Shard
-from plas.store.sqlite import SqliteDatabase
+from plas.store.sqlite.database import SqliteDatabase
 from tests.fault_simulation.cluster import Cluster
 
 SEEDS_PER_TEST = 25

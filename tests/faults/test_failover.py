@@ -4,11 +4,11 @@ import asyncio
 import signal
 
 from plas.bench.chaos.nodes import wait_until
-from plas.cluster.config import load_config
-from plas.cluster.security import build_credentials
 from plas.protocol import rpc
 from plas.protocol.calls import Error, GetCall, GetProgram, GetResults, Reply
 from plas.protocol.wire import Announcement, FromScheduler, Ping
+from plas.runtime.config import load_config
+from plas.runtime.security import build_credentials
 
 
 def test_failover_adopts_running_calls_and_reruns_none(start_fleet):

@@ -13,8 +13,8 @@ from plas.bench.chaos.nodes import Nodes, wait_until
 from plas.bench.chaos.run import FIRST_GROUP_ID
 from plas.bench.chaos.sandbox import Sandbox
 from plas.client import CallRequest, Client, Simulation
-from plas.cluster.leases import LEASE_S
-from plas.cluster.local import LocalCluster
+from plas.deploy.local import LocalCluster
+from plas.scheduler.leases import LEASE_S
 
 PROGRAM_IDS = [f"p{index}" for index in range(8)]
 

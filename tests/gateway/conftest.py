@@ -3,7 +3,7 @@ from contextlib import ExitStack
 import httpx
 import pytest
 
-from plas.cluster.local import LocalCluster
+from plas.deploy.local import LocalCluster
 from tests.gateway.scripted import ScriptedCluster
 
 TIME_SCALE = 20

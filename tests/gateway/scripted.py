@@ -5,11 +5,11 @@ import http.client
 import json
 import queue
 
-from plas.cluster.config import CellSettings, ClusterConfig
-from plas.cluster.security import build_credentials
 from plas.gateway.server import build_gateway, listen, serve
 from plas.protocol import calls, rpc
 from plas.protocol.wire import Announcement, Ping, ToScheduler
+from plas.runtime.config import CellSettings, ClusterConfig
+from plas.runtime.security import build_credentials
 from tests.http.background import TIMEOUT_S, BackgroundLoop, wait_until
 
 

@@ -4,11 +4,11 @@ import json
 
 import pytest
 
-from plas.cluster.config import GatewaySettings
 from plas.protocol import calls
 from plas.protocol.calls import Wait
 from plas.protocol.chat import decompress_content
 from plas.protocol.routing import locate_program
+from plas.runtime.config import GatewaySettings
 from tests.gateway.scripted import build_call
 from tests.http.background import TIMEOUT_S, wait_until
 

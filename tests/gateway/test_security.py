@@ -8,7 +8,7 @@ import sys
 import httpx
 import pytest
 
-from plas.cluster.local import LocalCluster
+from plas.deploy.local import LocalCluster
 
 BODY = {"messages": [{"role": "user", "content": "x" * 4000}], "simulation": {"output_tokens": 1}}
 CONFIG = """

@@ -6,8 +6,8 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from plas.cluster.config import GatewaySettings
 from plas.protocol import calls
+from plas.runtime.config import GatewaySettings
 
 MESSAGES = [{"role": "user", "content": "hello"}]
 BODIES = {

@@ -9,10 +9,10 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from plas.cluster.config import ConfigError
-from plas.http.router import Router
-from plas.http.server import HttpLimits, HttpServer
-from plas.http.socket_exchange import SocketExchange
+from plas.gateway.http.router import Router
+from plas.gateway.http.server import HttpLimits, HttpServer
+from plas.gateway.http.socket_exchange import SocketExchange
+from plas.runtime.config import ConfigError
 from tests.http.background import TIMEOUT_S, BackgroundLoop, wait_until
 
 

@@ -3,7 +3,7 @@ import shutil
 
 import pytest
 
-from plas.cluster.ports import PortReservations
+from plas.runtime.ports import PortReservations
 from tests.operations.agents import run_command
 
 

@@ -9,7 +9,7 @@ import httpx
 import psutil
 
 from plas.client import Call, CallRequest, Client
-from plas.cluster.local import LocalCluster
+from plas.deploy.local import LocalCluster
 from tests.engine.helpers import TIMEOUT_S
 
 PLAS = [sys.executable, "-m", "plas"]

@@ -8,7 +8,7 @@ import httpx
 import pytest
 
 from plas.client import Client
-from plas.cluster.local import LocalCluster
+from plas.deploy.local import LocalCluster
 from plas.protocol.routing import locate_program
 from tests.engine.helpers import TIMEOUT_S, wait_until
 from tests.operations.helpers import get_response, get_status, run_chain, run_plas

@@ -10,11 +10,11 @@ from contextlib import ExitStack
 import pytest
 
 from plas.client import Client
-from plas.cluster.config import CellSettings, ClusterConfig
-from plas.cluster.launcher import encode_config, is_serving
-from plas.cluster.ports import PortReservations
-from plas.cluster.status_client import create_status_client
+from plas.deploy.launcher import encode_config, is_serving
+from plas.deploy.status_client import create_status_client
 from plas.protocol.rpc import split_address
+from plas.runtime.config import CellSettings, ClusterConfig
+from plas.runtime.ports import PortReservations
 from tests.engine.helpers import TIMEOUT_S, read_ledger, wait_until
 from tests.operations.helpers import PLAS, get_status, run_chain
 

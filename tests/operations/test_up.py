@@ -14,8 +14,8 @@ import trustme
 
 from plas.cli.main import SERVER_COMMANDS
 from plas.client import CallRequest, Client, Simulation
-from plas.cluster.config import load_config
-from plas.cluster.ports import PortInUseError, PortReservations
+from plas.runtime.config import load_config
+from plas.runtime.ports import PortInUseError, PortReservations
 from tests.engine.helpers import wait_until
 from tests.operations.helpers import (
     AUTH_TABLE,
@@ -62,7 +62,7 @@ def test_no_process_outlives_up_even_if_it_is_paused(start_cluster, signal_numbe
 
 def test_a_local_cluster_ends_with_the_process_that_started_it(tmp_path):
     script = (
-        "import sys; from plas.cluster.local import LocalCluster\n"
+        "import sys; from plas.deploy.local import LocalCluster\n"
         "cluster = LocalCluster(sys.argv[1], '--engines', 1); cluster.start()\n"
         "print(flush=True); sys.stdin.read()"
     )

@@ -2,6 +2,7 @@
 
 from itertools import count
 
+from plas.bench.baselines.registry import create_policy
 from plas.protocol import calls
 from plas.protocol.engines import (
     CommandFrame,
@@ -75,7 +76,16 @@ class Harness:
 
     def acquire_shard(self, epoch):
         acquisition = self.database.acquire_shard(0, epoch, epoch + 1)
-        return Shard(0, self.settings, self.limits, 1.0, self.now, acquisition, self.log_limits)
+        return Shard(
+            0,
+            self.settings,
+            self.limits,
+            1.0,
+            self.now,
+            acquisition,
+            self.log_limits,
+            create_policy=create_policy,
+        )
 
     def fail_over(self):
         self.shard = self.acquire_shard(self.shard.epoch)

@@ -9,8 +9,8 @@ from plas.protocol import calls
 from plas.protocol.engines import Dispatch
 from plas.scheduler import commits, compaction, log, submission
 from plas.scheduler.compaction import LogLimits
-from plas.store import sqlite
 from plas.store.interface import SchedulerRow
+from plas.store.sqlite import database as sqlite
 from tests.scheduler.shard_harness import build_finished
 
 SMALL_LIMITS = LogLimits(

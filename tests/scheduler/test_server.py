@@ -5,10 +5,11 @@ from contextlib import closing
 
 import pytest
 
-from plas.cluster.config import CellSettings, ClusterConfig
+from plas.bench.baselines.registry import create_policy
 from plas.protocol import calls
 from plas.protocol.engines import Sampling
 from plas.protocol.segments import pack_segment
+from plas.runtime.config import CellSettings, ClusterConfig
 from plas.scheduler import server as server_module
 from plas.scheduler.server import SchedulerServer, choose_commit_interval_s
 from plas.store.interface import Layout, StoreUnavailableError
@@ -47,7 +48,9 @@ def build_submit(request_id):
 async def submit_during_outage(database):
     cell = CellSettings(store="sqlite://127.0.0.1:1", schedulers=["127.0.0.1:2"])
     store, connection = InterruptedStore(database), RecordingConnection()
-    server = SchedulerServer(ClusterConfig(cells=[cell], shard_count=1), "scheduler", store)
+    server = SchedulerServer(
+        ClusterConfig(cells=[cell], shard_count=1), "scheduler", store, create_policy
+    )
     server.add_shard(0, database.acquire_shard(0, 0, 1))
     server.accept_connection(connection)
     commits = asyncio.create_task(server.run_commits())

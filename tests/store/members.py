@@ -3,9 +3,9 @@
 import asyncio
 from contextlib import suppress
 
-from plas.cluster.security import build_credentials
+from plas.deploy.member.status import MemberStatus
 from plas.protocol import rpc
-from plas.store.member.status import MemberStatus
+from plas.runtime.security import build_credentials
 from tests.store.servers import WAIT_TIMEOUT_S, StoreProcess, StoreServers
 
 

@@ -3,7 +3,7 @@
 from contextlib import suppress
 
 from plas.store.interface import Acquisition, Batch, Outcome
-from plas.store.sqlite import SqliteDatabase
+from plas.store.sqlite.database import SqliteDatabase
 
 
 class MemoryStore(SqliteDatabase):

@@ -10,9 +10,9 @@ from pathlib import Path
 
 import psycopg
 
-from plas.cluster.ports import PortReservations
-from plas.store.member.context import IS_ROOT, UNPRIVILEGED_ID, find_program
-from plas.store.member.processes import build_unprivileged_command
+from plas.deploy.member.context import IS_ROOT, UNPRIVILEGED_ID, find_program
+from plas.deploy.member.processes import build_unprivileged_command
+from plas.runtime.ports import PortReservations
 from tests.store.servers import HOST, WAIT_TIMEOUT_S
 
 PASSWORD = "test-password"

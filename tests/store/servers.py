@@ -12,10 +12,10 @@ from pathlib import Path
 
 import psutil
 
-from plas.cluster.children import spawn_child
-from plas.cluster.config import CellSettings, ClusterConfig, StoreMemberSettings
-from plas.cluster.launcher import encode_config
-from plas.cluster.ports import PortReservations
+from plas.deploy.launcher import encode_config
+from plas.runtime.children import spawn_child
+from plas.runtime.config import CellSettings, ClusterConfig, StoreMemberSettings
+from plas.runtime.ports import PortReservations
 from plas.store.interface import Layout
 
 HOST = "127.0.0.1"

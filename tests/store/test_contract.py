@@ -31,9 +31,9 @@ from plas.store.interface import (
     StoreRefusedError,
     StoreUnavailableError,
 )
-from plas.store.postgres import PostgresStore
-from plas.store.sqlite_client import SqliteClient
-from plas.store.sqlite_server import DATABASE_FILE_NAME, serve_sqlite
+from plas.store.postgres.client import PostgresStore
+from plas.store.sqlite.client import SqliteClient
+from plas.store.sqlite.server import DATABASE_FILE_NAME, serve_sqlite
 from tests.store.memory_store import MemoryStore
 from tests.store.servers import HOST, LAYOUT, WAIT_TIMEOUT_S
 from tests.store.writer import build_batch, open_and_acquire

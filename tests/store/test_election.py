@@ -3,8 +3,8 @@
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from plas.store.member.election import can_promote, choose_candidate
-from plas.store.member.status import DatabaseStatus, EtcdStatus, MemberStatus
+from plas.deploy.member.election import can_promote, choose_candidate
+from plas.deploy.member.status import DatabaseStatus, EtcdStatus, MemberStatus
 
 
 def build_status(

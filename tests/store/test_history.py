@@ -5,7 +5,7 @@ from contextlib import closing
 import pytest
 
 from plas.store.interface import LOG_PAGE_BYTES, Batch, ProgramStatus
-from plas.store.postgres import PostgresStore
+from plas.store.postgres.client import PostgresStore
 from tests.store.memory_store import MemoryStore
 from tests.store.postgres_server import PostgresServer
 from tests.store.servers import LAYOUT

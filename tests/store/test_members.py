@@ -15,14 +15,14 @@ import psycopg
 import pytest
 import trustme
 
-from plas.cluster.config import TlsSettings
+from plas.deploy.member.context import MemberContext
+from plas.deploy.member.etcd_client import CONFIRMATION_KEY, EtcdClient
+from plas.deploy.member.patroni import LEADER_KEY
+from plas.deploy.member.status import DatabaseStatus
+from plas.runtime.config import TlsSettings
 from plas.store.connect import create_store
 from plas.store.interface import CommitStatus
-from plas.store.member.context import MemberContext
-from plas.store.member.etcd_client import CONFIRMATION_KEY, EtcdClient
-from plas.store.member.patroni import LEADER_KEY
-from plas.store.member.status import DatabaseStatus
-from plas.store.replication import CLIENT_ROLE, derive_credential
+from plas.store.postgres.replication import CLIENT_ROLE, derive_credential
 from tests.store.members import read_status, wait_for_redundancy
 from tests.store.servers import HOST, StoreProcess, StoreServers, wait_until, write_config
 from tests.store.writer import build_batch, open_and_acquire, retry_until_available, run_writer

@@ -9,7 +9,7 @@ import psutil
 import psycopg
 import pytest
 
-from plas.cluster.config import ConfigError
+from plas.runtime.config import ConfigError
 from plas.store.interface import (
     CommitStatus,
     Layout,
@@ -20,9 +20,9 @@ from plas.store.interface import (
     StoreRefusedError,
     StoreUnavailableError,
 )
-from plas.store.postgres import PostgresStore
-from plas.store.postgres_pool import PrimaryPool, split_hosts
-from plas.store.replication import check_postgres_version
+from plas.store.postgres.client import PostgresStore
+from plas.store.postgres.pool import PrimaryPool, split_hosts
+from plas.store.postgres.replication import check_postgres_version
 from tests.store.postgres_server import PASSWORD, PostgresServer
 from tests.store.servers import HOST, LAYOUT, wait_until
 from tests.store.writer import build_batch, open_and_acquire, retry_until_available
@@ -200,7 +200,7 @@ async def test_commits_archive_as_many_prompts_as_they_add_only_while_the_archiv
         await store.commit([build_batch(number, prompts=b"a", archived_prompts=references)])
         return len(postgres.execute("SELECT 1 FROM plas_cell_0.archived_prompts"))
 
-    monkeypatch.setattr("plas.store.postgres.MAX_ARCHIVE_LAG_S", 0.0)
+    monkeypatch.setattr("plas.store.postgres.client.MAX_ARCHIVE_LAG_S", 0.0)
     assert [await commit_and_count_archived(number) for number in (1, 2, 3)] == [0, 0, 0]
     postgres.execute("ALTER TABLE plas_cell_0.archived_prompts ADD CONSTRAINT fails CHECK (false)")
     await maintain_log()

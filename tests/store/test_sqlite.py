@@ -24,9 +24,9 @@ from plas.store.interface import (
     StoreRefusedError,
     StoreUnavailableError,
 )
-from plas.store.sqlite import CHUNK_BYTES, SqliteDatabase
-from plas.store.sqlite_client import SqliteClient
-from plas.store.sqlite_server import DATABASE_FILE_NAME, serve_sqlite
+from plas.store.sqlite.client import SqliteClient
+from plas.store.sqlite.database import CHUNK_BYTES, SqliteDatabase
+from plas.store.sqlite.server import DATABASE_FILE_NAME, serve_sqlite
 from tests.store.memory_store import MemoryStore
 from tests.store.servers import HOST, LAYOUT, StoreProcess, StoreServers, write_config
 from tests.store.writer import build_batch, open_and_acquire, retry_until_available, run_writer

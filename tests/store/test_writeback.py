@@ -7,8 +7,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from plas.store.member.context import TICK_S
-from plas.store.member.database import Database
+from plas.deploy.member.context import TICK_S
+from plas.deploy.member.database import Database
 from tests.store.servers import wait_until
 
 

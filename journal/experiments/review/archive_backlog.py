@@ -16,7 +16,7 @@ from pathlib import Path
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.scheduler.log import MAX_EVICTED_BYTES, PROMPT_OVERHEAD_BYTES
 from plas.store.interface import Batch, Layout, ReadPrompts, SchedulerRow, StoreUnavailableError
-from plas.store.postgres import PostgresStore
+from plas.store.postgres.client import PostgresStore
 from tests.store.postgres_server import PostgresServer
 from tests.store.writer import retry_until_available
 

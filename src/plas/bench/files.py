@@ -10,7 +10,7 @@ from typing import BinaryIO, TypeVar
 
 import msgspec
 
-from plas.cluster.config import ConfigError
+from plas.runtime.config import ConfigError
 
 T = TypeVar("T")
 

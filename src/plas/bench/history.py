@@ -12,7 +12,7 @@ import msgspec
 from xxhash import xxh3_64_hexdigest
 
 from plas.bench.files import read_json_lines
-from plas.cluster.config import ConfigError
+from plas.runtime.config import ConfigError
 
 
 class Record(msgspec.Struct, tag=True, omit_defaults=True, gc=False):

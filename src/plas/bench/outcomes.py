@@ -7,7 +7,7 @@ import msgspec
 
 from plas.bench.files import open_output_file
 from plas.bench.workload import WorkloadProgram
-from plas.engine.cost_model import compute_overhead_s, compute_service_s
+from plas.protocol.cost_model import compute_overhead_s, compute_service_s
 
 
 class ProgramCost(msgspec.Struct, gc=False):

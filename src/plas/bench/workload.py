@@ -7,8 +7,8 @@ from typing import Annotated
 import msgspec
 
 from plas.bench.files import open_output_file, read_json_lines
-from plas.cluster.config import ConfigError
 from plas.protocol.settings import PositiveFloat, PositiveInt
+from plas.runtime.config import ConfigError
 
 # Control characters are excluded because they separate the parts of a program's key.
 Identifier = Annotated[str, msgspec.Meta(min_length=1, pattern=r"\A[^\x00-\x1f\x7f]*\Z")]

@@ -22,8 +22,8 @@ from plas.cli.options import (
     parse_positive_int,
 )
 from plas.cli.replay import add_api_arguments, build_target
-from plas.cluster.config import ConfigError
-from plas.cluster.local import LocalCluster
+from plas.deploy.local import LocalCluster
+from plas.runtime.config import ConfigError
 
 LIVE_PROGRAMS_PER_ENGINE = 100
 DEFAULT_CALL_INTERVAL_S = 2

@@ -28,7 +28,7 @@ from plas.cli.options import (
     parse_url,
 )
 from plas.client import PlasError
-from plas.cluster.config import ConfigError
+from plas.runtime.config import ConfigError
 
 PROCESS_COUNTS = {"--gateways": 2, "--schedulers": 2, "--shards": 2, "--engine-hosts": 4}
 

@@ -13,7 +13,7 @@ from plas.bench.checker.evidence import load_evidence
 from plas.bench.checker.reread import reread_history
 from plas.bench.checker.verdict import check_evidence, publish_verdict
 from plas.cli.options import parse_non_negative_float, parse_output_path, parse_url
-from plas.cluster.config import ConfigError
+from plas.runtime.config import ConfigError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

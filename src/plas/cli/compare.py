@@ -9,7 +9,7 @@ from plas.bench.comparison.runs import read_comparison
 from plas.bench.comparison.table import format_comparison
 from plas.bench.files import open_output_file
 from plas.cli.options import parse_output_path
-from plas.cluster.config import ConfigError
+from plas.runtime.config import ConfigError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

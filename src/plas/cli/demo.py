@@ -12,7 +12,7 @@ from plas.bench.scenarios.generator import GeneratedWorkload
 from plas.bench.workload import write_workload
 from plas.cli import replay
 from plas.cli.options import parse_positive_float, parse_positive_int
-from plas.cluster.local import LocalCluster
+from plas.deploy.local import LocalCluster
 from plas.protocol.settings import PolicySettings
 
 TIME_SCALE = 30

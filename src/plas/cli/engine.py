@@ -12,6 +12,7 @@ from pathlib import Path
 
 import uvloop
 
+from plas.bench.standalone import StandaloneEngine, send_streams
 from plas.cli.node_config import load_node_config
 from plas.cli.options import (
     add_preset_argument,
@@ -21,18 +22,17 @@ from plas.cli.options import (
     parse_speeds,
 )
 from plas.cli.server_options import add_server_arguments, build_server_settings
-from plas.cluster.config import ClusterConfig, ConfigError
-from plas.cluster.ports import join_address
-from plas.cluster.security import is_loopback
 from plas.engine.adapter.driver import ServerDriver
 from plas.engine.clock import ModelClock
-from plas.engine.cost_model import ENGINE_PRESETS
-from plas.engine.host import EngineHost
-from plas.engine.process import run_until_stopped
-from plas.engine.simulated import SimulatedEngine
-from plas.engine.standalone import StandaloneEngine, send_streams
+from plas.engine.host.process import run_until_stopped
+from plas.engine.host.server import EngineHost
+from plas.engine.simulated.engine import SimulatedEngine
+from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.engines import EngineSpec
 from plas.protocol.rpc import split_address
+from plas.runtime.config import ClusterConfig, ConfigError
+from plas.runtime.ports import join_address
+from plas.runtime.security import is_loopback
 
 
 def parse_loopback_address(text: str) -> tuple[str, int]:

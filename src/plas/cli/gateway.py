@@ -12,9 +12,9 @@ from pathlib import Path
 import uvloop
 
 from plas.cli.node_config import load_node_config
-from plas.cluster.config import ClusterConfig
-from plas.cluster.garbage_collection import configure_garbage_collector, retain_free_heap
 from plas.gateway.server import build_gateway, listen, serve
+from plas.runtime.config import ClusterConfig
+from plas.runtime.garbage_collection import configure_garbage_collector, retain_free_heap
 
 DEFAULT_ADDRESS = "127.0.0.1:8000"
 

@@ -8,8 +8,8 @@ import signal
 import sys
 from importlib.metadata import version
 
-from plas.cluster.config import ConfigError
-from plas.cluster.logs import configure_logging
+from plas.runtime.config import ConfigError
+from plas.runtime.logs import configure_logging
 
 SERVER_COMMANDS = ("up", "gateway", "scheduler", "engine", "store")
 CLIENT_COMMANDS = ("demo", "status", "replay", "bench", "peers", "chaos", "check")

@@ -2,9 +2,9 @@
 
 from pathlib import Path
 
-from plas.cluster.config import ClusterConfig, ConfigError, load_config
+from plas.bench.baselines.registry import check_policy_settings
 from plas.protocol.rpc import split_address
-from plas.scheduler.policies.registry import check_policy_settings
+from plas.runtime.config import ClusterConfig, ConfigError, load_config
 
 
 def load_node_config(path: Path, cell: int) -> ClusterConfig:

@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from plas.client.connection import parse_endpoint
-from plas.engine.cost_model import ENGINE_PRESETS
+from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.settings import PolicySettings
 
 DEFAULT_ENGINE_COUNT = 16

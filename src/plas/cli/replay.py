@@ -23,7 +23,7 @@ from plas.cli.options import (
     parse_url,
 )
 from plas.cli.report_options import add_report_arguments, build_scoring_window, publish_report
-from plas.cluster.config import ConfigError
+from plas.runtime.config import ConfigError
 
 MAX_EXPECTED_LAG_S = 1.0
 

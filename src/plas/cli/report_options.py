@@ -11,7 +11,7 @@ from plas.bench.report import build_report, write_report
 from plas.bench.report_text import format_report
 from plas.bench.workload import ScoringWindow
 from plas.cli.options import parse_non_negative_float, parse_output_path
-from plas.cluster.config import ConfigError
+from plas.runtime.config import ConfigError
 
 
 def add_report_arguments(parser: argparse.ArgumentParser) -> None:

@@ -9,13 +9,14 @@ from pathlib import Path
 
 import uvloop
 
+from plas.bench.baselines.registry import create_policy
 from plas.cli.node_config import load_node_config
-from plas.cluster.config import ClusterConfig, ConfigError
-from plas.cluster.garbage_collection import configure_garbage_collector, retain_free_heap
-from plas.cluster.ports import join_address
-from plas.cluster.security import build_credentials, check_listen_address, is_wildcard
 from plas.protocol import rpc
 from plas.protocol.wire import ToScheduler
+from plas.runtime.config import ClusterConfig, ConfigError
+from plas.runtime.garbage_collection import configure_garbage_collector, retain_free_heap
+from plas.runtime.ports import join_address
+from plas.runtime.security import build_credentials, check_listen_address, is_wildcard
 from plas.scheduler.ownership import Ownership
 from plas.scheduler.server import CommitMissingError, SchedulerServer
 from plas.store.connect import create_store
@@ -94,7 +95,7 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     address = resolve_advertised_address(arguments.advertise or arguments.listen)
     name = arguments.name or address
     store = create_store(config, arguments.cell)
-    server = SchedulerServer(config, name, store)
+    server = SchedulerServer(config, name, store, create_policy)
     ownership = Ownership(
         server, store, name, address, len(config.cells[arguments.cell].schedulers)
     )

@@ -6,16 +6,16 @@ from pathlib import Path
 
 from tqdm import tqdm
 
+from plas.bench.baselines.registry import check_policy_settings
 from plas.bench.simulator.fleet import describe_simulation, simulate_fleet
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.workload import scan_workload
 from plas.cli import options
 from plas.cli.report_options import add_report_arguments, build_scoring_window, publish_report
-from plas.cluster.config import ConfigError
-from plas.cluster.garbage_collection import configure_garbage_collector
-from plas.cluster.topology import count_usable_cores
+from plas.deploy.topology import count_usable_cores
 from plas.protocol.routing import choose_shard_count
-from plas.scheduler.policies.registry import check_policy_settings
+from plas.runtime.config import ConfigError
+from plas.runtime.garbage_collection import configure_garbage_collector
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

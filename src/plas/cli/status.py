@@ -13,10 +13,10 @@ import httpx
 
 from plas.cli.options import parse_url
 from plas.client.asynchronous import DEFAULT_URL
-from plas.cluster.config import ConfigError, load_config
-from plas.cluster.data_directory import CONFIG_FILE, PROCESSES_FILE, read_process_list
-from plas.cluster.status_client import create_status_client, fetch_cluster_status
-from plas.cluster.topology import DEFAULT_DATA_DIR
+from plas.deploy.data_directory import CONFIG_FILE, PROCESSES_FILE, read_process_list
+from plas.deploy.status_client import create_status_client, fetch_cluster_status
+from plas.deploy.topology import DEFAULT_DATA_DIR
+from plas.runtime.config import ConfigError, load_config
 
 SHARD_COLUMNS = {
     "cell": "cell",

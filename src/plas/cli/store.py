@@ -11,16 +11,16 @@ from pathlib import Path
 import uvloop
 
 from plas.cli.node_config import load_node_config
-from plas.cluster.config import ClusterConfig, ConfigError
-from plas.cluster.data_directory import lock_cluster, sync_directory
-from plas.cluster.ports import join_address
-from plas.cluster.security import build_credentials, check_listen_address
-from plas.store.backup import back_up_member, back_up_sqlite
+from plas.deploy.backup import back_up_member, back_up_sqlite
+from plas.deploy.data_directory import lock_cluster, sync_directory
+from plas.deploy.member.context import MemberContext
+from plas.runtime.config import ClusterConfig, ConfigError
+from plas.runtime.ports import join_address
+from plas.runtime.security import build_credentials, check_listen_address
 from plas.store.connect import get_sqlite_address
 from plas.store.interface import Layout, StoreRefusedError, StoreUnavailableError
-from plas.store.member.context import MemberContext
-from plas.store.replication import REPLICATED_STORE
-from plas.store.sqlite_server import serve_sqlite
+from plas.store.postgres.replication import REPLICATED_STORE
+from plas.store.sqlite.server import serve_sqlite
 
 MEMBER_PACKAGES = ("cryptography", "patroni", "psycopg")
 
@@ -96,7 +96,7 @@ async def _run_sqlite(config: ClusterConfig, arguments: argparse.Namespace) -> N
 async def _run_member(config: ClusterConfig, arguments: argparse.Namespace, lock_fd: int) -> None:
     if missing := [name for name in MEMBER_PACKAGES if find_spec(name) is None]:
         raise ConfigError(f"--member requires {missing}; install plas with the extra [postgres]")
-    from plas.store.member.supervisor import MemberSupervisor
+    from plas.deploy.member.supervisor import MemberSupervisor
 
     context = MemberContext(config, arguments.cell, arguments.member, arguments.data_dir)
     context.inherited_fds.append(lock_fd)

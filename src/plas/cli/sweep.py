@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 from tqdm import tqdm
 
+from plas.bench.baselines.registry import POLICY_NAMES, check_policy_settings
 from plas.bench.comparison.runs import read_comparison
 from plas.bench.comparison.table import format_comparison
 from plas.bench.scenarios.catalog import SCENARIOS
@@ -16,12 +17,11 @@ from plas.bench.simulator.settings import SimulationSettings, WorkloadSource
 from plas.bench.simulator.sweep import SweepJob, run_sweep
 from plas.bench.workload import WorkloadMetadata, scan_workload
 from plas.cli import options
-from plas.cluster.config import ConfigError
-from plas.cluster.topology import count_usable_cores
-from plas.engine.cost_model import ENGINE_PRESETS
+from plas.deploy.topology import count_usable_cores
+from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.routing import choose_shard_count
 from plas.protocol.settings import PolicySettings
-from plas.scheduler.policies.registry import POLICY_NAMES, check_policy_settings
+from plas.runtime.config import ConfigError
 
 
 def _parse_policy_grid(text: str) -> list[tuple[str, dict[str, float | str]]]:

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 
+from plas.bench.baselines.registry import check_policy_settings
 from plas.cli.options import (
     add_fleet_arguments,
     build_policy_settings,
@@ -18,18 +19,9 @@ from plas.cli.options import (
     parse_positive_int,
 )
 from plas.cli.server_options import add_server_arguments, format_server_arguments
-from plas.cluster.config import (
-    AuthSettings,
-    BatchPause,
-    ClusterConfig,
-    ConfigError,
-    GatewaySettings,
-    TlsSettings,
-    load_settings,
-)
-from plas.cluster.data_directory import Identity, StoreKind, lock_cluster, read_identity
-from plas.cluster.launcher import run_cluster
-from plas.cluster.topology import (
+from plas.deploy.data_directory import Identity, StoreKind, lock_cluster, read_identity
+from plas.deploy.launcher import run_cluster
+from plas.deploy.topology import (
     DEFAULT_DATA_DIR,
     DEFAULT_PORT,
     LOOPBACK,
@@ -38,7 +30,15 @@ from plas.cluster.topology import (
 )
 from plas.protocol.routing import choose_shard_count
 from plas.protocol.settings import Limits, PolicySettings, Settings
-from plas.scheduler.policies.registry import check_policy_settings
+from plas.runtime.config import (
+    AuthSettings,
+    BatchPause,
+    ClusterConfig,
+    ConfigError,
+    GatewaySettings,
+    TlsSettings,
+    load_settings,
+)
 
 
 class LocalSettings(Settings, frozen=True):

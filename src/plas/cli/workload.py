@@ -25,7 +25,7 @@ from plas.cli.options import (
     parse_positive_float,
     parse_positive_int,
 )
-from plas.cluster.config import ConfigError
+from plas.runtime.config import ConfigError
 
 MIN_CONTEXT_TOKENS = 1000
 

@@ -3,9 +3,9 @@
 import base64
 from hashlib import sha256
 
-from plas.cluster.config import AuthSettings, ConfigError
+from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import check_id, find_header_id
-from plas.http.exchange import Exchange, HttpError
+from plas.runtime.config import AuthSettings, ConfigError
 
 DEFAULT_TENANT = "default"
 

@@ -4,11 +4,11 @@ import asyncio
 import logging
 from collections.abc import Callable, Iterator
 
-from plas.cluster.config import ClusterConfig, ConfigError
-from plas.cluster.directory import Directory
 from plas.gateway.pending import Operation, ShardQueue, Usage
 from plas.protocol.calls import AnyReply
 from plas.protocol.engines import CommandFrame
+from plas.runtime.config import ClusterConfig, ConfigError
+from plas.runtime.directory import Directory
 
 # Heartbeats between all gateways and all cells would grow with the square of the fleet.
 IDLE_CELL_TIMEOUT_S = 60.0

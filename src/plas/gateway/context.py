@@ -3,13 +3,13 @@
 import operator
 from collections.abc import Callable
 
-from plas.cluster.config import ClusterConfig
 from plas.gateway.authentication import Authenticator
+from plas.gateway.http.router import ErrorSender, Router
+from plas.gateway.http.server import HttpLimits, HttpServer, compute_connection_limit
 from plas.gateway.owners import Owners
 from plas.gateway.prompts import PromptEncoder
 from plas.gateway.timers import TimerWheel
-from plas.http.router import ErrorSender, Router
-from plas.http.server import HttpLimits, HttpServer, compute_connection_limit
+from plas.runtime.config import ClusterConfig
 
 
 class Gateway:

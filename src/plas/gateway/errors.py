@@ -4,7 +4,7 @@ from typing import TypeVar
 
 import msgspec
 
-from plas.http.exchange import HttpError
+from plas.gateway.http.exchange import HttpError
 from plas.protocol.calls import Error
 
 T = TypeVar("T")

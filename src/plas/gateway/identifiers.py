@@ -3,7 +3,7 @@
 import os
 import re
 
-from plas.http.exchange import HttpError
+from plas.gateway.http.exchange import HttpError
 
 MAX_ID_LENGTH = 256
 ID_PATTERN = r"^[^\x00-\x1f\x7f-\x9f]+$"

@@ -7,8 +7,8 @@ from typing import Annotated, NoReturn, cast
 import msgspec
 
 from plas.gateway.context import Gateway
-from plas.http.exchange import JSON, Exchange, HttpError, build_body_size_error, send_error
-from plas.http.router import Router
+from plas.gateway.http.exchange import JSON, Exchange, HttpError, build_body_size_error, send_error
+from plas.gateway.http.router import Router
 from plas.protocol.multiplex import (
     MAX_FRAME_MESSAGE_COUNT,
     MULTIPLEX_PROTOCOL,

@@ -8,6 +8,8 @@ import msgspec
 
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error, decode_json
+from plas.gateway.http.exchange import Exchange, HttpError, send_error
+from plas.gateway.http.router import Router
 from plas.gateway.identifiers import check_id
 from plas.gateway.native_bodies import (
     CallRequest,
@@ -17,8 +19,6 @@ from plas.gateway.native_bodies import (
 )
 from plas.gateway.pending import Operation
 from plas.gateway.prompts import CallInput, encode_messages, encode_tools
-from plas.http.exchange import Exchange, HttpError, send_error
-from plas.http.router import Router
 from plas.protocol import calls
 from plas.protocol.calls import Wait
 

@@ -6,16 +6,16 @@ from copy import copy
 
 from msgspec.structs import replace
 
-from plas.cluster.config import ClusterConfig
 from plas.gateway.cells import CellLinks
 from plas.gateway.errors import convert_error
+from plas.gateway.http.exchange import HttpError, convert_exception
 from plas.gateway.pending import FutureOperation, Operation, Resubmitter, ShardQueue
 from plas.gateway.timers import TimerWheel
-from plas.http.exchange import HttpError, convert_exception
 from plas.protocol import calls
 from plas.protocol.calls import AnyReply, GetStats, Request, Submit, Wait
 from plas.protocol.engines import CommandFrame
 from plas.protocol.routing import locate_program
+from plas.runtime.config import ClusterConfig
 
 UNAVAILABLE_RETRY_AFTER_S = 0.5
 CLOCK_RESOLUTION_S = 0.002

@@ -6,11 +6,11 @@ from collections.abc import Callable
 
 import msgspec
 
-from plas.cluster.directory import Owner
-from plas.http.exchange import HttpError
+from plas.gateway.http.exchange import HttpError
 from plas.protocol import calls
 from plas.protocol.calls import AnyReply, GetStats, Request
 from plas.protocol.rpc import Connection
+from plas.runtime.directory import Owner
 
 Resubmitter = Callable[[calls.ErrorCode], Callable[[], None] | None]
 """Returns a function that submits the call in a form that avoids the error, if there is one."""

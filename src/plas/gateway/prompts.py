@@ -12,8 +12,8 @@ import zstandard
 from xxhash import xxh3_64, xxh3_64_intdigest
 
 from plas.gateway.errors import build_request_error, decode_json
+from plas.gateway.http.exchange import HttpError
 from plas.gateway.sampling import Parameters, Tool, build_sampling, decode_tools_message
-from plas.http.exchange import HttpError
 from plas.protocol.calls import Submit
 from plas.protocol.chat import TOOLS_ROLE, ChatMessage, build_message_segment
 from plas.protocol.segments import build_namespace_segment, count_tokens, find_context_overflow

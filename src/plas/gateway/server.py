@@ -7,19 +7,19 @@ from functools import partial
 
 import msgspec
 
-from plas.cluster.config import ClusterConfig
-from plas.cluster.pacing import pace_event_loop
-from plas.cluster.security import build_tls_contexts, check_listen_address
 from plas.gateway.compatible import chat, messages, models, responses
 from plas.gateway.compatible.errors import send_api_error
 from plas.gateway.context import Gateway
+from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.http.router import Router
 from plas.gateway.multiplex import open_channel
 from plas.gateway.native import NativeApi
 from plas.gateway.openapi import build_openapi_document
 from plas.gateway.operations.routes import add_operations_routes
-from plas.http.exchange import Exchange, HttpError
-from plas.http.router import Router
 from plas.protocol.multiplex import MULTIPLEX_PATH
+from plas.runtime.config import ClusterConfig
+from plas.runtime.pacing import pace_event_loop
+from plas.runtime.security import build_tls_contexts, check_listen_address
 
 FLUSH_TIMEOUT_S = 1.0
 

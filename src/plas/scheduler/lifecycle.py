@@ -4,15 +4,15 @@ A call becomes final only after all of its dependencies have, even if it is canc
 sequence number exceeds theirs (P2).
 """
 
-from plas.engine.cost_model import STEP_OVERHEAD_S
+from plas.policy.interface import Policy
 from plas.protocol.calls import Call, CallStatus, Counters, Timing
+from plas.protocol.cost_model import STEP_OVERHEAD_S
 from plas.protocol.engines import Abort, Finished
 from plas.protocol.segments import count_tokens, find_context_overflow
 from plas.protocol.settings import Limits
 from plas.scheduler.attempts import Attempts
 from plas.scheduler.commits import CommitQueue
 from plas.scheduler.history import build_parent_context, decode_summary
-from plas.scheduler.policies.interface import Policy
 from plas.scheduler.programs import Programs
 from plas.scheduler.records import CallSummary
 from plas.scheduler.state import Attempt, CompletedCall, OpenCall, Program

@@ -6,9 +6,9 @@ import logging
 import secrets
 import time
 
-from plas.cluster.leases import LeaseTable
 from plas.protocol.rpc import split_address
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.scheduler.leases import LeaseTable
 from plas.scheduler.server import SchedulerServer
 from plas.store.interface import SchedulerRow, ShardRow, Store, StoreUnavailableError
 

@@ -5,10 +5,10 @@ from collections.abc import Callable
 
 import msgspec
 
+from plas.policy.interface import Policy
 from plas.protocol.routing import split_program_key
 from plas.scheduler.commits import CommitQueue
 from plas.scheduler.history import decode_summary
-from plas.scheduler.policies.interface import Policy
 from plas.scheduler.records import PACKED_LOCATION, ProgramSnapshot
 from plas.scheduler.state import Program
 from plas.scheduler.waiters import Waiters

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from plas.policy.interface import Policy
 from plas.protocol.calls import Counters
 from plas.protocol.engines import (
     Abort,
@@ -21,7 +22,6 @@ from plas.protocol.engines import (
 from plas.scheduler.attempts import Attempts
 from plas.scheduler.hosts import HostLink, HostLinks
 from plas.scheduler.lifecycle import Lifecycle
-from plas.scheduler.policies.interface import Policy
 from plas.scheduler.state import Attempt, EngineHandle
 from plas.scheduler.waiters import Waiters
 

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+from plas.policy.interface import Policy
 from plas.protocol import calls
 from plas.protocol.calls import Counters, ProgramRequest, Wait
 from plas.protocol.engines import Poll
@@ -16,7 +17,6 @@ from plas.scheduler.commits import CommitQueue
 from plas.scheduler.history import decode_call, select_page
 from plas.scheduler.hosts import Outbox
 from plas.scheduler.lifecycle import Lifecycle
-from plas.scheduler.policies.interface import Policy
 from plas.scheduler.programs import Programs, restore_dormant_program
 from plas.scheduler.prompt_read import PromptRead
 from plas.scheduler.records import CallSummary

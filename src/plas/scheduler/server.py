@@ -5,13 +5,14 @@ import logging
 import time
 from itertools import count
 
-from plas.cluster.config import ClusterConfig
-from plas.cluster.pacing import pace_event_loop
+from plas.policy.interface import PolicyFactory
 from plas.protocol import rpc
 from plas.protocol.calls import Error, Request, Submit, Unsubscribe
 from plas.protocol.engines import Hello, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.wire import Announcement, Ping, ToScheduler
+from plas.runtime.config import ClusterConfig
+from plas.runtime.pacing import pace_event_loop
 from plas.scheduler.shard import Shard
 from plas.store.interface import (
     Acquisition,
@@ -50,12 +51,15 @@ def choose_commit_interval_s(messages_per_s: float, shard_count: int) -> float:
 
 
 class SchedulerServer:
-    def __init__(self, config: ClusterConfig, name: str, store: Store) -> None:
+    def __init__(
+        self, config: ClusterConfig, name: str, store: Store, create_policy: PolicyFactory
+    ) -> None:
         self.shards: dict[int, Shard] = {}
         self.scheduler_addresses: list[str] = []
         self._config = config
         self._name = name
         self._store = store
+        self._create_policy = create_policy
         self._peers: dict[rpc.Connection, int] = {}
         self._connections: dict[int, rpc.Connection] = {}
         self._is_engine_host: dict[rpc.Connection, bool] = {}
@@ -74,7 +78,13 @@ class SchedulerServer:
         config = self._config
         self.drop_shard(index)
         self.shards[index] = Shard(
-            index, config.policy, config.limits, config.time_scale, self.read_clock(), acquisition
+            index,
+            config.policy,
+            config.limits,
+            config.time_scale,
+            self.read_clock(),
+            acquisition,
+            create_policy=self._create_policy,
         )
         logger.info(
             "acquired shard %d at epoch %d with %d live programs",

@@ -4,6 +4,7 @@ from itertools import islice
 
 import msgspec
 
+from plas.policy.interface import PolicyFactory
 from plas.protocol.calls import Counters, EngineStats, GetStats, ProgramRequest, ShardStats
 from plas.protocol.engines import Hello, ReportFrame
 from plas.protocol.settings import Limits, PolicySettings
@@ -13,7 +14,6 @@ from plas.scheduler.compaction import LogLimits
 from plas.scheduler.hosts import HostLinks, Outbox
 from plas.scheduler.lifecycle import Lifecycle
 from plas.scheduler.log import LogWriter, Replay
-from plas.scheduler.policies.registry import create_policy
 from plas.scheduler.programs import Programs, restore_dormant_program, restore_program
 from plas.scheduler.records import ProgramSnapshot
 from plas.scheduler.reports import ReportHandler
@@ -49,6 +49,8 @@ class Shard:
         now: float,
         acquisition: Acquisition | None = None,
         log_limits: LogLimits | None = None,
+        *,
+        create_policy: PolicyFactory,
     ) -> None:
         self.index = index
         self.epoch = acquisition.epoch if acquisition else 1

@@ -1,17 +1,17 @@
 """Chooses a cell's back end by the scheme of its store URL."""
 
-from plas.cluster.config import ClusterConfig, ConfigError
-from plas.cluster.security import build_credentials
 from plas.protocol.rpc import split_address
+from plas.runtime.config import ClusterConfig, ConfigError
+from plas.runtime.security import build_credentials
 from plas.store.interface import Store
-from plas.store.postgres import PostgresStore
-from plas.store.replication import (
+from plas.store.postgres.client import PostgresStore
+from plas.store.postgres.replication import (
     CLIENT_ROLE,
     REPLICATED_STORE,
     build_client_url,
     derive_credential,
 )
-from plas.store.sqlite_client import SqliteClient
+from plas.store.sqlite.client import SqliteClient
 
 SQLITE_SCHEME = "sqlite://"
 POSTGRES_SCHEMES = ("postgresql://", "postgres://")

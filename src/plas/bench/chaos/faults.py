@@ -14,8 +14,8 @@ import psutil
 
 from plas.bench.chaos.nodes import REPLICA_TITLE, Node, Nodes, wait_until
 from plas.bench.chaos.sandbox import FROM_NODE, TO_NODE, Sandbox, clear_directory, copy_directory
-from plas.cluster.config import ConfigError
-from plas.cluster.data_directory import Role
+from plas.deploy.data_directory import Role
+from plas.runtime.config import ConfigError
 
 BOTH_DIRECTIONS = (FROM_NODE, TO_NODE)
 

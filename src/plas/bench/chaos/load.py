@@ -12,7 +12,7 @@ import uvloop
 from plas.bench.chaos.probes import RETRY_TIMEOUT_S, Probes
 from plas.bench.history import HistoryWriter
 from plas.bench.workload import read_workload, write_workload
-from plas.cluster.children import PLAS_COMMAND, spawn_child
+from plas.runtime.children import PLAS_COMMAND, spawn_child
 
 STREAMING_PROGRAM_INTERVAL = 8
 """One program in this many streams its calls through the chat API."""

@@ -13,9 +13,9 @@ import httpx
 import psutil
 
 from plas.bench.chaos.probes import PROGRAM_ID_PREFIX
-from plas.cluster.data_directory import ProcessEntry, Role, read_process_list
-from plas.cluster.local import LocalCluster
-from plas.cluster.status_client import create_status_client, fetch_cluster_status
+from plas.deploy.data_directory import ProcessEntry, Role, read_process_list
+from plas.deploy.local import LocalCluster
+from plas.deploy.status_client import create_status_client, fetch_cluster_status
 
 POLL_INTERVAL_S = 0.1
 RECOVERY_TIMEOUT_S = 180.0

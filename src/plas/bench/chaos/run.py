@@ -18,7 +18,7 @@ from plas.bench.checker.evidence import Violation, load_evidence
 from plas.bench.checker.reread import reread_history
 from plas.bench.checker.verdict import Verdict, check_evidence
 from plas.bench.history import HistoryWriter, Outage
-from plas.cluster.local import LocalCluster
+from plas.deploy.local import LocalCluster
 
 FIRST_GROUP_ID = 61000
 DRAIN_TIMEOUT_S = 600.0

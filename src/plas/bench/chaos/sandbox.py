@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from plas.cluster.config import ConfigError
+from plas.runtime.config import ConfigError
 
 CLONE_NEWNS = 0x00020000
 CLONE_NEWNET = 0x40000000

@@ -20,7 +20,7 @@ from plas.bench.history import (
     Total,
     read_history,
 )
-from plas.cluster.config import ConfigError
+from plas.runtime.config import ConfigError
 
 LEDGER_INTERVAL_S = 1.0
 """A ledger line can be written this many wall seconds after the work that it records."""

@@ -10,7 +10,7 @@ from pathlib import Path
 from plas.bench.checker.recording import ProgramRecorder
 from plas.bench.history import CallEvent, HistoryWriter, read_history
 from plas.client import ApiError, AsyncClient, PlasError
-from plas.cluster.config import ConfigError
+from plas.runtime.config import ConfigError
 
 CONCURRENT_PROGRAM_COUNT = 64
 POLL_WAIT_S = 1.0

@@ -12,7 +12,7 @@ from plas.bench.checker.evidence import (
     build_violation,
 )
 from plas.bench.history import Total
-from plas.engine.cost_model import compute_prefill_us
+from plas.protocol.cost_model import compute_prefill_us
 
 
 def check_service_floor(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:

@@ -12,8 +12,8 @@ from plas.bench.report import ArrivalInterval, Percentiles, WorkDecile
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample
 from plas.bench.workload import WorkloadMetadata
-from plas.cluster.config import ConfigError
 from plas.protocol.settings import PolicySettings
+from plas.runtime.config import ConfigError
 
 
 class Run(msgspec.Struct):

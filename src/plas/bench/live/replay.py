@@ -15,7 +15,7 @@ from plas.bench.live.workers import WorkerPool
 from plas.bench.outcomes import ProgramOutcome
 from plas.bench.workload import WorkloadProgram
 from plas.client import ApiError, Client, PlasError
-from plas.cluster.config import ConfigError
+from plas.runtime.config import ConfigError
 
 MAX_PRINTED_ERRORS = 10
 

@@ -16,7 +16,7 @@ from plas.bench.workload import WorkloadProgram
 from plas.client import AsyncClient, ClusterInfo
 from plas.client.asynchronous import POLL_WAIT_S
 from plas.client.errors import build_api_error
-from plas.cluster.config import ConfigError
+from plas.runtime.config import ConfigError
 
 PROBE_TIMEOUT_S = 15.0
 POLLS_PER_PROGRESS_BOUND = 8

@@ -13,9 +13,9 @@ from plas.bench.live.target import Target
 from plas.bench.live.throughput_worker import ThroughputJob, ThroughputUpdate, run_throughput_job
 from plas.bench.live.workers import WorkerPool
 from plas.bench.report_text import format_table
-from plas.cluster.config import ConfigError
-from plas.cluster.local import LocalCluster
-from plas.cluster.topology import split_evenly
+from plas.deploy.local import LocalCluster
+from plas.deploy.topology import split_evenly
+from plas.runtime.config import ConfigError
 
 SAMPLE_INTERVAL_S = 2.0
 RAMP_SHARE_OF_WARMUP = 0.6

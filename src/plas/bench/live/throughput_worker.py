@@ -14,7 +14,7 @@ from plas.bench.live.workers import WorkerLink
 from plas.bench.scenarios.programs import sample_programs
 from plas.bench.workload import WorkloadCall
 from plas.client import PlasError, ProgramRejectedError
-from plas.cluster.config import ConfigError
+from plas.runtime.config import ConfigError
 
 
 class ThroughputJob(msgspec.Struct, frozen=True):

@@ -12,8 +12,8 @@ from typing import Any, Generic, Self, TypeVar, cast
 import uvloop
 
 from plas.bench.prompt_text import build_corpus
-from plas.cluster.config import ConfigError
-from plas.cluster.garbage_collection import configure_garbage_collector
+from plas.runtime.config import ConfigError
+from plas.runtime.garbage_collection import configure_garbage_collector
 
 Update = TypeVar("Update")
 

@@ -17,8 +17,8 @@ from plas.bench.peers.deployment import Deployment, Fleet, deploy_peer
 from plas.bench.peers.routers import RouterSettings
 from plas.bench.report_text import format_table
 from plas.bench.workload import scan_workload
-from plas.cluster.config import ConfigError
-from plas.cluster.local import LocalCluster
+from plas.deploy.local import LocalCluster
+from plas.runtime.config import ConfigError
 
 CONTROL_PLANE_ROLES = ("router", "gateway", "scheduler")
 

@@ -12,11 +12,11 @@ import httpx
 import msgspec
 
 from plas.bench.peers.routers import LOOPBACK, RouterSettings, build_router_command
-from plas.cluster.children import PLAS_COMMAND, spawn_child
-from plas.cluster.config import ConfigError
-from plas.cluster.ports import PortReservations
-from plas.cluster.topology import split_evenly
-from plas.engine.cost_model import ENGINE_PRESETS
+from plas.deploy.topology import split_evenly
+from plas.protocol.cost_model import ENGINE_PRESETS
+from plas.runtime.children import PLAS_COMMAND, spawn_child
+from plas.runtime.config import ConfigError
+from plas.runtime.ports import PortReservations
 
 START_TIMEOUT_S = 120.0
 

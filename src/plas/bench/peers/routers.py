@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from plas.engine import cost_model
+from plas.protocol import cost_model
 
 ROUTER_NAMES = ("sglang-router", "vllm-router")
 LOOPBACK = "127.0.0.1"

@@ -9,7 +9,7 @@ import numpy as np
 from plas.bench.scenarios.catalog import SCENARIOS, STEADY_RATE, Stream
 from plas.bench.scenarios.programs import ProgramSampler, estimate_mean_service_s
 from plas.bench.workload import ScoringWindow, WorkloadMetadata, WorkloadProgram
-from plas.cluster.config import ConfigError
+from plas.runtime.config import ConfigError
 
 REFERENCE_LOAD = 0.55
 MAX_PROGRAM_COUNT = 50_000_000

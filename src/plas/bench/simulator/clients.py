@@ -12,11 +12,11 @@ from plas.bench.simulator.program_waits import ProgramWaits
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.timeline import Sample
 from plas.bench.workload import WorkloadCall, WorkloadProgram
-from plas.cluster.config import ConfigError
-from plas.engine.cost_model import compute_service_s
 from plas.protocol.calls import CallState, Error, FinishProgram, ProgramRequest, Submit, Wait
+from plas.protocol.cost_model import compute_service_s
 from plas.protocol.engines import Sampling
 from plas.protocol.segments import pack_segment
+from plas.runtime.config import ConfigError
 
 CLIENT_PEER = 0
 MIN_RETRY_AFTER_S = 0.001

@@ -14,8 +14,8 @@ import msgspec
 from plas.bench.simulator.settings import SimulationSettings, WorkloadSource
 from plas.bench.simulator.shard import ShardSimulation, SimulationResult
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample, merge_timelines
-from plas.cluster.garbage_collection import configure_garbage_collector
-from plas.cluster.huge_pages import build_huge_page_environment
+from plas.runtime.garbage_collection import configure_garbage_collector
+from plas.runtime.huge_pages import build_huge_page_environment
 
 PROGRESS_INTERVAL_S = 0.2
 PROCESS_CONTEXT = multiprocessing.get_context("spawn")

@@ -3,8 +3,8 @@
 import msgspec
 
 from plas.bench.outcomes import ProgramOutcome
-from plas.engine.prefix_cache import Owner
-from plas.engine.sequence import Sequence
+from plas.engine.simulated.prefix_cache import Owner
+from plas.engine.simulated.sequence import Sequence
 
 
 class _RunnableProgram(msgspec.Struct, gc=False):

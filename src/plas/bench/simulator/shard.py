@@ -7,14 +7,15 @@ from collections.abc import Callable
 
 import msgspec
 
+from plas.bench.baselines.registry import create_policy
 from plas.bench.outcomes import ProgramOutcome
 from plas.bench.simulator.clients import SimulatedClients
 from plas.bench.simulator.settings import SimulationSettings, WorkloadSource, iterate_shard_programs
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample
-from plas.engine.cost_model import ENGINE_PRESETS
-from plas.engine.group import EngineGroup
-from plas.engine.simulated import SimulatedEngine
+from plas.engine.host.group import EngineGroup
+from plas.engine.simulated.engine import SimulatedEngine
 from plas.protocol.calls import CallState, Error
+from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.engines import CommandFrame, EngineSpec, Hello, ReportFrame
 from plas.protocol.routing import build_program_key
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
@@ -39,7 +40,9 @@ class ShardSimulation:
         self._timeline: list[Sample] = []
         self._sampled_service_us = 0
         self._needs_commit = False
-        self.shard = Shard(index, settings.policy, settings.limits, TIME_SCALE, 0.0)
+        self.shard = Shard(
+            index, settings.policy, settings.limits, TIME_SCALE, 0.0, create_policy=create_policy
+        )
         self.group = EngineGroup(index, "host", 1, TIME_SCALE, self._receive_from_host)
         programs = iterate_shard_programs(source, index, settings.shard_count)
         self._clients = SimulatedClients(programs, settings, self.shard.handle_request)

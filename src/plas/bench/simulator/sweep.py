@@ -11,7 +11,7 @@ from plas.bench.report import build_report, write_report
 from plas.bench.simulator.fleet import describe_simulation, open_worker_pool, simulate_fleet
 from plas.bench.simulator.settings import SimulationSettings, WorkloadSource
 from plas.bench.workload import WorkloadMetadata
-from plas.cluster.garbage_collection import configure_garbage_collector
+from plas.runtime.garbage_collection import configure_garbage_collector
 
 
 class SweepJob(msgspec.Struct, frozen=True):

@@ -12,7 +12,7 @@ from plas.bench.scenarios.generator import MAX_PROGRAM_COUNT
 from plas.bench.traces.conversion import Adjustment, ImportLimits, TraceConverter
 from plas.bench.traces.reader import Trace
 from plas.bench.workload import PrefixPart, WorkloadProgram
-from plas.cluster.config import ConfigError
+from plas.runtime.config import ConfigError
 
 Conversation = list[WorkloadProgram]
 

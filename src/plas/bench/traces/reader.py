@@ -10,8 +10,8 @@ from pathlib import Path, PurePosixPath
 import msgspec
 
 from plas.bench.workload import Identifier, Seconds, TokenCount
-from plas.cluster.config import ConfigError
 from plas.protocol.settings import PositiveInt
+from plas.runtime.config import ConfigError
 
 
 class TraceEntry(

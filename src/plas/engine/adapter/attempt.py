@@ -7,8 +7,8 @@ import msgspec
 
 from plas.engine.adapter.chunks import Chunk, Completion
 from plas.engine.adapter.requests import Conversation
-from plas.engine.cost_model import compute_service_s
 from plas.protocol.chat import build_output_segment
+from plas.protocol.cost_model import compute_service_s
 from plas.protocol.engines import Dispatch, Finished, Progress, Work
 
 Outcome = Literal["completed", "aborted", "failed", "lost"]

@@ -9,7 +9,6 @@ from typing import Any
 
 import msgspec
 
-from plas.cluster.config import ClusterConfig
 from plas.engine.adapter.attempt import Outcome
 from plas.engine.adapter.chunks import Chunk
 from plas.engine.adapter.client import InvalidRequestError, Model, ServerClient, ServerError
@@ -20,8 +19,9 @@ from plas.engine.adapter.requests import (
     assemble_conversation,
     check_nesting,
 )
-from plas.engine.host import EngineHost
+from plas.engine.host.server import EngineHost
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, Dispatch, EngineSpec
+from plas.runtime.config import ClusterConfig
 
 PROBE_INTERVAL_S = 0.5
 MAX_PROBE_TIMEOUT_COUNT = 3

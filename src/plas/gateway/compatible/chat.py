@@ -17,10 +17,10 @@ from plas.gateway.compatible.models import DEFAULT_MODEL, ModelName
 from plas.gateway.compatible.submission import submit_request
 from plas.gateway.context import Gateway
 from plas.gateway.errors import decode_json
+from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.native_bodies import Output, Timing, build_output, build_timing
 from plas.gateway.prompts import CallInput, encode_tools
 from plas.gateway.sampling import JsonObject, Parameters, TokenCount
-from plas.http.exchange import Exchange, HttpError
 from plas.protocol.calls import Admitted, Call
 from plas.protocol.chat import decode_tool_calls
 

@@ -6,9 +6,9 @@ from collections.abc import Callable
 import msgspec
 
 from plas.gateway.context import Gateway
+from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.pending import Operation
 from plas.gateway.prompts import CallInput
-from plas.http.exchange import Exchange, HttpError
 from plas.protocol import calls
 from plas.protocol.calls import Admitted, Call
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX

@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from plas.http.exchange import ErrorDetail, ErrorResponse, Exchange, HttpError, send_error
+from plas.gateway.http.exchange import ErrorDetail, ErrorResponse, Exchange, HttpError, send_error
 
 MESSAGES_PATH = "/v1/messages"
 OPENAI_PATHS = ("/v1/chat/", "/v1/responses", "/v1/models")

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from plas.gateway.context import Gateway
-from plas.http.exchange import Exchange
+from plas.gateway.http.exchange import Exchange
 
 DEFAULT_MODEL = "plas"
 

@@ -24,9 +24,9 @@ from plas.gateway.compatible.submission import submit_request
 from plas.gateway.compatible.turns import Conversation
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error, decode_json
+from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import PROGRAM_ID_HEADERS, find_header_id
 from plas.gateway.sampling import JsonObject
-from plas.http.exchange import Exchange, HttpError
 from plas.protocol.calls import Admitted, Call
 from plas.protocol.chat import decode_tool_calls
 

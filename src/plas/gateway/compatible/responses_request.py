@@ -12,6 +12,7 @@ from plas.gateway.compatible.history import ASSISTANT_FIELD, HistorySearch
 from plas.gateway.compatible.models import DEFAULT_MODEL, ModelName
 from plas.gateway.compatible.turns import Conversation, ItemFormat, ItemT
 from plas.gateway.errors import build_request_error
+from plas.gateway.http.exchange import HttpError
 from plas.gateway.identifiers import check_id
 from plas.gateway.prompts import CallInput, encode_messages, encode_tools
 from plas.gateway.sampling import (
@@ -24,7 +25,6 @@ from plas.gateway.sampling import (
     TokenCount,
     Tool,
 )
-from plas.http.exchange import HttpError
 from plas.protocol.chat import ChatMessage
 
 RESPONSE_ID_PREFIX = "resp_"

@@ -11,6 +11,7 @@ import msgspec
 from plas.gateway.compatible.delivery import Completion, CompletionRequest, StreamedCompletion
 from plas.gateway.compatible.history import MIN_BODY_BYTES, HistorySearch, cut_history
 from plas.gateway.context import Gateway
+from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import (
     CALL_ID_HEADERS,
     PROGRAM_ID_HEADERS,
@@ -20,7 +21,6 @@ from plas.gateway.identifiers import (
     is_sdk_retry,
 )
 from plas.gateway.prompts import DERIVED_ID_PREFIX, derive_program_id
-from plas.http.exchange import Exchange, HttpError
 from plas.protocol.calls import ErrorCode, Wait
 
 SUCCESSOR_PERIOD_S = 3600

@@ -6,10 +6,10 @@ from collections.abc import Sequence
 
 import msgspec
 
-from plas.cluster.config import ClusterConfig
 from plas.gateway.context import Gateway
-from plas.http.exchange import Exchange, HttpError
+from plas.gateway.http.exchange import Exchange, HttpError
 from plas.protocol.calls import GetStats, ShardStats
+from plas.runtime.config import ClusterConfig
 
 # A failed cell delays the status of the others by no more than this.
 STATS_TIMEOUT_S = 1.0

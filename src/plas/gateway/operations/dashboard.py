@@ -9,9 +9,9 @@ from typing import Any
 import msgspec
 
 from plas.gateway.context import Gateway
+from plas.gateway.http.exchange import Exchange
 from plas.gateway.identifiers import check_id
 from plas.gateway.operations.cluster_status import build_cluster_status, collect_stats, parse_cell
-from plas.http.exchange import Exchange
 from plas.protocol.calls import Call, GetProgram, GetResults, ProgramState, Results, ShardStats
 
 STATIC_FILES = {

@@ -3,11 +3,11 @@
 import msgspec
 
 from plas.gateway.context import Gateway
+from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.http.router import Router
 from plas.gateway.operations.cluster_status import build_cluster_status, collect_stats, parse_cell
 from plas.gateway.operations.dashboard import add_dashboard_routes
 from plas.gateway.operations.metrics import CONTENT_TYPE, encode_metrics
-from plas.http.exchange import Exchange, HttpError
-from plas.http.router import Router
 
 
 def add_operations_routes(gateway: Gateway, multiplexed_router: Router) -> None:

@@ -1,0 +1,101 @@
+"""What the baselines share: the set of engines, and the calls bound to each."""
+
+import math
+from abc import ABC, abstractmethod
+from operator import attrgetter
+
+import msgspec
+
+from plas.policy.interface import Dispatcher
+from plas.protocol.cost_model import compute_prefill_us
+from plas.protocol.engines import EngineStatus, Finished
+from plas.protocol.settings import Limits, PolicySettings
+from plas.scheduler.state import EngineHandle, OpenCall, Program
+
+PROGRAM_LIMIT_RETRY_AFTER_S = 10.0
+
+
+class EngineLoad(msgspec.Struct, gc=False, eq=False):
+    handle: EngineHandle
+    call_count: int = 0
+
+
+get_call_count = attrgetter("call_count")
+
+
+class BaselinePolicy(ABC):
+    """Refuses programs only at the cluster's own limit on live programs."""
+
+    def __init__(self, settings: PolicySettings, limits: Limits, dispatcher: Dispatcher) -> None:
+        self._limits = limits
+        self._dispatcher = dispatcher
+        self._loads: dict[EngineHandle, EngineLoad] = {}
+        self._loads_by_name: dict[str, EngineLoad] = {}
+        """A restarted host adds an engine of the same name before the old one is removed."""
+        self._calls_without_engine: dict[OpenCall, None] = {}
+        self._program_count = 0
+
+    @abstractmethod
+    def _route_call(self, call: OpenCall, now: float) -> None:
+        """Bind or queue the call. There is at least one engine."""
+
+    def add_engine(self, engine: EngineHandle, now: float) -> None:
+        self._loads[engine] = self._loads_by_name[engine.spec.name] = EngineLoad(engine)
+
+    def remove_engine(self, engine: EngineHandle, now: float) -> None:
+        if self._loads.pop(engine) is self._loads_by_name.get(engine.spec.name):
+            del self._loads_by_name[engine.spec.name]
+
+    def update_engine(self, engine: EngineHandle, status: EngineStatus, now: float) -> None:
+        """No baseline reads the engines' own figures."""
+        return
+
+    def check_admission(self, tenant: str, prompt_tokens: int, now: float) -> float | None:
+        program_limit = self._limits.live_programs_per_engine * max(len(self._loads), 1)
+        return PROGRAM_LIMIT_RETRY_AFTER_S if self._program_count >= program_limit else None
+
+    def add_program(self, program: Program, now: float) -> None:
+        self._program_count += 1
+
+    def remove_program(self, program: Program, now: float) -> None:
+        self._program_count -= 1
+        program.policy_state = None
+
+    def enqueue_call(self, call: OpenCall, now: float) -> None:
+        if self._loads:
+            self._route_call(call, now)
+        else:
+            self._calls_without_engine[call] = None
+
+    def adopt_call(self, call: OpenCall, engine: EngineHandle, now: float) -> None:
+        if engine in self._loads:
+            self._loads[engine].call_count += 1
+
+    def release_call(
+        self, call: OpenCall, engine: EngineHandle | None, report: Finished | None, now: float
+    ) -> None:
+        if engine is None:
+            self._calls_without_engine.pop(call, None)
+        elif engine in self._loads:
+            self._loads[engine].call_count -= 1
+
+    def schedule(self, now: float) -> None:
+        if self._calls_without_engine and self._loads:
+            calls, self._calls_without_engine = self._calls_without_engine, {}
+            for call in calls:
+                self._route_call(call, now)
+
+    def get_worst_case_bound_s(self) -> float:
+        """No baseline comes with a proof of a progress bound."""
+        return math.inf
+
+    def _find_least_loaded(self) -> EngineLoad:
+        return min(self._loads.values(), key=get_call_count)
+
+    def _bind_call(
+        self, call: OpenCall, engine: EngineHandle, now: float, hints: tuple[float, ...] = ()
+    ) -> None:
+        self._loads[engine].call_count += 1
+        cached_tokens = call.parent_tokens if call.program.last_engine == engine.spec.name else 0
+        prefill_us = compute_prefill_us(cached_tokens, call.prompt_tokens - cached_tokens)
+        self._dispatcher.start_attempt(call, engine, now, prefill_us, hints)

@@ -1,0 +1,148 @@
+"""Assigns programs to engines, and counts the context tokens of each engine's programs."""
+
+from operator import attrgetter
+
+import msgspec
+
+from plas.bench.baselines.base import BaselinePolicy
+from plas.policy.interface import Dispatcher
+from plas.protocol.engines import Finished, ReleaseContext
+from plas.protocol.segments import SEGMENT_BYTES, count_tokens
+from plas.protocol.settings import Limits, PolicySettings
+from plas.scheduler.state import EngineHandle, OpenCall, Program
+
+RESERVED_TOKENS_PER_PROGRAM = 100
+MAX_SHARED_SEGMENTS = 3
+
+
+class Context(msgspec.Struct, gc=False, eq=False):
+    """A program's latest context. It counts whether the program is in a call or in a tool."""
+
+    program: Program
+    idle_since: float
+    tokens: int = RESERVED_TOKENS_PER_PROGRAM
+    prefixes: tuple[tuple[bytes, int], ...] | None = None
+    """Each leading part of its first prompt, with the tokens that the part's last message adds."""
+    working_set: "WorkingSet | None" = None
+    running_count: int = 0
+    waiting_calls: list[OpenCall] = []
+    is_marked: bool = False
+    """Whether it is paused when its calls end."""
+
+
+class WorkingSet(msgspec.Struct, gc=False, eq=False):
+    engine: EngineHandle
+    capacity_tokens: float
+    room_tokens: float
+    """The capacity less the contexts, with shared prefixes counted once."""
+    contexts: dict[Context, None] = {}
+    prefix_ref_counts: dict[bytes, int] = {}
+
+    def add_context(self, context: Context) -> None:
+        context.working_set = self
+        self.contexts[context] = None
+        self.room_tokens -= context.tokens
+        for prefix, tokens in context.prefixes or ():
+            ref_count = self.prefix_ref_counts.get(prefix, 0)
+            self.prefix_ref_counts[prefix] = ref_count + 1
+            if ref_count:
+                self.room_tokens += tokens
+
+    def remove_context(self, context: Context) -> None:
+        context.working_set, context.is_marked = None, False
+        del self.contexts[context]
+        self.room_tokens += context.tokens
+        for prefix, tokens in context.prefixes or ():
+            if ref_count := self.prefix_ref_counts.pop(prefix) - 1:
+                self.prefix_ref_counts[prefix] = ref_count
+                self.room_tokens -= tokens
+
+
+get_room_tokens = attrgetter("room_tokens")
+
+
+def resize_context(context: Context, call: OpenCall, output_tokens: int = 0) -> None:
+    tokens = call.prompt_tokens + output_tokens + RESERVED_TOKENS_PER_PROGRAM
+    if context.working_set is not None:
+        context.working_set.room_tokens -= tokens - context.tokens
+    context.tokens = tokens
+    if context.prefixes is None:
+        last_end = min(len(call.prompt) - SEGMENT_BYTES, MAX_SHARED_SEGMENTS * SEGMENT_BYTES)
+        context.prefixes = tuple(
+            (call.prompt[:end], count_tokens(call.prompt[end - SEGMENT_BYTES : end]))
+            for end in range(SEGMENT_BYTES, last_end + 1, SEGMENT_BYTES)
+        )
+
+
+class WorkingSetPolicy(BaselinePolicy):
+    releases_finished_contexts = False
+    """Whether the engine is told to evict a finished program's context before any live one."""
+
+    def __init__(
+        self, settings: PolicySettings, limits: Limits, dispatcher: Dispatcher, cache_share: float
+    ) -> None:
+        super().__init__(settings, limits, dispatcher)
+        self._cache_share = cache_share
+        self._working_sets: dict[EngineHandle, WorkingSet] = {}
+
+    def add_engine(self, engine: EngineHandle, now: float) -> None:
+        super().add_engine(engine, now)
+        capacity_tokens = round(self._cache_share * engine.spec.cache_tokens)
+        self._working_sets[engine] = WorkingSet(engine, capacity_tokens, capacity_tokens)
+
+    def remove_engine(self, engine: EngineHandle, now: float) -> None:
+        super().remove_engine(engine, now)
+        working_set = self._working_sets.pop(engine)
+        for context in list(working_set.contexts):
+            working_set.remove_context(context)
+
+    def add_program(self, program: Program, now: float) -> None:
+        super().add_program(program, now)
+        program.policy_state = Context(program, now)
+
+    def remove_program(self, program: Program, now: float) -> None:
+        context: Context = program.policy_state
+        if context.working_set is not None:
+            if self.releases_finished_contexts:
+                self._release_context(context)
+            context.working_set.remove_context(context)
+        super().remove_program(program, now)
+
+    def adopt_call(self, call: OpenCall, engine: EngineHandle, now: float) -> None:
+        super().adopt_call(call, engine, now)
+        context: Context = call.program.policy_state
+        context.running_count += 1
+        resize_context(context, call)
+        if context.working_set is None and not context.waiting_calls:
+            self._restore_assignment(context)
+
+    def release_call(
+        self, call: OpenCall, engine: EngineHandle | None, report: Finished | None, now: float
+    ) -> None:
+        super().release_call(call, engine, report, now)
+        context: Context = call.program.policy_state
+        if engine is not None:
+            context.running_count -= 1
+            context.idle_since = now
+            resize_context(context, call, report.decode_tokens if report else 0)
+        elif call in context.waiting_calls:
+            context.waiting_calls.remove(call)
+
+    def _restore_assignment(self, context: Context) -> None:
+        """Assign a program that was taken over, or was idle, to its last engine if that exists."""
+        load = self._loads_by_name.get(context.program.last_engine)
+        if load is not None:
+            self._working_sets[load.handle].add_context(context)
+
+    def _release_context(self, context: Context) -> None:
+        assert context.working_set is not None
+        engine, program = context.working_set.engine, context.program
+        command = ReleaseContext(engine.spec.engine, program.tenant, program.program_id)
+        self._dispatcher.send_command(engine, command)
+
+    def _find_most_room(self) -> WorkingSet:
+        return max(self._working_sets.values(), key=get_room_tokens)
+
+    def _start_call(self, call: OpenCall, working_set: WorkingSet, now: float) -> None:
+        call.program.policy_state.running_count += 1
+        self._bind_call(call, working_set.engine, now)

@@ -1,1 +1,0 @@
-"""Configuration, routing, leases and process supervision."""

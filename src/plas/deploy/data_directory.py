@@ -1,0 +1,116 @@
+"""The files that `plas up` keeps in its data directory."""
+
+import fcntl
+import os
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from plas.runtime.config import ConfigError
+
+CONFIG_FILE = "cluster.toml"
+IDENTITY_FILE = "identity.json"
+PROCESSES_FILE = "cluster.json"
+LOCK_TIMEOUT_S = 3.0
+
+Role = Literal["store", "scheduler", "engine", "gateway"]
+StoreKind = Literal["sqlite", "postgres", "url"]
+
+
+class ProcessEntry(msgspec.Struct):
+    role: Role
+    name: str
+    pid: int
+    address: str | None
+    """`HOST:PORT`. An engine host listens on none."""
+    data_dir: str | None
+    cell: int
+
+
+class ProcessList(msgspec.Struct):
+    url: str
+    processes: list[ProcessEntry]
+
+
+class Identity(msgspec.Struct):
+    """What a restart on the same directory must not change."""
+
+    cell_count: int
+    shard_count: int
+    store_kind: StoreKind
+    secret: str
+    operator_key: str
+    ports: dict[str, int] = {}
+
+
+def sync_directory(directory: Path) -> None:
+    """Make the creation, renaming and removal of the directory's entries durable."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def write_atomically(path: Path, content: bytes, *, sync: bool = False) -> None:
+    temporary_path = path.with_suffix(".tmp")
+    with temporary_path.open("wb") as file:
+        file.write(content)
+        if sync:
+            file.flush()
+            os.fsync(file.fileno())
+    temporary_path.replace(path)
+    if sync:
+        sync_directory(path.parent)
+
+
+def write_json(path: Path, value: msgspec.Struct, *, sync: bool = False) -> None:
+    write_atomically(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n", sync=sync)
+
+
+def read_identity(data_dir: Path) -> Identity | None:
+    path = data_dir / IDENTITY_FILE
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=Identity)
+    except FileNotFoundError:
+        return None
+    except (OSError, msgspec.DecodeError) as error:
+        raise ConfigError(f"cannot read {path}: {error}") from error
+
+
+def read_process_list(data_dir: Path) -> ProcessList:
+    path = data_dir / PROCESSES_FILE
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=ProcessList)
+    except (OSError, msgspec.DecodeError) as error:
+        raise ConfigError(f"cannot read {path}: {error}") from error
+
+
+@contextmanager
+def lock_cluster(data_dir: Path) -> Iterator[int]:
+    """Create and lock `data_dir`, and yield the lock's file descriptor.
+
+    Children inherit the descriptor, so a restart waits until all killed processes are gone.
+    """
+    try:
+        (data_dir / "logs").mkdir(parents=True, exist_ok=True)
+        lock_file = (data_dir / "lock").open("ab")
+    except OSError as error:
+        raise ConfigError(f"cannot use data directory {data_dir}: {error}") from error
+    with lock_file:
+        deadline = time.monotonic() + LOCK_TIMEOUT_S
+        while True:
+            try:
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                if time.monotonic() > deadline:
+                    raise ConfigError(
+                        f"data directory {data_dir} is in use by another `plas` process"
+                    ) from None
+                time.sleep(0.05)
+        yield lock_file.fileno()

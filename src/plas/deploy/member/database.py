@@ -1,0 +1,271 @@
+"""Creates, inspects and discards the member's PostgreSQL data."""
+
+import asyncio
+import os
+import shutil
+import signal
+import sys
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import psutil
+import psycopg
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
+from psycopg.rows import namedtuple_row
+
+from plas.deploy.data_directory import sync_directory, write_json
+from plas.deploy.member.context import SUPERUSER, TICK_S, MemberContext, wait_until
+from plas.deploy.member.patroni import format_standby_names
+from plas.deploy.member.processes import MemberError, run_to_completion
+from plas.deploy.member.reaper import end_processes
+from plas.deploy.member.status import DatabaseStatus, Position
+from plas.runtime.config import StoreMemberSettings
+from plas.store.postgres.replication import CLIENT_ROLE, DATABASE, REPLICATION_ROLE
+
+PROBE_TIMEOUT_S = 1.0
+
+_STATUS_QUERY = """
+SELECT pg_is_in_recovery() AS is_standby,
+    date_part('epoch', pg_postmaster_start_time()) AS started_at,
+    current_setting('synchronous_standby_names') AS standby_names,
+    current_setting('primary_conninfo') AS configured_source,
+    (SELECT conninfo FROM pg_stat_wal_receiver) AS current_source,
+    EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming') AS is_streaming,
+    EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
+            AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'))
+        AS is_replay_idle
+"""
+_SLOT_STATEMENT = """
+SELECT pg_create_physical_replication_slot('{0}', immediately_reserve => true)
+WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '{0}')
+"""
+
+
+class Promotion(msgspec.Struct):
+    """Stored from the start of a promotion until another member has the new timeline."""
+
+    position: Position
+
+
+class Database:
+    def __init__(self, context: MemberContext) -> None:
+        self._context = context
+        self._directory = context.postgres_directory
+        self._pid_path = self._directory / "postmaster.pid"
+        self._promotion_path = context.state_directory / "promotion.json"
+        self._connection: psycopg.AsyncConnection[Any] | None = None
+        self._probe: asyncio.Task[DatabaseStatus] | None = None
+        self._promoted_at: Position | None = None
+        with suppress(FileNotFoundError):
+            content = self._promotion_path.read_bytes()
+            self._promoted_at = msgspec.json.decode(content, type=Promotion).position
+
+    async def create(self) -> None:
+        """Create a new database under another name first, so that a crash leaves no partial one."""
+        context = self._context
+        directory = context.run_directory / "initdb"
+        shutil.rmtree(directory, ignore_errors=True)
+        statements = [
+            f"ALTER ROLE {SUPERUSER} PASSWORD '{context.get_password(SUPERUSER)}'",
+            f"CREATE ROLE {REPLICATION_ROLE} LOGIN REPLICATION "
+            f"PASSWORD '{context.get_password(REPLICATION_ROLE)}'",
+            f"CREATE ROLE {CLIENT_ROLE} LOGIN PASSWORD '{context.get_password(CLIENT_ROLE)}'",
+            f"CREATE DATABASE {DATABASE} OWNER {CLIENT_ROLE}\n",
+        ]
+        script_path = context.run_directory / "roles.sql"
+        context.write_private_file(script_path, "\n".join(statements).encode())
+        initdb = [f"{context.postgres_bin_directory}/initdb", f"-D{directory}", "-U", SUPERUSER]
+        options = ["--auth=reject", "--encoding=UTF8", "--locale=C", "--data-checksums"]
+        await run_to_completion(context, "initdb", [*initdb, *options])
+        postgres = [f"{context.postgres_bin_directory}/postgres", "--single", f"-D{directory}"]
+        options = ["-c", "exit_on_error=on", "-c", "log_min_error_statement=panic"]
+        options += ["-c", "wal_log_hints=on", "postgres"]
+        await run_to_completion(context, "initdb", [*postgres, *options], script_path)
+        directory.rename(self._directory)
+        sync_directory(context.state_directory)
+
+    async def discard(self) -> None:
+        # The rename is atomic, so a crash cannot leave a part of the files that looks intact.
+        discarded_directory = self._context.run_directory / "discarded"
+        with suppress(FileNotFoundError):
+            self._directory.rename(discarded_directory)
+        sync_directory(self._context.state_directory)
+        self._context.rewind_marker_path.unlink(missing_ok=True)
+        self._context.replay_marker_path.unlink(missing_ok=True)
+        self.confirm_promotion()
+        await asyncio.to_thread(shutil.rmtree, discarded_directory, ignore_errors=True)
+
+    async def run_writeback(self) -> None:
+        """Write a base backup to the disk while it arrives.
+
+        pg_basebackup alone flushes all of it at the end, which stalls commits on the same disk.
+        """
+        while True:
+            await asyncio.sleep(TICK_S)
+            with suppress(OSError):
+                status = self.read_file_status()
+                if status.state == "copying" and not status.system_id:  # pg_control arrives last.
+                    await asyncio.to_thread(_start_writeback, self._directory)
+
+    def prepare_start(self) -> None:
+        if server := self._find_server():  # Its reaper was killed.
+            end_processes([server, *server.children()])
+        self._pid_path.unlink(missing_ok=True)
+        # A member whose WAL has diverged cannot start once it has the history of a later timeline,
+        # and without a primary to rewind from it would be missing from the election.
+        paths = list((self._directory / "pg_wal").glob("[0-9A-F]*"))
+        last_timeline = max((path.name[:8] for path in paths if not path.suffix), default="F")
+        for path in paths:
+            if path.suffix == ".history" and path.stem > last_timeline:
+                path.unlink()
+
+    async def shut_down(self) -> None:
+        if server := self._find_server():
+            with suppress(psutil.NoSuchProcess):
+                server.send_signal(signal.SIGINT)
+            await wait_until(lambda: not self._pid_path.exists())
+
+    def _find_server(self) -> psutil.Process | None:
+        with suppress(OSError, ValueError, psutil.Error):
+            process = psutil.Process(int(self._pid_path.read_text().partition("\n")[0]))
+            if process.name() == "postgres" and process.cwd() == str(self._directory):
+                return process
+        return None
+
+    def record_promotion(self, position: Position) -> None:
+        if self._promoted_at is None:
+            write_json(self._promotion_path, Promotion(position), sync=True)
+            self._promoted_at = position
+
+    def confirm_promotion(self) -> None:
+        self._promotion_path.unlink(missing_ok=True)
+        sync_directory(self._context.state_directory)
+        self._promoted_at = None
+
+    def is_rewinding(self) -> bool:
+        return self._context.rewind_marker_path.exists()
+
+    async def read_status(self) -> DatabaseStatus:
+        """Return a status that was read entirely after this call began."""
+        # A query is never cancelled, because psycopg would wait for a stopped server to confirm.
+        if not self.is_rewinding() and (self._probe is None or self._probe.done()):
+            self._probe = asyncio.create_task(self._query_status())
+            await asyncio.wait([self._probe], timeout=PROBE_TIMEOUT_S)
+            if self._probe.done():
+                return self._probe.result()
+        return self.read_file_status()
+
+    def read_file_status(self) -> DatabaseStatus:
+        """Return what the files alone tell."""
+        try:
+            with (self._directory / "global" / "pg_control").open("rb") as control_file:
+                system_id = int.from_bytes(control_file.read(8), sys.byteorder)
+        except FileNotFoundError:
+            return DatabaseStatus("copying" if any(self._directory.glob("*")) else "empty")
+        is_copying = (
+            self.is_rewinding()
+            or self._context.replay_marker_path.exists()
+            or (self._directory / "backup_label").exists()
+        )
+        return DatabaseStatus(
+            "copying" if is_copying else "unavailable", system_id, promoted_at=self._promoted_at
+        )
+
+    async def create_slots(self) -> None:
+        """Create the peers' replication slots, which Patroni does only 2 s after a promotion."""
+        slot_names = [peer.name.replace("-", "_") for peer in self._context.peers]
+        await self._execute(*map(_SLOT_STATEMENT.format, slot_names))
+
+    async def set_standby_names(self, names: Iterable[str]) -> None:
+        await self._execute(
+            f"ALTER SYSTEM SET synchronous_standby_names = '{format_standby_names(names)}'",
+            "SELECT pg_reload_conf()",
+            # Waiting commits are released only by a standby's next reply, which new WAL causes.
+            "SET synchronous_commit = local",
+            "SELECT pg_logical_emit_message(true, 'plas', '') WHERE NOT pg_is_in_recovery()",
+        )
+
+    async def can_connect(self, member_name: str) -> bool:
+        try:
+            await (await self._connect(self._context.members[member_name])).close()
+        except psycopg.Error:
+            return False
+        return True
+
+    async def close(self) -> None:
+        if self._connection is not None:
+            await self._connection.close()
+            self._connection = None
+
+    async def _execute(self, *statements: str) -> None:
+        try:
+            async with await self._connect(self._context.member) as connection:
+                for statement in statements:
+                    await connection.execute(statement)
+        except psycopg.Error as error:
+            raise MemberError(f"PostgreSQL failed: {error}") from error
+
+    async def _connect(self, member: StoreMemberSettings) -> psycopg.AsyncConnection[Any]:
+        # Only the replication protocol tells a standby's timeline. This mode runs SQL as well.
+        parameters = make_conninfo(
+            host=member.host,
+            port=member.postgres_port,
+            user=SUPERUSER,
+            dbname="postgres",
+            replication="database",
+            application_name="plas_supervisor",
+            connect_timeout=2,
+            **self._context.get_login(SUPERUSER),
+        )
+        return await psycopg.AsyncConnection.connect(
+            parameters, autocommit=True, prepare_threshold=None, row_factory=namedtuple_row
+        )
+
+    async def _query_status(self) -> DatabaseStatus:
+        was_replaying = self._context.replay_marker_path.exists()
+        try:
+            if self._connection is None:
+                self._connection = await self._connect(self._context.member)
+            # In this order: the position is final only after the upstream is known.
+            [row] = await (await self._connection.execute(_STATUS_QUERY)).fetchall()
+            [system_row] = await (await self._connection.execute("IDENTIFY_SYSTEM")).fetchall()
+        except psycopg.Error:
+            await self.close()
+            return self.read_file_status()
+        if was_replaying:  # PostgreSQL accepts connections only on consistent data.
+            self._context.replay_marker_path.unlink(missing_ok=True)
+            sync_directory(self._context.state_directory)
+        upstream = self._find_member_name(row.configured_source) if row.is_standby else None
+        if row.current_source and self._find_member_name(row.current_source) != upstream:
+            upstream = None
+        high_bits, low_bits = system_row.xlogpos.split("/")
+        return DatabaseStatus(
+            state="standby" if row.is_standby else "primary",
+            system_id=int(system_row.systemid),
+            position=(int(system_row.timeline), int(high_bits, 16) << 32 | int(low_bits, 16)),
+            is_replay_idle=row.is_replay_idle,
+            upstream=upstream,
+            is_streaming=row.is_streaming,
+            started_at=row.started_at,
+            standby_names=row.standby_names,
+            promoted_at=self._promoted_at,
+        )
+
+    def _find_member_name(self, connection_string: str) -> str | None:
+        parameters = conninfo_to_dict(connection_string)
+        address = parameters.get("host"), parameters.get("port")
+        for member in self._context.members.values():
+            if (member.host, str(member.postgres_port)) == address:
+                return member.name
+        return None
+
+
+def _start_writeback(directory: Path) -> None:
+    # Unlike fsync, this leaves a write error for pg_basebackup's own fsync to report.
+    for path in directory.rglob("*"):
+        with suppress(OSError), path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    sync_directory(directory)  # Flushes the device's cache, which is large on a virtual disk.

@@ -1,0 +1,165 @@
+"""Runs the member's etcd, always on an empty data directory.
+
+Raft is unsafe if a member votes from an old or empty disk under its former identity. Here a member
+that starts either joins the running etcd cluster under a new identity, or founds a new cluster
+with both peers. Nothing that etcd holds is needed after that, so it never waits for the disk.
+"""
+
+import asyncio
+import logging
+import secrets
+import shutil
+import socket
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+from plas.deploy.member.context import LOOPBACK, TICK_S, MemberContext, wait_until
+from plas.deploy.member.etcd_client import EtcdClient
+from plas.deploy.member.peers import Peers
+from plas.deploy.member.processes import MemberError, run_process
+from plas.deploy.member.status import EtcdStatus
+from plas.runtime.config import StoreMemberSettings
+from plas.runtime.ports import join_address
+
+JOIN_TIMEOUT_S = 5.0
+QUORUM_TIMEOUT_S = 20.0
+CHECK_INTERVAL_S = 0.25
+
+logger = logging.getLogger(__name__)
+
+
+def get_peer_url(member: StoreMemberSettings) -> str:
+    return f"https://{join_address(member.host, member.etcd_peer_port)}"
+
+
+class EtcdMember:
+    def __init__(self, context: MemberContext, peers: Peers, client: EtcdClient) -> None:
+        self._context = context
+        self._peers = peers
+        self._client = client
+        self.status = EtcdStatus(secrets.token_hex(8))
+        self.is_beside_primary = False
+
+    async def run_session(self) -> None:
+        """Join or found an etcd cluster. Raises `MemberError` once this etcd must start anew."""
+        data_directory = self._context.run_directory / "etcd"
+        shutil.rmtree(data_directory, ignore_errors=True)
+        try:
+            await self._wait_for_admission()
+            command = self._build_command(data_directory)
+            async with run_process(self._context, "etcd", command) as process:
+                self.status.is_running = True
+                await self._watch_quorum(process)
+        finally:
+            self.status = EtcdStatus(secrets.token_hex(8))
+
+    async def _wait_for_admission(self) -> None:
+        while True:
+            token = self._compute_founding_token()
+            peers = self._peers.get_statuses()
+            if token and all(
+                peer.etcd.founding_token == token or not peer.etcd.is_running for peer in peers
+            ):
+                logger.info("founding a new etcd cluster")
+                self.status.founding_token = token
+                return
+            for peer in peers:
+                if peer.etcd.has_quorum:
+                    return await self._request_admission(peer.name)
+            await asyncio.sleep(TICK_S)
+
+    async def _request_admission(self, sponsor: str) -> None:
+        logger.info("joining the etcd cluster of %s", sponsor)
+        self.status.sponsor = sponsor
+        try:
+            async with asyncio.timeout(JOIN_TIMEOUT_S):
+                await wait_until(
+                    lambda: any(
+                        self.status.session_id in peer.etcd.admitted_session_ids.values()
+                        for peer in self._peers.get_statuses()
+                    )
+                )
+        except TimeoutError:
+            raise MemberError(f"{sponsor} did not add this member to its etcd cluster") from None
+        # A sponsor that restarts would take a remaining request for a new one.
+        self.status.sponsor = None
+
+    def _compute_founding_token(self) -> str | None:
+        peers = self._peers.get_statuses()
+        if len(peers) < len(self._context.peers):
+            return None
+        return "-".join(sorted([self.status.session_id, *(peer.etcd.session_id for peer in peers)]))
+
+    async def _watch_quorum(self, process: subprocess.Popen[bytes]) -> None:
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + QUORUM_TIMEOUT_S
+        while process.poll() is None:
+            self.status.has_quorum = await self._has_quorum()
+            token = self._compute_founding_token()
+            peers = self._peers.get_statuses()
+            if self.status.has_quorum or token is None:
+                # Without both peers no new cluster can be founded, so this one is kept.
+                deadline = loop.time() + QUORUM_TIMEOUT_S
+            elif loop.time() > deadline:
+                raise MemberError(f"etcd has had no quorum for {QUORUM_TIMEOUT_S} s")
+            elif token != self.status.founding_token and not any(p.etcd.is_running for p in peers):
+                raise MemberError("both peers have left the etcd cluster")
+            if self.status.has_quorum:
+                await self._serve_peers()
+            await asyncio.sleep(CHECK_INTERVAL_S)
+        raise MemberError(f"etcd exited with code {process.returncode}; see logs/etcd.log")
+
+    async def _has_quorum(self) -> bool:
+        try:
+            await self._client.read_key("health")
+        except MemberError:
+            return False
+        return True
+
+    async def _serve_peers(self) -> None:
+        for peer in self._peers.get_statuses():
+            peer_url = get_peer_url(self._context.members[peer.name])
+            with suppress(MemberError):
+                if (
+                    peer.etcd.sponsor == self._context.member.name
+                    and self.status.admitted_session_ids.get(peer.name) != peer.etcd.session_id
+                ):
+                    await self._client.replace_member(peer_url)
+                    self.status.admitted_session_ids[peer.name] = peer.etcd.session_id
+                elif self.is_beside_primary and peer.etcd.has_quorum:
+                    # Otherwise a failover would first wait for a Raft election.
+                    await self._client.yield_leadership(peer_url)
+
+    def _build_command(self, data_directory: Path) -> list[str | Path]:
+        context, member = self._context, self._context.member
+        client_url = f"https://{LOOPBACK}:{member.etcd_client_port}"
+        # etcd listens only on an IP address, not on a host name.
+        ip_address = str(socket.getaddrinfo(member.host, None)[0][4][0])
+        listen_address = join_address(ip_address, member.etcd_peer_port)
+        cluster = ",".join(f"{name}={get_peer_url(m)}" for name, m in context.members.items())
+        options = {
+            "name": member.name,
+            "data-dir": data_directory,
+            "listen-client-urls": client_url,
+            "advertise-client-urls": client_url,
+            "listen-peer-urls": f"https://{listen_address}",
+            "initial-advertise-peer-urls": get_peer_url(member),
+            "initial-cluster": cluster,
+            "initial-cluster-state": "new" if self.status.founding_token else "existing",
+            "initial-cluster-token": self.status.founding_token or "unused",
+            "strict-reconfig-check": "false",
+            "pre-vote": "true",
+            "unsafe-no-fsync": "true",
+            "auto-compaction-retention": "10m",
+            "snapshot-count": 10_000,
+            "logger": "zap",
+            "log-level": "error",
+            # A certificate proves the secret, whichever address its holder connects from.
+            "experimental-peer-skip-client-san-verification": "true",
+        }
+        for prefix in ("", "peer-"):
+            options[f"{prefix}cert-file"] = options[f"{prefix}key-file"] = context.certificate_path
+            options[f"{prefix}trusted-ca-file"] = context.authority_path
+            options[f"{prefix}client-cert-auth"] = "true"
+        return [context.etcd_program, *(f"--{name}={value}" for name, value in options.items())]

@@ -1,0 +1,173 @@
+"""Publishes the member's status, and acts on the decisions of election.py."""
+
+import asyncio
+import logging
+from contextlib import suppress
+
+from plas.deploy.member.context import TICK_S, MemberContext
+from plas.deploy.member.database import Database
+from plas.deploy.member.election import can_promote, choose_candidate
+from plas.deploy.member.etcd import EtcdMember
+from plas.deploy.member.etcd_client import EtcdClient
+from plas.deploy.member.patroni import LEADER_KEY, format_standby_names
+from plas.deploy.member.peers import Peers
+from plas.deploy.member.processes import MemberError
+from plas.deploy.member.status import DatabaseStatus, MemberStatus, Position
+
+# Counted in ticks, so that a pause of this process does not look like the primary's silence.
+FAILOVER_TICKS = 20
+CANDIDACY_TICKS = 30
+"""For this long after taking the leader key, a member keeps the others from taking it."""
+PROMOTION_TICKS = 100
+
+logger = logging.getLogger(__name__)
+
+
+class Failover:
+    def __init__(
+        self,
+        context: MemberContext,
+        peers: Peers,
+        database: Database,
+        etcd: EtcdMember,
+        etcd_client: EtcdClient,
+    ) -> None:
+        self._context = context
+        self._name = context.member.name
+        self._peers = peers
+        self._database = database
+        self._etcd = etcd
+        self._etcd_client = etcd_client
+        self._silent_ticks = FAILOVER_TICKS
+        self._primary_status_count = 0
+        self._promoting_ticks = 0
+        self._is_caught_up = False
+        self._catch_up_position: Position | None = None
+        self._started_at: float | None = None
+        self._standby_session_ids: dict[str, str] = {}
+        """The members that may acknowledge this primary's commits, until they restart."""
+        self.status = self._build_status(database.read_file_status(), [])
+
+    def find_primary(self) -> MemberStatus | None:
+        peers = self._peers.get_statuses()
+        primaries = [peer for peer in peers if peer.database.is_confirmed_primary()]
+        return max(primaries, key=lambda peer: peer.database.position, default=None)
+
+    def can_peers_take_over(self) -> bool:
+        peers = self._peers.get_statuses()
+        return sum(p.is_caught_up and not p.is_disk_full for p in peers) == len(self._context.peers)
+
+    async def is_leader(self, name: str) -> bool:
+        """A deposed primary can still run, but it does not hold the leader key."""
+        with suppress(MemberError):
+            return await self._etcd_client.confirm_value(LEADER_KEY, name)
+        return False
+
+    async def publish_statuses(self) -> None:
+        while True:
+            echoed_nonces = self._peers.get_nonces()
+            database = await self._database.read_status()
+            self._count_ticks(database)
+            if not database.has_data() or database.started_at not in (None, self._started_at):
+                # While PostgreSQL was down, its files can have been replaced or partly rewound.
+                self._started_at = database.started_at
+                self._is_caught_up, self._catch_up_position = False, None
+            if database.state != self.status.database.state:
+                logger.info("the database's state is %s", database.state)
+            self._etcd.is_beside_primary = database.state == "primary"
+            self.status = self._build_status(database, echoed_nonces)
+            self._peers.publish_status(self.status)
+            await asyncio.sleep(TICK_S)
+
+    async def run_elections(self) -> None:
+        while True:
+            try:
+                if choose_candidate([self.status, *self._peers.get_statuses()]) == self._name:
+                    await self._take_leader_key()
+                if self.status.database.state == "primary":
+                    await self._update_standby_names()
+                if not self._is_caught_up:
+                    await self._check_catch_up()
+            except (MemberError, OSError) as error:
+                logger.debug("repeating a step of the election: %s", error)
+            await asyncio.sleep(TICK_S)
+
+    async def answer_promotion_hook(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        """Let Patroni promote once that is safe. It ends the hook if it loses the leader key."""
+        self._peers.renew_nonce()
+        self._standby_session_ids.clear()
+        try:
+            await self._database.set_standby_names([])
+            while not reader.at_eof():
+                status = self.status
+                if can_promote(status, self._peers.get_statuses()):
+                    logger.info("promoting at timeline and LSN %s", status.database.position)
+                    self._promoting_ticks = PROMOTION_TICKS
+                    self._database.record_promotion(status.database.position)
+                    writer.write(b"y")
+                    return await self._database.create_slots()
+                await asyncio.sleep(TICK_S / 4)
+        except (MemberError, OSError) as error:
+            logger.error("cannot prepare the promotion: %s", error)
+        finally:
+            writer.close()
+
+    def _build_status(self, database: DatabaseStatus, echoed_nonces: list[str]) -> MemberStatus:
+        return MemberStatus(
+            name=self._name,
+            nonce=self._peers.nonce,
+            echoed_nonces=echoed_nonces,
+            database=database,
+            etcd=self._etcd.status,
+            is_caught_up=self._is_caught_up,
+            is_promoting=self._promoting_ticks > 0,
+            lacks_primary=self._silent_ticks >= FAILOVER_TICKS,
+            is_disk_full=self._context.is_disk_full(),
+        )
+
+    def _count_ticks(self, database: DatabaseStatus) -> None:
+        # Arriving WAL shows a primary that works, even if its supervisor is slow or stopped.
+        has_new_wal = database.is_streaming and database.position != self.status.database.position
+        has_new_status = self._primary_status_count != self._peers.primary_status_count
+        self._primary_status_count = self._peers.primary_status_count
+        self._silent_ticks = 0 if has_new_wal or has_new_status else self._silent_ticks + 1
+        self._promoting_ticks = 0 if database.state != "standby" else self._promoting_ticks - 1
+
+    async def _take_leader_key(self) -> None:
+        leader, revision = await self._etcd_client.read_key(LEADER_KEY)
+        if leader == self._name:
+            return
+        if await self._etcd_client.replace_key(LEADER_KEY, revision, self._name):
+            logger.warning("took the leader key from %s", leader)
+            self._promoting_ticks = CANDIDACY_TICKS
+
+    async def _update_standby_names(self) -> None:
+        """Let a standby acknowledge commits only once it has reached this primary's timeline.
+
+        Until it is rewound, a diverged standby reports its own end of WAL as flushed, and
+        PostgreSQL would take that as the acknowledgement of every commit below it.
+        """
+        for peer in self._peers.get_statuses():
+            if peer.database.is_following(self.status):
+                self._standby_session_ids[peer.name] = peer.etcd.session_id
+            elif self._standby_session_ids.get(peer.name) != peer.etcd.session_id:
+                self._standby_session_ids.pop(peer.name, None)
+        if self._standby_session_ids and self.status.database.promoted_at is not None:
+            self._database.confirm_promotion()
+        if self.status.database.standby_names != format_standby_names(self._standby_session_ids):
+            await self._database.set_standby_names(self._standby_session_ids)
+
+    async def _check_catch_up(self) -> None:
+        database, primary = self.status.database, self.find_primary()
+        if database.is_confirmed_primary():
+            self._is_caught_up = True
+        elif primary is None or not database.is_following(primary):
+            return
+        elif self._catch_up_position is None:
+            if await self.is_leader(primary.name):
+                self._catch_up_position = primary.database.position
+        elif database.position >= self._catch_up_position:
+            logger.info("caught up with the primary %s", primary.name)
+            self._is_caught_up = True

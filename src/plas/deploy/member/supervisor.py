@@ -1,0 +1,138 @@
+"""Keeps one member's etcd and Patroni running, and replaces data that cannot catch up."""
+
+import asyncio
+import logging
+import secrets
+import subprocess
+import sys
+from collections.abc import Awaitable, Callable
+from contextlib import AsyncExitStack, suppress
+
+import msgspec
+
+from plas.deploy.member.certificates import write_certificates
+from plas.deploy.member.context import TICK_S, MemberContext, wait_until
+from plas.deploy.member.database import Database
+from plas.deploy.member.etcd import EtcdMember
+from plas.deploy.member.etcd_client import EtcdClient
+from plas.deploy.member.failover import Failover
+from plas.deploy.member.patroni import CONFIG_KEY, build_cluster_settings, write_patroni_config
+from plas.deploy.member.peers import Peers
+from plas.deploy.member.processes import MemberError, run_process
+from plas.deploy.member.stalls import wait_for_stall
+from plas.runtime.config import ConfigError
+
+RESTART_DELAY_S = 0.5
+DRAIN_TIMEOUT_S = 30.0
+
+logger = logging.getLogger(__name__)
+
+
+class MemberSupervisor:
+    def __init__(self, context: MemberContext) -> None:
+        self._context = context
+        self._cluster_settings = msgspec.json.encode(build_cluster_settings(context)).decode()
+        self._hook_socket_name = f"plas-promotion-{secrets.token_hex(8)}"
+        self._peers = Peers(context)
+        self._database = Database(context)
+        self._database.prepare_start()
+        context.check_ports()
+        context.prepare_directories()
+        write_certificates(context)
+        self._patroni_config_path = write_patroni_config(context, self._hook_socket_name)
+        self._etcd_client = EtcdClient(context)
+        self._etcd = EtcdMember(context, self._peers, self._etcd_client)
+        self._failover = Failover(
+            context, self._peers, self._database, self._etcd, self._etcd_client
+        )
+        self._patroni: subprocess.Popen[bytes] | None = None
+        self._is_draining = False
+
+    async def run(self) -> None:
+        """Run until cancelled. Raises `OSError` if the status port is taken."""
+        async with AsyncExitStack() as stack:
+            stack.push_async_callback(self._etcd_client.close)
+            stack.push_async_callback(self._database.close)
+            stack.callback((await self._peers.start_server()).close)
+            hook_server = await asyncio.start_unix_server(
+                self._failover.answer_promotion_hook, f"\0{self._hook_socket_name}"
+            )
+            stack.callback(hook_server.close)
+            try:
+                async with asyncio.TaskGroup() as tasks:
+                    for peer in self._context.peers:
+                        tasks.create_task(self._peers.follow_peer(peer))
+                    tasks.create_task(self._failover.publish_statuses())
+                    tasks.create_task(self._failover.run_elections())
+                    tasks.create_task(self._database.run_writeback())
+                    tasks.create_task(self._repeat(self._etcd.run_session))
+                    tasks.create_task(self._repeat(self._run_patroni))
+            except* ConfigError as errors:
+                raise errors.exceptions[0] from None
+
+    async def drain(self) -> None:
+        """Shut PostgreSQL down cleanly, so that its next start needs no crash recovery."""
+        self._is_draining = True
+        if self._patroni is not None and self._patroni.poll() is None:
+            self._patroni.terminate()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(DRAIN_TIMEOUT_S):
+                    # Patroni does not get to this while it waits for an etcd without quorum.
+                    await self._database.shut_down()
+
+    async def _repeat(self, step: Callable[[], Awaitable[None]]) -> None:
+        while not self._is_draining:
+            try:
+                await step()
+            except (MemberError, OSError) as error:
+                if not self._is_draining:
+                    logger.warning("%s", error)
+                await asyncio.sleep(RESTART_DELAY_S)
+
+    async def _run_patroni(self) -> None:
+        self._database.prepare_start()
+        await self._prepare_data()
+        if self._context.is_disk_full():
+            logger.error("waiting for free space in %s", self._context.state_directory)
+            await wait_until(lambda: not self._context.is_disk_full())
+        await wait_until(lambda: self._etcd.status.has_quorum)
+        etcd_status = self._etcd.status
+        settings, revision = await self._etcd_client.read_key(CONFIG_KEY)
+        if settings != self._cluster_settings:
+            await self._etcd_client.replace_key(CONFIG_KEY, revision, self._cluster_settings)
+        command = [sys.executable, "-P", "-m", "patroni", str(self._patroni_config_path)]
+        async with run_process(self._context, "patroni", command) as patroni:
+            self._patroni = patroni
+            stall = asyncio.create_task(wait_for_stall(self._failover, self._database, patroni.pid))
+            try:
+                # Patroni must not carry its view of one etcd cluster over to the next.
+                await wait_until(
+                    lambda: (
+                        (stall.done() and not self._is_draining)
+                        or patroni.poll() is not None
+                        or self._etcd.status is not etcd_status
+                    )
+                )
+            finally:
+                is_stalled = not stall.cancel()
+        if not is_stalled:
+            raise MemberError(f"Patroni ended; see {self._context.log_directory / 'patroni.log'}")
+        logger.warning("%s", stall.result().value)
+        if stall.result().requires_copy():
+            await self._database.discard()
+
+    async def _prepare_data(self) -> None:
+        """Return once the directory holds a database, or is empty and a primary can fill it."""
+        while not (local := self._database.read_file_status()).has_data():
+            peers = self._peers.get_statuses()
+            if any(peer.database.state == "primary" for peer in peers):
+                return await self._database.discard()
+            if sum(peer.database.state == "empty" for peer in peers) == len(self._context.peers):
+                if local.system_id:
+                    return  # A base backup that an operator has restored.
+                if local.state == "empty" and self._context.member.name == min(
+                    self._context.members
+                ):
+                    logger.info("all members are empty; creating the database")
+                    await self._database.create()
+            await asyncio.sleep(TICK_S)

@@ -1,0 +1,178 @@
+"""Lays out a local cluster: its addresses, and the command line of each process."""
+
+import math
+import os
+from dataclasses import dataclass
+from pathlib import Path
+
+from plas.deploy.data_directory import CONFIG_FILE, Identity, Role
+from plas.deploy.supervisor import ProcessSpec
+from plas.runtime.config import CellSettings, StoreMemberSettings
+from plas.runtime.ports import PortReservations, join_address
+from plas.runtime.security import is_wildcard
+
+LOOPBACK = "127.0.0.1"
+DEFAULT_PORT = 8000
+DEFAULT_DATA_DIR = Path("plas-data")
+STORE_MEMBER_COUNT = 3
+# Real-speed engines per process of each role, which leaves CPU to spare at the peak of `swing`.
+ENGINES_PER_PROCESS = 200
+
+
+@dataclass(frozen=True)
+class Topology:
+    """Counts are totals over all cells."""
+
+    data_dir: Path
+    host: str
+    port: int
+    scheme: str
+    store_url: str
+    engine_count: int
+    gateway_count: int
+    scheduler_count: int
+    engine_host_count: int
+    engine_arguments: list[str]
+    log_level: str
+    first_group_id: int | None = None
+
+
+def count_usable_cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def choose_process_count(engine_count: int, time_scale: float, cell_count: int) -> int:
+    """Return the default number of gateways, of schedulers, and of engine hosts."""
+    core_limit = max(1, count_usable_cores() // 4)
+    needed_count = math.ceil(engine_count * time_scale / ENGINES_PER_PROCESS)
+    return max(cell_count, min(needed_count, core_limit, engine_count))
+
+
+def split_evenly(total: int, part_count: int, index: int) -> int:
+    return total // part_count + (index < total % part_count)
+
+
+def get_connect_host(host: str) -> str:
+    """Return the host by which this machine reaches a server that listens on `host`."""
+    if is_wildcard(host):
+        return "::1" if ":" in host else LOOPBACK
+    return host
+
+
+class ClusterPlan:
+    """Reserves ports, records them in `identity.ports`, and fills `cells` and `processes`."""
+
+    def __init__(self, topology: Topology, identity: Identity, ports: PortReservations) -> None:
+        self._topology = topology
+        self._identity = identity
+        self._ports = ports
+        self.processes: list[ProcessSpec] = []
+        self.gateway_urls: list[str] = []
+        if topology.port:
+            ports.reserve_port(topology.host, topology.port)
+        self._public_port = topology.port or self._allocate_port("public", topology.host)
+        self.url = self._build_url(self._public_port)
+        self.cells = [self._add_cell(cell) for cell in range(identity.cell_count)]
+
+    def _build_url(self, port: int) -> str:
+        address = join_address(get_connect_host(self._topology.host), port)
+        return f"{self._topology.scheme}://{address}"
+
+    def _allocate_port(self, name: str, host: str = LOOPBACK) -> int:
+        port = self._ports.allocate_port(host, self._identity.ports.get(name))
+        self._identity.ports[name] = port
+        return port
+
+    def _add_process(
+        self,
+        role: Role,
+        name: str,
+        cell: int,
+        arguments: list[str],
+        address: str | None = None,
+        data_dir: Path | None = None,
+    ) -> None:
+        common = ["--config", str(self._topology.data_dir / CONFIG_FILE), "--cell", str(cell)]
+        common += ["--log-level", self._topology.log_level]
+        first_group_id = self._topology.first_group_id
+        group_id = first_group_id + len(self.processes) if first_group_id else None
+        spec = ProcessSpec(role, name, cell, common + arguments, address, data_dir, group_id)
+        self.processes.append(spec)
+
+    def _list_names(self, role: Role, total: int, cell: int) -> list[str]:
+        return [f"{role}-{index}" for index in range(cell, total, self._identity.cell_count)]
+
+    def _add_cell(self, cell: int) -> CellSettings:
+        members = []
+        if self._identity.store_kind == "postgres":
+            store = "postgres"
+            members = [self._add_store_member(cell, index) for index in range(STORE_MEMBER_COUNT)]
+        elif self._identity.store_kind == "sqlite":
+            store = self._add_sqlite_store(cell)
+        else:
+            store = self._topology.store_url.replace("{cell}", str(cell))
+        schedulers = [
+            self._add_scheduler(name, cell)
+            for name in self._list_names("scheduler", self._topology.scheduler_count, cell)
+        ]
+        self._add_engine_hosts(cell)
+        gateways = [
+            self._add_gateway(name, cell)
+            for name in self._list_names("gateway", self._topology.gateway_count, cell)
+        ]
+        self.gateway_urls += gateways
+        # A wildcard names no address that a remote SDK could use; it then keeps its base URL.
+        return CellSettings(
+            store=store,
+            store_members=members,
+            schedulers=schedulers,
+            gateways=[] if is_wildcard(self._topology.host) else gateways,
+        )
+
+    def _add_store_member(self, cell: int, index: int) -> StoreMemberSettings:
+        name = f"store-{cell}-{index}"
+        ports = {
+            field: self._allocate_port(f"{name}.{field}")
+            for field in StoreMemberSettings.__struct_fields__
+            if field.endswith("_port")
+        }
+        member = StoreMemberSettings(name=name, host=LOOPBACK, **ports)
+        data_dir = self._topology.data_dir / name
+        arguments = ["--data-dir", str(data_dir), "--member", name]
+        address = join_address(LOOPBACK, member.postgres_port)
+        self._add_process("store", name, cell, arguments, address, data_dir)
+        return member
+
+    def _add_sqlite_store(self, cell: int) -> str:
+        name = f"store-{cell}"
+        address = join_address(LOOPBACK, self._allocate_port(name))
+        data_dir = self._topology.data_dir / name
+        arguments = ["--data-dir", str(data_dir), "--listen", address]
+        self._add_process("store", name, cell, arguments, address, data_dir)
+        return f"sqlite://{address}"
+
+    def _add_scheduler(self, name: str, cell: int) -> str:
+        address = join_address(LOOPBACK, self._allocate_port(name))
+        self._add_process("scheduler", name, cell, ["--name", name, "--listen", address], address)
+        return address
+
+    def _add_engine_hosts(self, cell: int) -> None:
+        topology = self._topology
+        cell_engine_count = split_evenly(topology.engine_count, self._identity.cell_count, cell)
+        names = self._list_names("engine", topology.engine_host_count, cell)
+        first_engine_index = 0
+        for index, name in enumerate(names):
+            engine_count = split_evenly(cell_engine_count, len(names), index)
+            arguments = ["--name", name, "--engines", str(engine_count)]
+            arguments += ["--first-engine-index", str(first_engine_index)]
+            self._add_process("engine", name, cell, arguments + topology.engine_arguments)
+            first_engine_index += engine_count
+
+    def _add_gateway(self, name: str, cell: int) -> str:
+        host = self._topology.host
+        port = self._allocate_port(name, host)
+        arguments = ["--reuse-port", "--listen", join_address(host, self._public_port)]
+        arguments += ["--listen", join_address(host, port)]
+        address = join_address(get_connect_host(host), port)
+        self._add_process("gateway", name, cell, arguments, address)
+        return self._build_url(port)

@@ -1,0 +1,1 @@
+"""The engine host, which connects engines to the owners of their shards."""

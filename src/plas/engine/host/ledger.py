@@ -1,0 +1,98 @@
+"""The record of the work that a host's engines did, independent of the schedulers' accounting."""
+
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from urllib.parse import quote
+
+import msgspec
+
+from plas.engine.host.group import EngineGroup
+from plas.protocol.engines import HostReport, Snapshot, Work
+from plas.runtime.config import ConfigError
+
+LEDGER_INTERVAL_S = 0.5
+"""Wall seconds."""
+
+_encoder = msgspec.json.Encoder()
+
+
+class LedgerEntry(msgspec.Struct, gc=False):
+    """Running totals of one attempt."""
+
+    tenant: str
+    program_id: str
+    call_id: str
+    attempt: int
+    engine: str
+    time_unix_s: float
+    prefill_tokens: int
+    decode_tokens: int
+    service_us: int
+
+
+class Ledger:
+    """Appends an entry whenever it sees that an attempt's service has grown.
+
+    Entries reach the operating system before the methods return, so they survive a crash of the
+    process. Each incarnation has its own file, so a torn last line precedes no other line.
+    """
+
+    def __init__(self, directory: Path, host: str, incarnation: int) -> None:
+        path = directory / f"{quote(host, safe='')}-{incarnation:016x}.jsonl"
+        try:
+            directory.mkdir(parents=True, exist_ok=True)
+            self._file = path.open("ab")
+        except OSError as error:
+            raise ConfigError(f"cannot open the ledger {path}: {error}") from error
+        self.engine_names: dict[int, str] = {}
+        self._recorded_service_us: dict[int, dict[int, int]] = {}
+        """By shard and attempt ID."""
+
+    def close(self) -> None:
+        self._file.close()
+
+    def record_reports(
+        self, group: EngineGroup, reports: Iterable[HostReport | Work], now: float
+    ) -> None:
+        """Call this before `reports` are sent."""
+        recorded_service_us = self._recorded_service_us.setdefault(group.shard, {})
+        # After a pause of this process, the engines catch up only to the end of their lease.
+        time_unix_s = time.time() - group.measure_suspension_s(now)
+        entries = []
+        for report in reports:
+            if isinstance(report, Snapshot):
+                self.record_reports(group, report.attempts, now)
+            elif isinstance(report, Work):
+                if report.service_us <= recorded_service_us.get(report.attempt_id, 0):
+                    continue
+                recorded_service_us[report.attempt_id] = report.service_us
+                dispatch = group.dispatches[report.attempt_id]
+                entries.append(
+                    LedgerEntry(
+                        dispatch.tenant,
+                        dispatch.program_id,
+                        dispatch.call_id,
+                        dispatch.attempt,
+                        self.engine_names[report.engine],
+                        time_unix_s,
+                        report.prefill_tokens,
+                        report.decode_tokens,
+                        report.service_us,
+                    )
+                )
+        if entries:
+            self._file.write(_encoder.encode_lines(entries))
+            self._file.flush()
+
+    def record_unreported_work(self, group: EngineGroup, now: float) -> None:
+        """Record running attempts, and results that no owner has been there to receive."""
+        group.advance(now)
+        work: list[Work] = []
+        for engine in group.engines.values():
+            work += engine.get_work(now)
+            group.collect_reports(engine)
+        self.record_reports(group, [*work, *group.results.values()], now)
+        recorded_service_us = self._recorded_service_us[group.shard]
+        for attempt_id in recorded_service_us.keys() - group.dispatches.keys():
+            del recorded_service_us[attempt_id]

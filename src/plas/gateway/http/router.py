@@ -1,0 +1,85 @@
+"""Maps methods and paths to handlers, and handlers' exceptions to responses."""
+
+import asyncio
+import re
+from collections.abc import Callable, Coroutine
+from typing import Any
+from urllib.parse import unquote
+
+from plas.gateway.http.exchange import Exchange, HttpError, convert_exception, send_error
+
+Handler = Callable[..., Coroutine[Any, Any, None] | None]
+ErrorSender = Callable[[Exchange, HttpError], None]
+
+
+class Router:
+    def __init__(self, send_error: ErrorSender = send_error) -> None:
+        self._send_error = send_error
+        self._routes: dict[str, list[tuple[re.Pattern[str], str, Handler]]] = {}
+        self._static_routes: dict[tuple[str, str], tuple[str, Handler]] = {}
+        """By method and path: the routes without a parameter, which need no pattern match."""
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def add(self, method: str, template: str, handler: Handler) -> None:
+        """`handler` gets the exchange, then the value of each `{parameter}` in `template`.
+
+        A coroutine is cancelled if the client leaves.
+        """
+        pattern = re.compile("([^/]+)".join(map(re.escape, re.split(r"\{\w+\}", template))))
+        self._routes.setdefault(method, []).append((pattern, template, handler))
+        if not pattern.groups:
+            self._static_routes[method, template] = (template, handler)
+
+    def dispatch(self, exchange: Exchange) -> None:
+        try:
+            if route := self._static_routes.get((exchange.method, exchange.path)):
+                exchange.route, handler = route
+                coroutine = handler(exchange)
+            else:
+                coroutine = self._call_matching_handler(exchange)
+        except Exception as error:
+            self._send_error(exchange, convert_exception(error, exchange.route))
+            return
+        if coroutine is None:
+            # A response can wait for minutes, and the request is most of its memory.
+            exchange.body = b""
+            exchange.headers = {}
+        else:
+            task = asyncio.create_task(coroutine)
+            self._tasks.add(task)
+            task.add_done_callback(lambda _: self._finish_task(exchange, task))
+            exchange.on_disconnect = task.cancel
+
+    def _call_matching_handler(self, exchange: Exchange) -> Coroutine[Any, Any, None] | None:
+        path = exchange.path
+        for pattern, template, handler in self._routes.get(exchange.method, ()):
+            if match := pattern.fullmatch(path):
+                exchange.route = template
+                if "%" in path:
+                    return handler(exchange, *map(_decode_parameter, match.groups()))
+                return handler(exchange, *match.groups())
+        allowed_methods = ", ".join(
+            method
+            for method, routes in self._routes.items()
+            if any(pattern.fullmatch(path) for pattern, _, _ in routes)
+        )
+        if not allowed_methods:
+            raise HttpError(404, "route_not_found", f"no route matches the path {path[:200]!r}")
+        raise HttpError(
+            405,
+            "method_not_allowed",
+            f"this path allows only {allowed_methods}",
+            headers=f"Allow: {allowed_methods}\r\n".encode(),
+        )
+
+    def _finish_task(self, exchange: Exchange, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()) is not None:
+            self._send_error(exchange, convert_exception(error, exchange.route))
+
+
+def _decode_parameter(value: str) -> str:
+    try:
+        return unquote(value, errors="strict")
+    except UnicodeError:
+        raise HttpError(400, "invalid_path", "the path is not percent-encoded UTF-8") from None

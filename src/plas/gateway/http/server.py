@@ -1,0 +1,110 @@
+"""Listening sockets, and the limits that span connections."""
+
+import asyncio
+import resource
+import ssl
+from collections import defaultdict
+from collections.abc import Callable
+
+import msgspec
+
+from plas.gateway.http.connection import MAX_HEAD_BYTES, HttpConnection
+from plas.gateway.http.exchange import Exchange, send_error
+from plas.gateway.http.router import ErrorSender
+from plas.protocol.rpc import split_address
+from plas.runtime.config import ConfigError
+
+BACKLOG = 4096
+TLS_HANDSHAKE_TIMEOUT_S = 10.0
+
+
+def compute_connection_limit() -> int:
+    """Leave a tenth of the file descriptors for refusals and for connections to other nodes."""
+    return resource.getrlimit(resource.RLIMIT_NOFILE)[0] * 9 // 10
+
+
+class HttpLimits(msgspec.Struct, frozen=True):
+    body_bytes: int = 8 * 1024 * 1024
+    buffered_bytes: int = 1024 * 1024 * 1024
+    """Of all bodies that have not arrived completely."""
+    connection_count: int = msgspec.field(default_factory=compute_connection_limit)
+    transfer_timeout_s: int = 60
+    """For a client to send one request, or to resume reading a response."""
+    idle_timeout_s: int = 300
+
+
+class HttpServer:
+    def __init__(
+        self,
+        handler: Callable[[Exchange], None],
+        limits: HttpLimits,
+        send_error: ErrorSender = send_error,
+    ) -> None:
+        self.handler = handler
+        self.limits = limits
+        self.send_error = send_error
+        self.connections: set[HttpConnection] = set()
+        self.response_counts: defaultdict[tuple[str, int], int] = defaultdict(int)
+        """By route and status."""
+        self.buffered_bytes = 0
+        self.event_count = 0
+        """Counts accepted connections and reads."""
+        self.tick = 0
+        """Counts seconds in which this process ran, so that its own pause times out no client."""
+        self._listeners: list[asyncio.Server] = []
+        self._timer: asyncio.TimerHandle | None = None
+
+    @property
+    def connection_count(self) -> int:
+        return len(self.connections)
+
+    def is_over_buffer_limit(self, request_bytes: int) -> bool:
+        """Small requests are always served, so that stalled uploads cannot block everybody."""
+        return self.buffered_bytes > self.limits.buffered_bytes and request_bytes > MAX_HEAD_BYTES
+
+    async def listen(
+        self, address: str, tls: ssl.SSLContext | None = None, reuse_port: bool = False
+    ) -> int:
+        """Listen on one more `HOST:PORT` and return the port. Raises `ConfigError`."""
+        try:
+            listener = await asyncio.get_running_loop().create_server(
+                lambda: HttpConnection(self),
+                *split_address(address),
+                ssl=tls,
+                ssl_handshake_timeout=TLS_HANDSHAKE_TIMEOUT_S if tls else None,
+                reuse_port=reuse_port,
+                backlog=BACKLOG,
+            )
+        except (OSError, ValueError) as error:
+            raise ConfigError(f"cannot listen on {address}: {error}") from error
+        self._listeners.append(listener)
+        if self._timer is None:
+            self._check_timeouts()
+        return int(listener.sockets[0].getsockname()[1])
+
+    def stop_accepting(self) -> None:
+        """Close the listeners, and each connection once it has no unanswered request."""
+        for listener in self._listeners:
+            listener.close()
+        for connection in list(self.connections):
+            connection.drain()
+
+    async def drain(self, timeout_s: float) -> None:
+        """Stop accepting, wait up to `timeout_s` for open responses, then drop the rest."""
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + timeout_s
+        self.stop_accepting()
+        while self.connections and loop.time() < deadline:
+            await asyncio.sleep(0.05)
+            self.stop_accepting()
+        for connection in list(self.connections):
+            connection.abort()
+        if self._timer is not None:
+            self._timer.cancel()
+        await asyncio.sleep(0)
+
+    def _check_timeouts(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(1.0, self._check_timeouts)
+        self.tick += 1
+        for connection in list(self.connections):
+            connection.check_timeouts()

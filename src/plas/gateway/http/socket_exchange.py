@@ -1,0 +1,83 @@
+"""Responses in HTTP/1.1 format."""
+
+import asyncio
+from http import HTTPStatus
+from typing import TYPE_CHECKING
+
+from plas.gateway.http.exchange import JSON, Exchange, HttpError
+
+if TYPE_CHECKING:
+    from plas.gateway.http.connection import HttpConnection
+
+STATUS_LINES = {int(code): f"HTTP/1.1 {code} {code.phrase}\r\n".encode() for code in HTTPStatus}
+_STREAM_HEAD = (
+    b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nCache-Control: no-cache\r\n"
+    b"X-Accel-Buffering: no\r\n"
+)
+
+
+class SocketExchange(Exchange):
+    __slots__ = ("_unsent_start", "connection", "is_chunked", "is_keep_alive")
+
+    connection: "HttpConnection | None"
+    """None once the response has ended or the client has left."""
+    is_chunked: bool
+    is_keep_alive: bool
+    _unsent_start: bytes
+
+    def respond(
+        self, status: int, body: bytes, content_type: bytes = JSON, headers: bytes = b""
+    ) -> None:
+        if (connection := self.connection) is None:
+            return
+        connection.server.response_counts[self.route, status] += 1
+        if not self.is_keep_alive:
+            headers += b"Connection: close\r\n"
+        connection.write(
+            b"%bContent-Type: %b\r\nContent-Length: %d\r\n%b\r\n%b"
+            % (
+                STATUS_LINES[status],
+                content_type,
+                len(body),
+                headers,
+                b"" if self.method == "HEAD" else body,
+            )
+        )
+        connection.end_exchange(self)
+
+    def start_stream(self, headers: bytes = b"", data: bytes = b"") -> None:
+        if (connection := self.connection) is None:
+            return
+        connection.server.response_counts[self.route, 200] += 1
+        if self.is_chunked:
+            headers += b"Transfer-Encoding: chunked\r\n"
+        if not self.is_keep_alive:
+            headers += b"Connection: close\r\n"
+        self._unsent_start = b"%b%b\r\n" % (_STREAM_HEAD, headers)
+        self._unsent_start = self._take_output(data)
+
+    def write(self, data: bytes) -> None:
+        if self.connection is not None:
+            self.connection.write(self._take_output(data))
+
+    def end_stream(self, data: bytes = b"") -> None:
+        if (connection := self.connection) is not None:
+            connection.write(self._take_output(data) + (b"0\r\n\r\n" if self.is_chunked else b""))
+            connection.end_exchange(self)
+
+    def upgrade(self, name: str, protocol: asyncio.Protocol) -> None:
+        if self.headers.get(b"upgrade") != name.encode():
+            raise HttpError(400, "upgrade_required", f"the header `Upgrade: {name}` is required")
+        if (connection := self.connection) is not None:
+            connection.server.response_counts[self.route, 101] += 1
+            connection.write(
+                STATUS_LINES[101] + f"Connection: Upgrade\r\nUpgrade: {name}\r\n\r\n".encode()
+            )
+            connection.switch_protocol(protocol)
+
+    def _take_output(self, data: bytes) -> bytes:
+        """Return `data` as a chunk, after the start of the stream if that has not been sent."""
+        start, self._unsent_start = self._unsent_start, b""
+        if data and self.is_chunked:
+            return b"%b%x\r\n%b\r\n" % (start, len(data), data)
+        return start + data

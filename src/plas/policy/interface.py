@@ -1,0 +1,70 @@
+"""What a shard requires of a scheduling policy: admission and placement.
+
+The shard owns durability, accounting and failure handling. A policy keeps only soft state, which
+it rebuilds from `add_engine`, `add_program`, `adopt_call` and `enqueue_call` after a takeover.
+Times are model seconds.
+"""
+
+from collections.abc import Callable
+from typing import Protocol
+
+from plas.protocol.engines import EngineCommand, EngineStatus, Finished
+from plas.protocol.settings import Limits, PolicySettings
+from plas.scheduler.state import EngineHandle, OpenCall, Program
+
+
+class Dispatcher(Protocol):
+    """The shard, as its policy sees it. Neither method calls back into the policy."""
+
+    def start_attempt(
+        self,
+        call: OpenCall,
+        engine: EngineHandle,
+        now: float,
+        prefill_us: int = 0,
+        hints: tuple[float, ...] = (),
+    ) -> None:
+        """Bind a queued call to `engine`. `prefill_us` is its expected cold prefill cost."""
+
+    def send_command(self, engine: EngineHandle, command: EngineCommand) -> None: ...
+
+
+class Policy(Protocol):
+    def add_engine(self, engine: EngineHandle, now: float) -> None: ...
+
+    def remove_engine(self, engine: EngineHandle, now: float) -> None:
+        """Stop using `engine`. `release_call` still follows for each call bound to it."""
+
+    def update_engine(self, engine: EngineHandle, status: EngineStatus, now: float) -> None: ...
+
+    def check_admission(self, tenant: str, prompt_tokens: int, now: float) -> float | None:
+        """Return None to admit a new program, or the seconds after which it should retry."""
+
+    def add_program(self, program: Program, now: float) -> None:
+        """The program became live: it was admitted, taken over, or has returned from idle."""
+
+    def remove_program(self, program: Program, now: float) -> None:
+        """The program finished or went idle. It has no queued or bound call."""
+
+    def enqueue_call(self, call: OpenCall, now: float) -> None:
+        """The call is runnable. The policy calls `start_attempt` for it, now or later."""
+
+    def adopt_call(self, call: OpenCall, engine: EngineHandle, now: float) -> None:
+        """The call was bound by an earlier owner. `engine` can be draining, and so removed."""
+
+    def release_call(
+        self, call: OpenCall, engine: EngineHandle | None, report: Finished | None, now: float
+    ) -> None:
+        """The call left the queue (`engine` is None) or its attempt on `engine` ended.
+
+        `report` is None if the engine was lost. The program's totals already include it.
+        """
+
+    def schedule(self, now: float) -> None:
+        """Called after each group of events, and at least once per heartbeat interval."""
+
+    def get_worst_case_bound_s(self) -> float:
+        """Return the progress bound that the limits alone prove."""
+
+
+PolicyFactory = Callable[[PolicySettings, Limits, Dispatcher], Policy]

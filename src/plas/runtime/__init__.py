@@ -1,0 +1,1 @@
+"""What every process needs: configuration, logging, TLS and owner discovery."""

@@ -1,0 +1,53 @@
+"""Credentials of a node, and the rule for binding beyond loopback."""
+
+import ipaddress
+import ssl
+
+from plas.protocol.base import PROTOCOL_VERSION
+from plas.protocol.rpc import Credentials, split_address
+from plas.runtime.config import ClusterConfig, ConfigError, TlsSettings
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def is_wildcard(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_unspecified
+    except ValueError:
+        return False
+
+
+def check_listen_address(config: ClusterConfig, address: str) -> None:
+    """Refuse an address beyond loopback unless the fleet has API keys and a cluster secret."""
+    try:
+        host, _ = split_address(address)
+    except ValueError as error:
+        raise ConfigError(str(error)) from error
+    if not is_loopback(host) and not (config.secret and config.auth.api_keys):
+        raise ConfigError(
+            f"listening on {address} requires `secret` and `auth.api_keys` in the configuration"
+        )
+
+
+def build_tls_contexts(tls: TlsSettings) -> tuple[ssl.SSLContext, ssl.SSLContext]:
+    """Return a server context and a client context."""
+    try:
+        server_context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        server_context.load_cert_chain(tls.certificate_file, tls.key_file)
+        return server_context, ssl.create_default_context(cafile=tls.ca_file)
+    except OSError as error:
+        raise ConfigError(f"cannot load the TLS files of {tls}: {error}") from error
+
+
+def build_credentials(config: ClusterConfig, cell: int) -> Credentials:
+    """Return the credentials for connections within, or into, `cell`."""
+    layout = (
+        f"protocol {PROTOCOL_VERSION}, cell {cell} of {len(config.cells)}, "
+        f"{config.shard_count} shards"
+    )
+    return Credentials(config.secret, layout, *build_tls_contexts(config.tls) if config.tls else ())

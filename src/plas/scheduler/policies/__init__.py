@@ -1,1 +1,0 @@
-"""The scheduler side of each policy: admission and placement."""

@@ -1,0 +1,203 @@
+"""Connections to whichever host of a PostgreSQL URL is the primary."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from urllib.parse import parse_qs
+
+import asyncpg
+from asyncpg.connect_utils import SessionAttribute
+
+from plas.runtime.config import ConfigError
+from plas.store.interface import StoreRefusedError, StoreUnavailableError
+
+POLL_INTERVAL_S = 0.1
+SILENCE_TIMEOUT_S = 2.0
+PRIMARY_WAIT_S = 1.0
+OPERATION_TIMEOUT_S = 60.0
+"""Covers the loss of a single connection. A shorter one would only queue retries on a row lock."""
+
+CONNECTION_ERRORS = (
+    OSError,
+    asyncpg.PostgresError,
+    asyncpg.InterfaceError,
+    asyncpg.InternalClientError,
+)
+_CONFIGURATION_ERRORS = (
+    asyncpg.InvalidAuthorizationSpecificationError,
+    asyncpg.InvalidCatalogNameError,
+    ValueError,  # A malformed URL, or a certificate that fails verification.
+)
+_SESSION_SETTINGS = {
+    "application_name": "plas",
+    "client_min_messages": "warning",
+    "default_transaction_isolation": "read committed",
+    # A session keeps its plans, and the first ones are made while the tables are empty. Only index
+    # lookups in nested loops stay fast as the tables grow.
+    "plan_cache_mode": "force_generic_plan",
+    "enable_seqscan": "off",
+    "enable_bitmapscan": "off",
+    "enable_hashjoin": "off",
+    "enable_mergejoin": "off",
+    "jit": "off",
+}
+_TIMELINE_QUERY = """
+SELECT CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END
+"""
+
+logger = logging.getLogger(__name__)
+
+
+def split_hosts(url: str) -> list[str]:
+    """Return one URL for each host of `url`."""
+    authority = url.partition("://")[2].partition("/")[0].partition("?")[0]
+    if "," in "".join(parse_qs(url.partition("?")[2]).get("host", [])):
+        raise ConfigError("list several PostgreSQL hosts before the path, not in `?host=`")
+    user, separator, hosts = authority.rpartition("@")
+    return [
+        url.replace(f"://{authority}", f"://{user}{separator}{host}", 1)
+        for host in hosts.split(",")
+    ]
+
+
+class PrimaryPool:
+    """Polls every host, and uses the primary with the highest timeline.
+
+    A deposed primary that is still reachable cannot commit, because no standby follows it. Its
+    connections are closed as soon as its successor is seen, which fails the waiting operations.
+    """
+
+    def __init__(self, url: str, schema: str, password: str | None) -> None:
+        self.host_urls = split_hosts(url)
+        self._password = password
+        self._settings = {**_SESSION_SETTINGS, "search_path": schema}
+        self._timelines: dict[int, int] = {}
+        """By the index of each reachable primary."""
+        self._errors: dict[int, Exception] = {}
+        self._primary_index: int | None = None
+        self._has_primary = asyncio.Event()
+        self._connections: set[asyncpg.Connection] = set()
+        self._idle_connections: list[asyncpg.Connection] = []
+        self._warnings: dict[object, str] = {}
+        self._monitors: list[asyncio.Task[None]] = []
+
+    @asynccontextmanager
+    async def use_connection(self) -> AsyncIterator[asyncpg.Connection]:
+        """Yield a connection to the primary. Its failures become `StoreUnavailableError`."""
+        connection = await self._take_connection()
+        try:
+            async with asyncio.timeout(OPERATION_TIMEOUT_S):
+                yield connection
+            # A commit whose replication wait was cancelled succeeds with only a warning.
+            if connection in self._warnings:
+                raise StoreUnavailableError(f"PostgreSQL warned: {self._warnings[connection]}")
+        except BaseException as error:
+            # asyncpg can raise anything on a connection that a change of primary has terminated.
+            failures = CONNECTION_ERRORS if connection in self._connections else Exception
+            self._discard_connection(connection)
+            if isinstance(error, failures):
+                raise StoreUnavailableError(f"PostgreSQL failed: {error!r}") from error
+            raise
+        self._idle_connections.append(connection)
+
+    async def close(self) -> None:
+        for monitor in self._monitors:
+            monitor.cancel()
+        await asyncio.gather(*self._monitors, return_exceptions=True)
+        self._set_primary(None)
+        await asyncio.sleep(0)  # The transports close their sockets in the next iteration.
+
+    async def _take_connection(self) -> asyncpg.Connection:
+        while self._idle_connections:
+            connection = self._idle_connections.pop()
+            if not connection.is_closed():
+                return connection
+            self._discard_connection(connection)
+        index = await self._wait_for_primary()
+        try:
+            connection = await self._connect(index)
+        except CONNECTION_ERRORS as error:
+            raise StoreUnavailableError(f"cannot connect to PostgreSQL: {error!r}") from error
+        if index != self._primary_index:
+            connection.terminate()
+            raise StoreUnavailableError("the PostgreSQL primary changed")
+        connection.add_log_listener(self._record_warning)
+        self._connections.add(connection)
+        return connection
+
+    async def _wait_for_primary(self) -> int:
+        if not self._monitors:
+            self._monitors = [
+                asyncio.create_task(self._monitor_host(index))
+                for index in range(len(self.host_urls))
+            ]
+        with suppress(TimeoutError):
+            async with asyncio.timeout(PRIMARY_WAIT_S):
+                await self._has_primary.wait()
+        if self._primary_index is not None:
+            return self._primary_index
+        for error in self._errors.values():
+            if isinstance(error, _CONFIGURATION_ERRORS):
+                raise StoreRefusedError(f"cannot connect to PostgreSQL: {error}") from error
+        raise StoreUnavailableError(
+            f"no PostgreSQL primary is reachable; errors by host index: {self._errors}"
+        )
+
+    async def _connect(self, index: int) -> asyncpg.Connection:
+        return await asyncpg.connect(
+            self.host_urls[index],
+            password=self._password,
+            timeout=SILENCE_TIMEOUT_S,
+            target_session_attrs=SessionAttribute.any,
+            server_settings=self._settings,
+        )
+
+    async def _monitor_host(self, index: int) -> None:
+        while True:
+            try:
+                await self._poll_host(index)
+            except (*CONNECTION_ERRORS, ValueError) as error:
+                self._errors[index] = error
+                self._record_timeline(index, None)
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _poll_host(self, index: int) -> None:
+        connection = await self._connect(index)
+        self._errors.pop(index, None)
+        try:
+            while True:
+                timeline = await connection.fetchval(_TIMELINE_QUERY, timeout=SILENCE_TIMEOUT_S)
+                self._record_timeline(index, timeline)
+                await asyncio.sleep(POLL_INTERVAL_S)
+        finally:
+            connection.terminate()
+
+    def _record_timeline(self, index: int, timeline: str | None) -> None:
+        if timeline is None:
+            self._timelines.pop(index, None)
+        else:
+            self._timelines[index] = int(timeline, 16)
+        primary_index = max(self._timelines, key=self._timelines.__getitem__, default=None)
+        if primary_index != self._primary_index:
+            logger.info("index of the PostgreSQL primary in the store URL: %s", primary_index)
+            self._set_primary(primary_index)
+
+    def _set_primary(self, index: int | None) -> None:
+        self._primary_index = index
+        self._idle_connections.clear()
+        for connection in list(self._connections):
+            self._discard_connection(connection)
+        if index is None:
+            self._has_primary.clear()
+        else:
+            self._has_primary.set()
+
+    def _discard_connection(self, connection: asyncpg.Connection) -> None:
+        connection.terminate()
+        self._connections.discard(connection)
+        self._warnings.pop(connection, None)
+
+    def _record_warning(self, connection: object, message: asyncpg.PostgresLogMessage) -> None:
+        if connection in self._connections:
+            self._warnings[connection] = str(message)

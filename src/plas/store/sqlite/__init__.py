@@ -1,0 +1,1 @@
+"""The SQLite back end, and the process that serves it."""

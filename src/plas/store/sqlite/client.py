@@ -1,0 +1,134 @@
+"""The `Store` that a scheduler uses to reach a `plas store` process."""
+
+import asyncio
+import itertools
+
+from plas.protocol import rpc
+from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.protocol.wire import Ping
+from plas.store.interface import (
+    Acquisition,
+    Batch,
+    Layout,
+    Membership,
+    Outcome,
+    SchedulerRow,
+    StoreRefusedError,
+    StoreUnavailableError,
+)
+from plas.store.sqlite.messages import (
+    Commit,
+    Failure,
+    FromStore,
+    Open,
+    Operation,
+    RaiseEpoch,
+    ReadLog,
+    RemoveScheduler,
+    Request,
+    SendHeartbeat,
+    Success,
+)
+
+MAX_SILENT_TICKS = 8
+"""The server echoes pings on its event loop, so a slow disk does not count as silence."""
+
+
+class SqliteClient:
+    """Connects on demand. Operations fail as soon as the connection closes or falls silent."""
+
+    def __init__(self, address: str, credentials: rpc.Credentials) -> None:
+        self._address = address
+        self._credentials = credentials
+        self._connection: rpc.Connection | None = None
+        self._connection_lock = asyncio.Lock()
+        self._request_ids = itertools.count()
+        self._replies: dict[int, asyncio.Future[Success | Failure]] = {}
+
+    async def open(self, layout: Layout) -> None:
+        try:
+            await self._call(Open(layout))
+        except StoreUnavailableError as error:
+            if isinstance(error.__cause__, rpc.HandshakeError):
+                raise StoreRefusedError(str(error)) from error
+            raise
+
+    async def commit(self, batches: list[Batch]) -> list[Outcome]:
+        return (await self._call(Commit(batches))).outcomes
+
+    async def send_heartbeat(self, scheduler: SchedulerRow) -> Membership:
+        membership = (await self._call(SendHeartbeat(scheduler))).membership
+        assert membership is not None
+        return membership
+
+    async def remove_scheduler(self, name: str, incarnation: int) -> None:
+        await self._call(RemoveScheduler(name, incarnation))
+
+    async def acquire_shard(self, shard: int, epoch: int, incarnation: int) -> Acquisition | None:
+        async def read_page(first_number: int) -> list[bytes]:
+            return (await self._call(ReadLog(shard, epoch + 1, first_number))).records
+
+        acquisition = (await self._call(RaiseEpoch(shard, epoch, incarnation))).acquisition
+        if acquisition is not None:
+            await acquisition.load_records(read_page)
+        return acquisition
+
+    async def close(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+            await asyncio.sleep(0)  # The transport closes its socket in the next iteration.
+
+    async def _call(self, operation: Operation) -> Success:
+        connection = await self._get_connection()
+        request_id = next(self._request_ids)
+        future = self._replies[request_id] = asyncio.Future[Success | Failure]()
+        try:
+            connection.send_now([Request(request_id, operation)])
+            reply = await future
+        finally:
+            del self._replies[request_id]
+        if isinstance(reply, Failure):
+            error_type = StoreRefusedError if reply.is_refusal else StoreUnavailableError
+            raise error_type(f"store at {self._address}: {reply.message}")
+        return reply
+
+    async def _get_connection(self) -> rpc.Connection:
+        async with self._connection_lock:
+            if self._connection is None or not self._connection.is_open:
+                try:
+                    self._connection = await rpc.connect(
+                        self._address,
+                        self._credentials,
+                        FromStore,
+                        self._receive_replies,
+                        self._fail_requests,
+                    )
+                except (OSError, rpc.HandshakeError) as error:
+                    raise StoreUnavailableError(
+                        f"cannot connect to the store at {self._address}: {error!r}"
+                    ) from error
+                self._send_ping(self._connection)
+            return self._connection
+
+    def _send_ping(self, connection: rpc.Connection) -> None:
+        # Counting ticks, not elapsed time, keeps a pause of this process from looking like silence.
+        connection.silent_ticks += 1
+        if connection.silent_ticks > MAX_SILENT_TICKS:
+            connection.close()
+        elif connection.is_open:
+            connection.send(Ping())
+            asyncio.get_running_loop().call_later(HEARTBEAT_INTERVAL_S, self._send_ping, connection)
+
+    def _receive_replies(self, _connection: rpc.Connection, messages: list[FromStore]) -> None:
+        for message in messages:
+            if not isinstance(message, Ping):
+                self._deliver_reply(message)
+
+    def _fail_requests(self, _connection: rpc.Connection) -> None:
+        for request_id in self._replies:
+            self._deliver_reply(Failure(request_id, "the connection closed or fell silent", False))
+
+    def _deliver_reply(self, reply: Success | Failure) -> None:
+        future = self._replies.get(reply.request_id)
+        if future is not None and not future.done():
+            future.set_result(reply)

@@ -1,0 +1,167 @@
+"""Serves one SQLite database to the schedulers of a cell, with group commit."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AsyncExitStack, asynccontextmanager, closing
+from pathlib import Path
+from queue import SimpleQueue
+
+from plas.protocol import rpc
+from plas.protocol.wire import Ping
+from plas.store.interface import Layout, ReadProgram, StoreRefusedError, StoreUnavailableError
+from plas.store.sqlite.database import SqliteDatabase
+from plas.store.sqlite.messages import (
+    Commit,
+    Failure,
+    Open,
+    RaiseEpoch,
+    ReadLog,
+    RemoveScheduler,
+    Request,
+    SendHeartbeat,
+    Success,
+    ToStore,
+)
+
+DATABASE_FILE_NAME = "store.sqlite"
+READER_COUNT = 4
+
+logger = logging.getLogger(__name__)
+
+DeferredRead = Callable[[SqliteDatabase], Success]
+WriteResult = Success | Failure | DeferredRead
+
+
+class SqliteServer:
+    """One thread commits all waiting requests in one transaction. Other threads do their reads.
+
+    A heartbeat therefore waits for the running transaction at most, and never for a read of
+    prompts, results or the log.
+    """
+
+    def __init__(
+        self,
+        writer: SqliteDatabase,
+        readers: list[SqliteDatabase],
+        write_executor: ThreadPoolExecutor,
+        read_executor: ThreadPoolExecutor,
+    ) -> None:
+        self._writer = writer
+        self._idle_readers: SimpleQueue[SqliteDatabase] = SimpleQueue()
+        for reader in readers:
+            self._idle_readers.put(reader)
+        self._write_executor = write_executor
+        self._read_executor = read_executor
+        self._waiting: list[tuple[rpc.Connection, Request]] = []
+        self._has_requests = asyncio.Event()
+        self.connections: set[rpc.Connection] = set()
+
+    def receive_messages(self, connection: rpc.Connection, messages: list[ToStore]) -> None:
+        for message in messages:
+            if isinstance(message, Ping):
+                connection.send(message)
+            else:
+                self._waiting.append((connection, message))
+                self._has_requests.set()
+
+    async def run_group_commits(self, tasks: asyncio.TaskGroup) -> None:
+        while True:
+            await self._has_requests.wait()
+            self._has_requests.clear()
+            # A client has given up the requests of a closed connection, and will repeat them.
+            group = [entry for entry in self._waiting if entry[0].is_open]
+            self._waiting = []
+            results = await asyncio.get_running_loop().run_in_executor(
+                self._write_executor, self._write_group, [entry[1] for entry in group]
+            )
+            for (connection, request), result in zip(group, results, strict=True):
+                if isinstance(result, Success | Failure):
+                    connection.send(result)
+                else:
+                    tasks.create_task(self._send_read(connection, request.request_id, result))
+
+    def _write_group(self, requests: list[Request]) -> list[WriteResult]:
+        try:
+            with self._writer.transaction():
+                return [self._write(request) for request in requests]
+        except StoreUnavailableError as error:
+            logger.error("commit of %d requests failed: %s", len(requests), error)
+            return [Failure(request.request_id, str(error), False) for request in requests]
+
+    def _write(self, request: Request) -> WriteResult:
+        request_id, writer = request.request_id, self._writer
+        match request.operation:
+            case Commit(batches):
+                statuses = writer.write_batches(batches)
+                # Each new program needs one lookup, which costs less than a change of thread.
+                if all(type(read) is ReadProgram for batch in batches for read in batch.reads):
+                    return Success(request_id, writer.read_outcomes(batches, statuses))
+                return lambda reader: Success(request_id, reader.read_outcomes(batches, statuses))
+            case SendHeartbeat(scheduler):
+                return Success(request_id, membership=writer.send_heartbeat(scheduler))
+            case RaiseEpoch(shard, epoch, incarnation):
+                acquisition = writer.raise_epoch(shard, epoch, incarnation)
+                return Success(request_id, acquisition=acquisition)
+            case ReadLog(shard, epoch, first_number):
+                return lambda reader: Success(
+                    request_id, records=reader.read_log(shard, epoch, first_number)
+                )
+            case RemoveScheduler(name, incarnation):
+                writer.remove_scheduler(name, incarnation)
+            case Open(layout):
+                try:
+                    writer.open(layout)
+                except StoreRefusedError as error:
+                    return Failure(request_id, str(error), True)
+        return Success(request_id)
+
+    async def _send_read(
+        self, connection: rpc.Connection, request_id: int, read: DeferredRead
+    ) -> None:
+        loop = asyncio.get_running_loop()
+        try:
+            connection.send(await loop.run_in_executor(self._read_executor, self._read, read))
+        except StoreUnavailableError as error:
+            connection.send(Failure(request_id, str(error), False))
+
+    def _read(self, read: DeferredRead) -> Success:
+        reader = self._idle_readers.get()
+        try:
+            return read(reader)
+        finally:
+            self._idle_readers.put(reader)
+
+
+@asynccontextmanager
+async def serve_sqlite(
+    data_directory: Path, address: str, credentials: rpc.Credentials, layout: Layout
+) -> AsyncIterator[asyncio.Server]:
+    """Serve the database in `data_directory`, which the caller has locked."""
+    path = data_directory / DATABASE_FILE_NAME
+    path.touch(mode=0o600)  # SQLite gives its -wal and -shm files the same mode.
+    async with AsyncExitStack() as stack:
+        writer = stack.enter_context(closing(SqliteDatabase(path)))
+        writer.open(layout)
+        readers = [stack.enter_context(closing(SqliteDatabase(path))) for _ in range(READER_COUNT)]
+        write_executor = stack.enter_context(ThreadPoolExecutor(1))
+        read_executor = stack.enter_context(ThreadPoolExecutor(READER_COUNT))
+        server = SqliteServer(writer, readers, write_executor, read_executor)
+        listener = await rpc.serve(
+            address,
+            credentials,
+            ToStore,
+            server.receive_messages,
+            server.connections.discard,
+            server.connections.add,
+        )
+        async with asyncio.TaskGroup() as tasks:
+            group_commits = tasks.create_task(server.run_group_commits(tasks))
+            try:
+                yield listener
+            finally:
+                listener.close()
+                group_commits.cancel()
+                for connection in list(server.connections):
+                    connection.close()

@@ -1,0 +1,129 @@
+from collections import Counter
+from copy import deepcopy
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.scheduler.leases import CONNECTIVITY_DEBOUNCE_S, LEASE_S, LeaseTable
+from plas.store.interface import Membership, SchedulerRow, ShardRow
+
+LEASE_POLL_COUNT = round(LEASE_S / HEARTBEAT_INTERVAL_S)
+DEBOUNCE_POLL_COUNT = round(CONNECTIVITY_DEBOUNCE_S / HEARTBEAT_INTERVAL_S)
+
+
+def build_membership(heartbeat_counts, owners, draining=()):
+    return Membership(
+        [
+            SchedulerRow(f"s{incarnation}", incarnation, "", incarnation in draining, count)
+            for incarnation, count in heartbeat_counts.items()
+        ],
+        [ShardRow(shard, 1, owner, 0) for shard, owner in enumerate(owners)],
+    )
+
+
+def observe_silent_peer(table, poll_count, elapsed_s=HEARTBEAT_INTERVAL_S):
+    for _ in range(poll_count):
+        own_count = table.membership.schedulers[0].heartbeat_count if table.list_live() else 0
+        table.observe(build_membership({1: own_count + 1, 2: 0}, [1, 2]), elapsed_s)
+
+
+def observe_peer_counts(table, peer_counts, poll_count=DEBOUNCE_POLL_COUNT):
+    """`peer_counts` has each scheduler's gateway and host counts, or None if it is silent."""
+    for _ in range(poll_count):
+        membership = deepcopy(table.membership)
+        if not membership.schedulers:
+            membership = build_membership({1: 0, 2: 0}, [1, 2])
+        for row, counts in zip(membership.schedulers, peer_counts, strict=True):
+            if counts is not None:
+                row.heartbeat_count += 1
+                row.gateway_count, row.host_count = counts
+        table.observe(membership, HEARTBEAT_INTERVAL_S)
+
+
+def test_silent_scheduler_loses_its_shards_after_the_lease():
+    table = LeaseTable()
+    observe_silent_peer(table, LEASE_POLL_COUNT + 1)
+    assert table.plan_owners() == {0: 1, 1: 2}
+    observe_silent_peer(table, 1)
+    assert table.plan_owners() == {0: 1, 1: 1}
+
+
+def test_store_outage_causes_no_takeover():
+    table = LeaseTable()
+    observe_silent_peer(table, LEASE_POLL_COUNT)
+    table.observe_outage()
+    observe_silent_peer(table, 1, elapsed_s=25.0)
+    observe_silent_peer(table, 4)
+    assert table.plan_owners() == {0: 1, 1: 2}
+
+
+def test_heartbeat_revives_a_scheduler_that_was_marked_dead():
+    table = LeaseTable()
+    observe_silent_peer(table, 4)
+    table.mark_dead(2)
+    assert table.plan_owners() == {0: 1, 1: 1}
+    table.observe(build_membership({1: 9, 2: 1}, [1, 2]), HEARTBEAT_INTERVAL_S)
+    assert table.plan_owners() == {0: 1, 1: 2}
+
+
+@pytest.mark.parametrize(
+    ("first_counts", "second_counts", "expected_owners"),
+    [
+        ((2, 4), (2, 0), [1, 1]),
+        ((0, 4), (2, 4), [2, 2]),
+        ((2, 4), (2, 2), [1, 1]),
+        ((2, 4), (2, 3), [1, 2]),
+        ((0, 4), (0, 0), [1, 1]),
+        ((2, 0), (2, 0), [1, 2]),
+        ((0, 0), (0, 0), [1, 2]),
+        ((2, 0), (0, 4), [1, 2]),
+    ],
+)
+def test_shards_move_only_to_a_better_connected_scheduler(
+    first_counts, second_counts, expected_owners
+):
+    table = LeaseTable()
+    observe_peer_counts(table, [first_counts, second_counts])
+    assert table.plan_owners() == dict(enumerate(expected_owners))
+
+
+def test_brief_change_of_connectivity_moves_no_shard():
+    table = LeaseTable()
+    for stable, brief, expected_owner in (((1, 1), (1, 0), 2), ((1, 0), (1, 1), 1)) * 2:
+        observe_peer_counts(table, [(1, 1), stable])
+        observe_peer_counts(table, [(1, 1), brief], DEBOUNCE_POLL_COUNT - 1)
+        assert table.plan_owners() == {0: 1, 1: expected_owner}
+
+
+def test_partitioned_scheduler_takes_over_if_no_other_is_left():
+    table = LeaseTable()
+    observe_peer_counts(table, [(2, 4), (1, 4)])
+    table.mark_dead(1)
+    assert table.plan_owners() == {0: 2, 1: 2}
+
+
+def test_stale_counts_of_a_paused_scheduler_move_no_shard():
+    table = LeaseTable()
+    observe_peer_counts(table, [(1, 1), (1, 1)])
+    observe_peer_counts(table, [(1, 0), None], LEASE_POLL_COUNT)
+    assert table.plan_owners() == {0: 1, 1: 2}
+
+
+@settings(derandomize=True, deadline=None)
+@given(
+    st.lists(st.integers(0, 7), min_size=1, max_size=20),
+    st.sets(st.integers(2, 5)),
+)
+def test_plan_is_even_and_stable(owners, draining):
+    def plan_owners(owners):
+        table = LeaseTable()
+        table.observe(build_membership(dict.fromkeys(range(1, 6), 0), owners, draining), 0.0)
+        return [owner for _, owner in sorted(table.plan_owners().items())]
+
+    plan = plan_owners(owners)
+    counts = [Counter(plan)[owner] for owner in range(1, 6) if owner not in draining]
+    assert sum(counts) == len(owners)
+    assert max(counts) - min(counts) <= 1
+    assert plan_owners(plan) == plan
