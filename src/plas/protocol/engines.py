@@ -12,6 +12,9 @@ from typing import Literal
 import msgspec
 
 from plas.protocol.base import Message
+from plas.protocol.cost_model import DEFAULT_COST_MODEL, MAX_NUM_SEQS, CostModel, HostTier
+
+SIMULATED_MODEL = "simulated"
 
 
 class Sampling(msgspec.Struct, array_like=True, gc=False):
@@ -33,6 +36,16 @@ class EngineSpec(msgspec.Struct, array_like=True, gc=False):
     cache_tokens: int
     speed: float = 1.0
     """Step time is the cost model's divided by this. Service does not depend on it."""
+    cost_model: CostModel = DEFAULT_COST_MODEL
+    host_tier: HostTier | None = None
+    max_num_seqs: int = MAX_NUM_SEQS
+    """The number of calls that the engine runs at once."""
+    model: str = SIMULATED_MODEL
+    """The model's name. All engines of a fleet serve the same model."""
+    context_tokens: int | None = None
+    """The longest prompt plus output, or None if only `Limits.context_tokens` limits them."""
+    is_server: bool = False
+    """A real server needs the prompt's text, and a grant for the whole call before it starts."""
 
 
 class Command(Message):
@@ -62,6 +75,8 @@ class Dispatch(Command):
     resumed_tokens: int = 0
     hints: tuple[float, ...] = ()
     """Passed from the placement policy to the engine's policy."""
+    headers: tuple[tuple[str, str], ...] = ()
+    """Names and values of the client's tracing headers, which a real server receives."""
 
 
 class Grant(Command):
@@ -117,6 +132,26 @@ class Work(Report):
     """Output tokens of this attempt, without `Dispatch.resumed_tokens`."""
 
 
+TEXT_CHANNEL = -1
+REASONING_CHANNEL = -2
+
+
+class OutputDelta(msgspec.Struct, array_like=True, gc=False):
+    """Output that is streamed but not checkpointed, because a retry could not continue it.
+
+    Another attempt of the call generates that output again, and can contradict it.
+    """
+
+    channel: int
+    """`TEXT_CHANNEL`, `REASONING_CHANNEL`, or the index of a tool call for its arguments."""
+    offset: int
+    """Index of the first character of `text` in its channel."""
+    text: str
+    tool_call_id: str = ""
+    tool_name: str = ""
+    """The ID and the name are set in each delta of a tool call whose `offset` is 0."""
+
+
 class Progress(Work):
     text_offset: int
     """Index of the first character of `text` in the whole output, resumed text included."""
@@ -125,21 +160,30 @@ class Progress(Work):
     """Ask for a ceiling of `service_us + grant_us + prefill_us`."""
     prefill_us: int = 0
     """Work that must be granted at once, such as an uncached prefill."""
+    deltas: list[OutputDelta] | None = None
+    """Follows `text`, for streaming attempts only. `Stream` and a snapshot repeat it from 0."""
 
 
 CONTEXT_OVERFLOW_PREFIX = "context_limit_exceeded: "
 """Starts the cause of a failure if the prompt exceeds the engine's context length."""
 
+Outcome = Literal[
+    "completed",
+    "failed",  # Final: the engine rejects the call, and would reject it again.
+    "aborted",  # Not the call's fault: an `Abort`, a long wait or a faulty server. It is retried.
+    "errored",  # A healthy server failed on this call. It is retried a few times, elsewhere.
+    "lost",  # The engine stopped during the call, which is charged its ceiling and retried.
+]
+
 
 class Finished(Work):
-    outcome: Literal["completed", "aborted", "failed", "lost"]
-    """`lost` charges the ceiling and retries the call. `failed` is final."""
+    outcome: Outcome
     text: str
     """The whole output, resumed text included."""
     output_segment: bytes
     """The output as the next prompt holds it."""
     finish_reason: str
-    """As in chat completions; for the outcomes `failed` and `lost`, the cause."""
+    """As in chat completions; for any outcome but `completed`, the cause."""
     cached_tokens: int
     engine_s: float
     queue_s: float
@@ -151,6 +195,12 @@ class Finished(Work):
     """A real server's own count."""
     stop_sequence: str | None = None
     """The string of the option `stop` that ended the output, if a real server names it."""
+    reasoning: str = ""
+    error_status: int | None = None
+    """The HTTP status with which a real server rejected the call."""
+    unconfirmed_service_us: int = 0
+    """Service beyond `service_us` that a real server may have given. It is charged (P3), and is
+    not reported work."""
 
 
 class EngineStatus(Report):
@@ -165,6 +215,12 @@ class EngineStatus(Report):
     """Tenant and ID of each program that has lost its last context since the previous status."""
     promoted_count: int = 0
     """The part of `waiting_count` that is promoted."""
+    spec: EngineSpec | None = None
+    """Replaces the engine's specification after a measurement of a real server has changed it."""
+    offloaded_programs: list[tuple[str, str]] = []
+    """The part of `evicted_programs` whose context is still in the engine's host memory."""
+    host_evicted_programs: list[tuple[str, str]] = []
+    """Programs that have lost their last context in host memory since the previous status."""
 
 
 class EngineJoined(Message):
