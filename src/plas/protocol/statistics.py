@@ -1,0 +1,160 @@
+"""What a shard reports about itself for metrics, the dashboard and workload recordings.
+
+None of it is durable, and none of it contains prompt or output text.
+"""
+
+import math
+from bisect import bisect_left
+from typing import Literal, Self
+
+import msgspec
+
+from plas.protocol.engines import EngineSpec, EngineStatus
+
+# All windows are in wall seconds.
+LOAD_WINDOW_S = 15
+"""For the service rate, and for the rejections that make a shard count as overloaded."""
+TENANT_WINDOW_S = 60
+SLOWDOWN_WINDOW_S = 300
+
+CALL_COUNT_BOUNDS = (5, 20, 99)
+CALL_COUNT_LABELS = ("1-5", "6-20", "21-99", "100+")
+"""Programs are grouped by their number of calls. The last group has no upper bound."""
+SLOWDOWN_RESOLUTION = 1.02
+OTHER_TENANTS = ""
+"""The key under which a shard sums the tenants beyond its limit on tracked tenants."""
+
+ShardState = Literal["serving", "overloaded", "no_engines", "store_unavailable"]
+
+
+def round_slowdown(slowdown: float) -> float:
+    """Round `slowdown` to a power of `SLOWDOWN_RESOLUTION`, so that equal values can be counted."""
+    return float(SLOWDOWN_RESOLUTION ** round(math.log(slowdown, SLOWDOWN_RESOLUTION)))
+
+
+class Histogram(msgspec.Struct, array_like=True, gc=False):
+    bounds: tuple[float, ...]
+    counts: list[int]
+    """Not cumulative. The last count is of the values above all `bounds`."""
+    total: float = 0.0
+
+    @classmethod
+    def create(cls, bounds: tuple[float, ...]) -> Self:
+        return cls(bounds, [0] * (len(bounds) + 1))
+
+    def observe(self, value: float) -> None:
+        self.counts[bisect_left(self.bounds, value)] += 1
+        self.total += value
+
+
+class Histograms(msgspec.Struct, gc=False):
+    """Distributions since the shard's last takeover. Durations are in wall seconds."""
+
+    queue_wait: Histogram
+    time_to_first_token: Histogram
+    call_latency: Histogram
+    commit_latency: Histogram
+    program_slowdowns: list[Histogram]
+    """One for each of `CALL_COUNT_LABELS`."""
+
+
+class StoreStatus(msgspec.Struct, gc=False):
+    """The disk and the replication of a cell's store. None means unknown or not applicable."""
+
+    size_bytes: int | None = None
+    disk_free_bytes: int | None = None
+    disk_total_bytes: int | None = None
+    standby_count: int | None = None
+    synchronous_standby_count: int | None = None
+    replication_lag_bytes: int | None = None
+
+
+class EngineStats(msgspec.Struct, array_like=True, gc=False):
+    spec: EngineSpec
+    status: EngineStatus | None
+    state: Literal["serving", "draining", "unresponsive", "lost"] = "serving"
+    attempt_count: int = 0
+
+
+class HostStats(msgspec.Struct, array_like=True, gc=False):
+    name: str
+    incarnation: int
+    engine_count: int
+    """The host's engines in the shard that can serve now."""
+
+
+class TenantStats(msgspec.Struct, gc=False):
+    """A tenant's current load, and its totals over the last `TENANT_WINDOW_S`."""
+
+    live_program_count: int = 0
+    running_call_count: int = 0
+    waiting_call_count: int = 0
+    service_us: int = 0
+    admitted_program_count: int = 0
+    rejected_program_count: int = 0
+    """Counts a program at its first rejection only."""
+    rejection_counts: dict[str, int] = {}
+    """Rejected requests by reason, retries included."""
+
+
+class ProgramSummary(msgspec.Struct, gc=False):
+    tenant: str
+    program_id: str
+    call_count: int
+    service_us: int
+
+
+class ShardLoad(msgspec.Struct, gc=False):
+    """Whether a shard can serve now, and how much of its capacity is in use."""
+
+    state: ShardState = "serving"
+    overload_reason: str | None = None
+    """The most frequent reason of recent rejections that no tenant's own limit caused."""
+    capacity: float = 0.0
+    """Seconds of service per wall second that the serving engines can give."""
+    service_rate: float = 0.0
+    """Seconds of service per wall second over the last `LOAD_WINDOW_S`."""
+    desired_engine_count: float = 0.0
+    rejection_counts: dict[str, int] = {}
+    """Rejected requests by reason since the last takeover, retries included."""
+    rejected_program_count: int = 0
+    """Programs that were rejected at least once since the last takeover."""
+    hosts: list[HostStats] = []
+    store: StoreStatus | None = None
+
+
+class ShardActivity(msgspec.Struct, gc=False):
+    """The statistics that take a pass over a shard's live programs."""
+
+    tenants: dict[str, TenantStats]
+    slowdown_counts: list[dict[float, int]]
+    """For each of `CALL_COUNT_LABELS`, the number of programs with each rounded slowdown, among
+    the programs without an open call whose last call ended within `SLOWDOWN_WINDOW_S`."""
+    recent_programs: list[ProgramSummary]
+
+
+class RecordedCall(msgspec.Struct, gc=False):
+    """The shape of a completed call. Times are model seconds on the scheduler's clock."""
+
+    tenant: str
+    program_id: str
+    call_id: str
+    index: int
+    """Counts the program's calls from 1."""
+    parent: str | None
+    depends_on: tuple[str, ...]
+    submitted_at: float
+    """For the first call of a program that was rejected, the time of the first rejection."""
+    completed_at: float
+    prompt_tokens: int
+    output_tokens: int
+    leading_segments: bytes
+    """The hashes and lengths of the prompt's first messages, which reveal shared prefixes."""
+
+
+class RecordedCalls(msgspec.Struct, gc=False):
+    calls: list[RecordedCall]
+    next_offset: int
+    """The offset to request next. Offsets count the calls that one owner has recorded."""
+    dropped_call_count: int
+    """Calls after the requested offset that no longer are in the shard's buffer."""
