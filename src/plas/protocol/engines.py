@@ -27,6 +27,9 @@ class Sampling(msgspec.Struct, array_like=True, gc=False):
     """A JSON object of further chat completions parameters, or empty."""
     simulated_tool_calls: bytes = b""
     """If not empty, a simulated engine completes the call with these `Finished.tool_calls`."""
+    request_id: str = ""
+    traceparent: str = ""
+    """If not empty, a real server receives these as `X-Request-Id` and `traceparent`."""
 
 
 class EngineSpec(msgspec.Struct, array_like=True, gc=False):
@@ -75,8 +78,6 @@ class Dispatch(Command):
     resumed_tokens: int = 0
     hints: tuple[float, ...] = ()
     """Passed from the placement policy to the engine's policy."""
-    headers: tuple[tuple[str, str], ...] = ()
-    """Names and values of the client's tracing headers, which a real server receives."""
 
 
 class Grant(Command):
@@ -201,6 +202,8 @@ class Finished(Work):
     unconfirmed_service_us: int = 0
     """Service beyond `service_us` that a real server may have given. It is charged (P3), and is
     not reported work."""
+    first_token_s: float | None = None
+    """From the arrival at the engine to the first output token of this attempt."""
 
 
 class EngineStatus(Report):
