@@ -96,6 +96,16 @@ class TenantStats(msgspec.Struct, gc=False):
     rejection_counts: dict[str, int] = {}
     """Rejected requests by reason, retries included."""
 
+    def add(self, other: Self) -> None:
+        self.live_program_count += other.live_program_count
+        self.running_call_count += other.running_call_count
+        self.waiting_call_count += other.waiting_call_count
+        self.service_us += other.service_us
+        self.admitted_program_count += other.admitted_program_count
+        self.rejected_program_count += other.rejected_program_count
+        for reason, count in other.rejection_counts.items():
+            self.rejection_counts[reason] = self.rejection_counts.get(reason, 0) + count
+
 
 class ProgramSummary(msgspec.Struct, gc=False):
     tenant: str
