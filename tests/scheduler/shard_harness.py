@@ -19,6 +19,7 @@ from plas.protocol.engines import (
 from plas.protocol.segments import build_segment, pack_segment
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S, Limits, PolicySettings
 from plas.scheduler.shard import Shard
+from plas.scheduler.stats_reply import build_stats
 from plas.store.interface import CommitStatus, Layout
 from tests.store.memory_store import MemoryStore
 
@@ -143,4 +144,4 @@ class Harness:
         return self.send(calls.GetProgram)[0].service_us
 
     def get_stats(self):
-        return self.shard.build_stats(calls.GetStats(0, 0), "owner")
+        return build_stats(self.shard, calls.GetStats(0, 0), self.now)

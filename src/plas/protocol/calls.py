@@ -12,7 +12,14 @@ from typing import Literal
 import msgspec
 
 from plas.protocol.base import Message
-from plas.protocol.engines import EngineSpec, EngineStatus, Sampling
+from plas.protocol.engines import Sampling
+from plas.protocol.statistics import (
+    EngineStats,
+    Histograms,
+    RecordedCalls,
+    ShardActivity,
+    ShardLoad,
+)
 
 CallStatus = Literal["waiting", "running", "completed", "cancelled", "failed"]
 ErrorCode = Literal[
@@ -121,6 +128,11 @@ class GetStats(Message):
     request_id: int
     shard: int
     include_engines: bool = False
+    include_activity: bool = False
+    prompt_tokens: int | None = None
+    """The prompt size for which `worst_case_bound_s` holds. None means the context limit."""
+    recording_offset: int | None = None
+    """If set, the shard records completed calls, and returns those from this offset on."""
 
 
 class Timing(msgspec.Struct, array_like=True, gc=False):
@@ -138,6 +150,9 @@ class Timing(msgspec.Struct, array_like=True, gc=False):
     """The longest time for which the call was runnable without a new output token."""
     was_promoted: bool = False
     engine: str = ""
+    elapsed_s: float = 0.0
+    """From admission to the result. What the other fields leave of it was spent in lost attempts,
+    failovers and commits."""
 
 
 class Call(msgspec.Struct, array_like=True, gc=False):
@@ -198,6 +213,9 @@ class ProgramState(Reply):
     service_us: int
     """Settled service plus the grants of open attempts."""
     open_calls: list[Call]
+    rejection_count: int = 0
+    rejected_s: float = 0.0
+    """From the program's first rejection to its admission."""
 
 
 class PromptPart(msgspec.Struct, array_like=True, gc=False):
@@ -218,16 +236,12 @@ class Error(Reply):
     """In model seconds."""
 
 
-class EngineStats(msgspec.Struct, array_like=True, gc=False):
-    spec: EngineSpec
-    status: EngineStatus | None
-
-
 class ShardStats(Reply):
     shard: int
     epoch: int
     owner: str
     engine_count: int
+    """Engines that can serve now."""
     live_program_count: int
     waiting_call_count: int
     running_call_count: int
@@ -235,11 +249,11 @@ class ShardStats(Reply):
     worst_case_bound_s: float
     counters: dict[str, int]
     """Totals since this owner acquired the shard. The keys are the fields of `Counters`."""
-    slowdowns: list[tuple[int, float]]
-    """Call count and estimated slowdown of the programs that ended last."""
-    recent_programs: list[tuple[str, str, int, int]]
-    """Tenant, program ID, call count and service in microseconds of recently active programs."""
-    engines: list[EngineStats]
+    engines: list[EngineStats] = []
+    load: ShardLoad = msgspec.field(default_factory=ShardLoad)
+    histograms: Histograms | None = None
+    activity: ShardActivity | None = None
+    recorded_calls: RecordedCalls | None = None
 
 
 class Counters(msgspec.Struct, gc=False):

@@ -77,6 +77,7 @@ class Attempts:
             record.output_tokens,
         )
         attempt = Attempt(call, program, attempt_record, engine, call, program.attained_service_us)
+        attempt.started_at = now
         call.attempt = program.attempts[attempt_id] = link.attempts[attempt_id] = attempt
         engine.attempt_count += 1
         program.last_engine = engine.spec.name

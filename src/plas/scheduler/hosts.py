@@ -100,7 +100,7 @@ class HostLinks:
             if link.received_count:
                 self._send_frame(link, [])
         # If no host is heard, this owner is the one that is cut off, and a retry has nowhere to go.
-        if not any(_is_responsive(link) for link in links):
+        if not any(is_responsive(link) for link in links):
             return []
         lost_links = []
         for link in links:
@@ -134,5 +134,5 @@ class HostLinks:
             self._outbox.append((link.peer, frame))
 
 
-def _is_responsive(link: HostLink) -> bool:
+def is_responsive(link: HostLink) -> bool:
     return link.peer is not None and link.silence_s < RESPONSIVE_SILENCE_S

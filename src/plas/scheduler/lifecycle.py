@@ -16,6 +16,7 @@ from plas.scheduler.history import build_parent_context, decode_summary
 from plas.scheduler.programs import Programs
 from plas.scheduler.records import CallSummary
 from plas.scheduler.state import Attempt, CompletedCall, OpenCall, Program
+from plas.scheduler.statistics import Statistics
 from plas.scheduler.waiters import Waiters, describe_open_call
 
 # A call that makes its real server fail this often is probably the cause of the failures.
@@ -33,6 +34,7 @@ class Lifecycle:
         attempts: Attempts,
         waiters: Waiters,
         counters: Counters,
+        statistics: Statistics,
     ) -> None:
         self.held_calls: dict[OpenCall, None] | None = None
         """Runnable calls that the policy gets once the hosts have attached after a takeover."""
@@ -43,6 +45,7 @@ class Lifecycle:
         self._attempts = attempts
         self._waiters = waiters
         self._counters = counters
+        self._statistics = statistics
 
     def open_call(self, call: OpenCall) -> None:
         """Add a call to its program and link it to its dependencies, which must be admitted."""
@@ -182,6 +185,7 @@ class Lifecycle:
         """Store the call's one result, and return the dependents that it unblocks."""
         program, record = call.program, call.record
         result = _build_result(call, status, error, report)
+        result.timing.elapsed_s = now - record.admitted_at
         output_segment = report.output_segment if report is not None else b""
         summary = CallSummary(
             record.call_id,
@@ -207,6 +211,7 @@ class Lifecycle:
             elapsed_s = now - max(call.runnable_at, program.last_active_at)
             if elapsed_s > alone_s:
                 program.delay_s += elapsed_s - alone_s
+            self._statistics.record_completion(call, result, report, now)
         self._programs.mark_active(program, now)
         self._count_result(result)
         self._waiters.send_result(call, result)

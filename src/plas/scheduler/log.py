@@ -209,4 +209,6 @@ def _build_record(program: Program) -> ProgramRecord:
         program.is_finished,
         [call.record for call in program.open_calls.values()],
         [attempt.record for attempt in program.attempts.values()],
+        program.rejection_count,
+        program.rejected_s,
     )

@@ -46,7 +46,7 @@ class Ownership:
                 else:
                     now = time.monotonic()
                     self._leases.observe(membership, now - observed_at)
-                    observed_at = now
+                    observed_at = self._server.store_heartbeat_at = now
                     self._drop_lost_shards()
                     live = self._leases.list_live()
                     self._server.scheduler_addresses = [row.address for row in live]

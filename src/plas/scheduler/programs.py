@@ -1,6 +1,6 @@
 """The programs that a shard holds in memory, and their moves between memory and the store."""
 
-from collections import OrderedDict, deque
+from collections import OrderedDict
 from collections.abc import Callable
 
 import msgspec
@@ -11,10 +11,9 @@ from plas.scheduler.commits import CommitQueue
 from plas.scheduler.history import decode_summary
 from plas.scheduler.records import PACKED_LOCATION, ProgramSnapshot
 from plas.scheduler.state import Program
+from plas.scheduler.statistics import Statistics
 from plas.scheduler.waiters import Waiters
 from plas.store.interface import ProgramStatus, StoredProgram
-
-SLOWDOWN_SAMPLE_COUNT = 500
 
 decode_snapshot = msgspec.msgpack.Decoder(ProgramSnapshot).decode
 
@@ -50,6 +49,8 @@ def restore_program(key: str, snapshot: ProgramSnapshot, now: float) -> Program:
         logged_prompts=bytearray().join(
             PACKED_LOCATION.pack(*location) for _, location in sorted(locations)
         ),
+        rejection_count=record.rejection_count,
+        rejected_s=record.rejected_s,
     )
 
 
@@ -61,11 +62,11 @@ class Programs:
         policy: Policy,
         commits: CommitQueue,
         waiters: Waiters,
+        statistics: Statistics,
     ) -> None:
         self.by_key: dict[str, Program] = {}
         self.live: OrderedDict[str, Program] = OrderedDict()
         """The least recently active program is first."""
-        self.slowdowns: deque[tuple[int, float]] = deque(maxlen=SLOWDOWN_SAMPLE_COUNT)
         self._deferred_retirements: list[Program] = []
         """Finished programs that stay live until a commit has room for their histories."""
         self._idle_timeout_s = idle_timeout_s
@@ -73,6 +74,7 @@ class Programs:
         self._policy = policy
         self._commits = commits
         self._waiters = waiters
+        self._statistics = statistics
 
     def mark_active(self, program: Program, now: float) -> None:
         program.last_active_at = now
@@ -123,9 +125,6 @@ class Programs:
             program.is_live = False
             del self.live[program.key]
             self._policy.remove_program(program, now)
-            elapsed_s = program.last_active_at - program.admitted_at
-            if elapsed_s > program.delay_s and not program.is_deleted:
-                slowdown = elapsed_s / (elapsed_s - program.delay_s)
-                self.slowdowns.append((program.call_count, slowdown))
+            self._statistics.record_program_end(program)
         self._commits.mark_changed(program)
         self.forget_if_unused(program)

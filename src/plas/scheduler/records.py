@@ -66,6 +66,8 @@ class ProgramRecord(msgspec.Struct, array_like=True, gc=False):
     is_finished: bool
     calls: list[CallRecord]
     attempts: list[AttemptRecord]
+    rejection_count: int = 0
+    rejected_s: float = 0.0
 
 
 class ProgramSnapshot(msgspec.Struct, array_like=True, gc=False):

@@ -21,8 +21,10 @@ from plas.scheduler.programs import Programs, restore_dormant_program
 from plas.scheduler.prompt_read import PromptRead
 from plas.scheduler.records import CallSummary
 from plas.scheduler.state import OpenCall, Program, Waiter
+from plas.scheduler.statistics import Statistics
 from plas.scheduler.submission import RequestError
-from plas.scheduler.waiters import Waiters, build_deleted_error, describe_open_call
+from plas.scheduler.timing import describe_call_progress
+from plas.scheduler.waiters import Waiters, build_deleted_error
 from plas.store.interface import ReadProgram, ReadResult, ReadResults
 
 
@@ -39,6 +41,7 @@ class RequestHandler:
         lifecycle: Lifecycle,
         waiters: Waiters,
         counters: Counters,
+        statistics: Statistics,
     ) -> None:
         self.loading: dict[str, list[tuple[int, ProgramRequest]]] = {}
         """Requests, with their peers, for each program that is being read from the store."""
@@ -52,6 +55,7 @@ class RequestHandler:
         self._lifecycle = lifecycle
         self._waiters = waiters
         self._counters = counters
+        self._statistics = statistics
         self._handlers: dict[type, Callable[[int, Any, Program, float], None]] = {
             calls.Submit: self._submit_call,
             calls.GetCall: self._get_call,
@@ -119,6 +123,7 @@ class RequestHandler:
         try:
             if not program.call_count and request_type not in (calls.Submit, calls.Unsubscribe):
                 message = f"program {request.program_id!r} has no admitted call"
+                message += self._statistics.describe_rejections(program, now)
                 raise RequestError("program_not_found", message)
             self._handlers[request_type](peer, request, program, now)
         except RequestError as error:
@@ -154,9 +159,11 @@ class RequestHandler:
         retry_after_s = self._policy.check_admission(program.tenant, prompt_tokens, now)
         if retry_after_s is not None:
             self._counters.programs_rejected += 1
+            self._statistics.record_rejection(program, "overload", now)
             message = f"the fleet is overloaded, so program {program.program_id!r} was not admitted"
             raise RequestError("program_rejected", message, retry_after_s)
         self._counters.programs_admitted += 1
+        self._statistics.record_admission(program, now)
 
     def _reserve_snapshot(self, program: Program) -> None:
         if not self._commits.reserve_snapshot(program):
@@ -233,7 +240,9 @@ class RequestHandler:
             program.prefill_tokens,
             program.decode_tokens,
             get_recorded_service_us(program),
-            [describe_open_call(call) for call in program.open_calls.values()],
+            [describe_call_progress(call, now) for call in program.open_calls.values()],
+            rejection_count=program.rejection_count,
+            rejected_s=program.rejected_s,
         )
         self._commits.add_reply(peer, state)
 

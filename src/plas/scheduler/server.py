@@ -7,13 +7,15 @@ from itertools import count
 
 from plas.policy.interface import PolicyFactory
 from plas.protocol import rpc
-from plas.protocol.calls import Error, Request, Submit, Unsubscribe
+from plas.protocol.calls import Error, GetStats, Request, ShardStats, Submit, Unsubscribe
 from plas.protocol.engines import Hello, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.protocol.statistics import StoreStatus
 from plas.protocol.wire import Announcement, Ping, ToScheduler
 from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
 from plas.scheduler.shard import Shard
+from plas.scheduler.stats_reply import build_stats
 from plas.store.interface import (
     Acquisition,
     Batch,
@@ -56,6 +58,9 @@ class SchedulerServer:
     ) -> None:
         self.shards: dict[int, Shard] = {}
         self.scheduler_addresses: list[str] = []
+        self.store_heartbeat_at = time.monotonic()
+        """When the store last answered a heartbeat."""
+        self.store_status: StoreStatus | None = None
         self._config = config
         self._name = name
         self._store = store
@@ -149,7 +154,7 @@ class SchedulerServer:
                 shard.handle_hello(peer, message)
                 self._send_outbox(shard)
             else:
-                connection.send(shard.build_stats(message, self._name))
+                connection.send(self._build_stats(shard, message, now))
         self._has_events.set()
 
     async def run_ticks(self) -> None:
@@ -243,6 +248,16 @@ class SchedulerServer:
             if connection is not None:
                 connection.send(message)
         shard.outbox.clear()
+
+    def _build_stats(self, shard: Shard, request: GetStats, now: float) -> ShardStats:
+        return build_stats(
+            shard,
+            request,
+            now,
+            owner=self._name,
+            store_heartbeat_age_s=time.monotonic() - self.store_heartbeat_at,
+            store_status=self.store_status,
+        )
 
     def _build_announcement(self) -> Announcement:
         shards = self.shards.values()

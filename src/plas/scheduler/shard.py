@@ -1,11 +1,7 @@
 """One shard under one epoch: a sans-I/O state machine over its programs and engines."""
 
-from itertools import islice
-
-import msgspec
-
 from plas.policy.interface import PolicyFactory
-from plas.protocol.calls import Counters, EngineStats, GetStats, ProgramRequest, ShardStats
+from plas.protocol.calls import Counters, ProgramRequest
 from plas.protocol.engines import Hello, ReportFrame
 from plas.protocol.settings import Limits, PolicySettings
 from plas.scheduler.attempts import Attempts
@@ -19,13 +15,13 @@ from plas.scheduler.records import ProgramSnapshot
 from plas.scheduler.reports import ReportHandler
 from plas.scheduler.requests import RequestHandler
 from plas.scheduler.state import Attempt, OpenCall
+from plas.scheduler.statistics import Statistics
 from plas.scheduler.waiters import Waiters
 from plas.store.interface import Acquisition, Batch, ReadExpired, ReadResult
 
 # In wall seconds: how long after a takeover queued calls wait for the known hosts to attach, so
 # that they do not all go to the first one.
 ATTACH_GRACE_S = 0.5
-RECENT_PROGRAM_COUNT = 20
 EXPIRY_BATCH_SIZE = 200
 
 
@@ -58,21 +54,22 @@ class Shard:
         self.outbox: Outbox = []
         """Each message with its peer. The driver empties this list."""
         self.counters = counters = Counters()
+        self.statistics = statistics = Statistics(counters, time_scale, now)
         self._time_scale = time_scale
         self._ticked_at = now
         self._holds_calls_until = now + ATTACH_GRACE_S * time_scale
         self._committing: Transaction | None = None
         self._commits = commits = CommitQueue(self.commit_number)
-        self._waiters = waiters = Waiters(commits)
+        self.waiters = waiters = Waiters(commits)
         self.hosts = hosts = HostLinks(index, self.epoch, commits, self.outbox)
         attempts = Attempts(self.epoch, settings.grant_us, limits, commits, hosts, counters)
         self.policy = policy = create_policy(settings, limits, attempts)
         has_store = acquisition is not None
         self.programs = programs = Programs(
-            settings.idle_timeout_s, has_store, policy, commits, waiters
+            settings.idle_timeout_s, has_store, policy, commits, waiters, statistics
         )
         self._lifecycle = lifecycle = Lifecycle(
-            limits, policy, commits, programs, attempts, waiters, counters
+            limits, policy, commits, programs, attempts, waiters, counters, statistics
         )
         self._reports = ReportHandler(policy, hosts, attempts, lifecycle, waiters, counters)
         self._requests = RequestHandler(
@@ -86,6 +83,7 @@ class Shard:
             lifecycle,
             waiters,
             counters,
+            statistics,
         )
         self._log: LogWriter | None = None
         if acquisition is not None:
@@ -117,7 +115,8 @@ class Shard:
         self._ticked_at = now
         self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)
         self._reports.release_drained_engines()
-        self._waiters.tick()
+        self.waiters.tick()
+        self.statistics.tick(now)
         self.programs.retire_deferred(now)
         self.programs.evict_idle(now, self._log.prepare_eviction if self._log else None)
 
@@ -148,6 +147,7 @@ class Shard:
         if self._commits.transaction.is_empty() and not self._log.needs_commit(wall_time):
             return None
         self._committing = self._commits.take_transaction()
+        self.statistics.commit_started_at = now
         return self._log.build_batch(self._committing, self.programs.live, wall_time)
 
     def complete_batch(self, results: list[ReadResult], now: float) -> None:
@@ -155,6 +155,7 @@ class Shard:
         assert transaction is not None
         self.commit_number += 1
         self.counters.commits += 1
+        self.statistics.record_commit_end(now)
         self._send_messages(transaction)
         self._commits.requeue_reads(transaction.reads, len(results))
         for pending, result in zip(transaction.reads, results, strict=False):
@@ -181,36 +182,6 @@ class Shard:
         links = self.hosts.by_incarnation.values()
         return sum(e.is_draining == is_draining for link in links for e in link.engines.values())
 
-    def build_stats(self, request: GetStats, owner: str) -> ShardStats:
-        links = self.hosts.by_incarnation.values()
-        live_programs = self.programs.live.values()
-        running_count = sum(len(link.attempts) for link in links)
-        open_count = sum(len(program.open_calls) for program in live_programs)
-        return ShardStats(
-            request.request_id,
-            self.index,
-            self.epoch,
-            owner,
-            self.count_engines(is_draining=False),
-            len(live_programs),
-            max(0, open_count - running_count),
-            running_count,
-            self._waiters.count,
-            self.policy.get_worst_case_bound_s(),
-            msgspec.structs.asdict(self.counters),
-            list(self.programs.slowdowns),
-            [
-                (p.tenant, p.program_id, p.call_count, p.attained_service_us)
-                for p in islice(reversed(live_programs), RECENT_PROGRAM_COUNT)
-            ],
-            [
-                EngineStats(engine.spec, engine.status)
-                for link in links
-                for engine in link.engines.values()
-                if request.include_engines
-            ],
-        )
-
     def _schedule(self, now: float) -> None:
         if self._lifecycle.held_calls is not None:
             links = self.hosts.by_incarnation.values()
@@ -231,7 +202,7 @@ class Shard:
             call.wait_started_at = min(call_record.wait_started_at, now)
             self._lifecycle.open_call(call)
         for attempt_record in record.attempts:
-            attempt = Attempt(None, program, attempt_record)
+            attempt = Attempt(None, program, attempt_record, started_at=now)
             attempt.call = program.open_calls.get(attempt_record.call_id)
             if attempt.call is not None:
                 attempt.call.attempt = attempt

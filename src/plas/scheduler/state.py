@@ -78,6 +78,9 @@ class Program(msgspec.Struct, gc=False, eq=False):
     result_waiters: list[tuple[Waiter, int]] | None = None
     """Each waiter for results, with its `after_sequence`."""
     policy_state: Any = None
+    rejection_count: int = 0
+    rejected_s: float = 0.0
+    """From its first rejection to its admission."""
 
 
 class OpenCall(msgspec.Struct, gc=False, eq=False):
@@ -122,3 +125,4 @@ class Attempt(msgspec.Struct, gc=False, eq=False):
     """The call that the policy counts as bound to `engine`."""
     notified_service_us: int = 0
     """The attained service that the engine was last told."""
+    started_at: float = 0.0

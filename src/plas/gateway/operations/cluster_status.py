@@ -83,7 +83,7 @@ async def collect_stats(
 
     async def fetch_stats(cell: int, shard: int) -> ShardStats | None:
         try:
-            request = GetStats(0, shard, include_engines)
+            request = GetStats(0, shard, include_engines, include_activity=include_engines)
             reply = await gateway.owners.fetch(cell, request, STATS_TIMEOUT_S)
         except HttpError:
             return None

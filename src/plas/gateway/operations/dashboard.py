@@ -65,7 +65,8 @@ def list_engines(shards: list[ShardStats]) -> list[dict[str, Any]]:
 
 def list_recent_programs(shards: list[ShardStats]) -> list[dict[str, Any]]:
     """Return the recently active programs that have the most service."""
-    programs = [program for stats in shards for program in stats.recent_programs]
+    activities = [stats.activity for stats in shards if stats.activity]
+    programs = [msgspec.structs.astuple(p) for item in activities for p in item.recent_programs]
     programs.sort(key=lambda program: program[3], reverse=True)
     fields = ("tenant", "program_id", "call_count", "service_us")
     return [dict(zip(fields, program, strict=True)) for program in programs[:MAX_RECENT_PROGRAMS]]
@@ -85,7 +86,18 @@ async def get_overview(gateway: Gateway, exchange: Exchange) -> None:
     overview = {
         "time_unix_s": time.time(),
         "cluster": build_cluster_status(gateway.config, stats_by_shard, "", is_operator=True),
-        "slowdowns": summarize_slowdowns([item for stats in shards for item in stats.slowdowns]),
+        "slowdowns": summarize_slowdowns(
+            [
+                (bucket[1], slowdown)
+                for stats in shards
+                if stats.activity
+                for bucket, counts in zip(
+                    CALL_COUNT_BUCKETS, stats.activity.slowdown_counts, strict=True
+                )
+                for slowdown, count in counts.items()
+                for _ in range(count)
+            ]
+        ),
         "engines": list_engines(shards),
         "programs": list_recent_programs(shards),
     }
