@@ -12,7 +12,7 @@ from typing import Literal
 import msgspec
 
 from plas.protocol.base import Message
-from plas.protocol.engines import Sampling
+from plas.protocol.engines import TEXT_CHANNEL, Sampling
 from plas.protocol.statistics import (
     EngineStats,
     Histograms,
@@ -20,7 +20,10 @@ from plas.protocol.statistics import (
     ShardActivity,
     ShardLoad,
 )
+from plas.protocol.usage import UsageRecord
 
+PromptKey = int | bytes
+"""An opaque key of a whole prompt. 0 means none."""
 CallStatus = Literal["waiting", "running", "completed", "cancelled", "failed"]
 ErrorCode = Literal[
     "not_owner",  # The scheduler does not own the shard. The gateway resends to the next owner.
@@ -74,12 +77,33 @@ class Submit(Request):
     parent: str | None = None
     """The prompt starts with this call's prompt and output."""
     depends_on: tuple[str, ...] = ()
-    prompt_key: int = 0
-    """Unsigned 64-bit key of this call's whole prompt, by which a later call can extend it."""
-    base_key: int = 0
+    prompt_key: PromptKey = 0
+    """The key of this call's whole prompt, by which a later call can extend it."""
+    base_key: PromptKey = 0
     """If not 0, the prompt starts with the prompt, without the output, that has this key."""
     is_retry: bool = False
-    """If `call_id` is unknown, join a call with the same `body_hash` before admitting a new one."""
+    """If `call_id` is unknown, join an abandoned call with the same `retry_key` if there is one."""
+    body_mac: bytes = b""
+    """A 4-byte key ID and a keyed hash of the call's definition. It tells apart two calls whose
+    `body_hash` collides."""
+    retry_key: bytes = b""
+    """A keyed hash of the tenant and the whole body, set only if the gateway generated `call_id`.
+
+    No client can name such a call, so the shard cancels it if nobody waits for its result.
+    """
+    is_inferred: bool = False
+    """The gateway chose `program_id`, and starts a successor if this program takes no new call."""
+    ends_program: bool = False
+    """The program ends if this call completes without tool calls."""
+    alias: bytes = b""
+    """If `program_id` does not exist, the call joins the active program that has this alias."""
+    is_session_alias: bool = False
+    """Register the program that admits the call under `alias`. Otherwise an inferred program is
+    registered under the last segment of a completed call's prompt plus its output segment."""
+    retains_prompt: bool = True
+    """Whether a later call can name this one as its `parent`, which needs the prompt's text."""
+    headers: tuple[tuple[str, str], ...] = ()
+    """The value of `Dispatch.headers`. It is not stored, so a takeover loses it."""
 
 
 class GetCall(Request):
@@ -105,7 +129,7 @@ class GetProgram(Request):
 
 
 class FinishProgram(Request):
-    """Refuse new calls. Admitted calls still run. The reply is a `ProgramState`."""
+    """Reject new calls. Admitted calls still run. The reply is a `ProgramState`."""
 
 
 class DeleteProgram(Request):
@@ -117,7 +141,7 @@ class Unsubscribe(Request):
 
 
 class GetPrompt(Request):
-    """Sent by the adapter of a real engine, which needs the text of a dispatched call."""
+    """Ask for the prompt text of a running call, or for the prompt and output of a completed one."""
 
     call_id: str
 
@@ -133,6 +157,19 @@ class GetStats(Message):
     """The prompt size for which `worst_case_bound_s` holds. None means the context limit."""
     recording_offset: int | None = None
     """If set, the shard records completed calls, and returns those from this offset on."""
+
+
+class GetUsage(Message):
+    """Ask for a `ShardUsage`."""
+
+    request_id: int
+    shard: int
+
+
+class MergeUsage(GetUsage):
+    """Store the totals of a removed shard, and reply with a `ShardUsage` that includes them."""
+
+    records: list[UsageRecord]
 
 
 class Timing(msgspec.Struct, array_like=True, gc=False):
@@ -175,6 +212,11 @@ class Call(msgspec.Struct, array_like=True, gc=False):
     finish_reason: str | None = None
     error: str | None = None
     stop_sequence: str | None = None
+    reasoning: str = ""
+    error_status: int | None = None
+    """The HTTP status with which a real server rejected the call."""
+    model: str = ""
+    """The model that generated the output, or empty if it is unknown."""
 
 
 class Reply(Message):
@@ -183,6 +225,8 @@ class Reply(Message):
 
 class CallState(Reply):
     call: Call
+    program_id: str = ""
+    """The call's program, if that is not the request's."""
 
 
 class Admitted(Reply):
@@ -191,14 +235,21 @@ class Admitted(Reply):
     call_id: str
     """Differs from that of a `Submit` that has joined another call as a retry."""
     prompt_tokens: int
+    model: str = ""
+    program_id: str = ""
+    """The call's program, if that is not the request's."""
 
 
 class TextDelta(Reply):
     """A preview of the output. After a failover it can repeat or contradict earlier previews."""
 
     offset: int
-    """Index of the first character of `text` in the output."""
+    """Index of the first character of `text` in its channel."""
     text: str
+    channel: int = TEXT_CHANNEL
+    """This field and the following ones are those of `OutputDelta`."""
+    tool_call_id: str = ""
+    tool_name: str = ""
 
 
 class Results(Reply):
@@ -254,6 +305,15 @@ class ShardStats(Reply):
     histograms: Histograms | None = None
     activity: ShardActivity | None = None
     recorded_calls: RecordedCalls | None = None
+    model: str = ""
+    """The model of the shard's engines, or empty if no engine has ever enrolled."""
+    context_tokens: int = 0
+    """The longest context that an engine of the shard and `Limits.context_tokens` allow."""
+
+
+class ShardUsage(Reply):
+    records: list[UsageRecord]
+    """`sum_usage` computes the fleet's totals from the records of all shards."""
 
 
 class Counters(msgspec.Struct, gc=False):
@@ -286,4 +346,14 @@ ProgramRequest = (
     | Unsubscribe
     | GetPrompt
 )
-AnyReply = CallState | Admitted | TextDelta | Results | ProgramState | Prompt | Error | ShardStats
+AnyReply = (
+    CallState
+    | Admitted
+    | TextDelta
+    | Results
+    | ProgramState
+    | Prompt
+    | Error
+    | ShardStats
+    | ShardUsage
+)

@@ -7,7 +7,7 @@ import struct
 
 import msgspec
 
-from plas.protocol.calls import CallStatus
+from plas.protocol.calls import CallStatus, PromptKey
 from plas.protocol.engines import Sampling
 
 PromptLocation = tuple[int, int, int]
@@ -22,7 +22,7 @@ class CallRecord(msgspec.Struct, array_like=True, gc=False):
     index: int
     """Counts the program's admitted calls from 1, and keys the archived prompt text."""
     body_hash: int
-    prompt_key: int
+    prompt_key: PromptKey
     parent: str | None
     includes_parent_output: bool
     depends_on: tuple[str, ...]
@@ -83,7 +83,7 @@ class CallSummary(msgspec.Struct, array_like=True, gc=False):
     index: int
     status: CallStatus
     body_hash: int
-    prompt_key: int
+    prompt_key: PromptKey
     parent: str | None
     includes_parent_output: bool
     segments: bytes

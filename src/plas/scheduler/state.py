@@ -4,7 +4,7 @@ from typing import Any
 
 import msgspec
 
-from plas.protocol.calls import Wait
+from plas.protocol.calls import PromptKey, Wait
 from plas.protocol.engines import EngineSpec, EngineStatus
 from plas.scheduler.records import AttemptRecord, CallRecord
 
@@ -33,7 +33,7 @@ class CompletedCall(msgspec.Struct, gc=False):
     """What a follow-up needs of its parent, without decoding the program's history."""
 
     call_id: str
-    prompt_key: int
+    prompt_key: PromptKey
     prompt: bytes
     prompt_tokens: int
     output_segment: bytes

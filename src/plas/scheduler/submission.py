@@ -2,7 +2,7 @@
 
 from itertools import islice
 
-from plas.protocol.calls import Error, ErrorCode, Submit
+from plas.protocol.calls import Error, ErrorCode, PromptKey, Submit
 from plas.protocol.settings import Limits
 from plas.scheduler.history import decode_summary, iterate_newest_first
 from plas.scheduler.records import CallRecord, CallSummary
@@ -117,13 +117,13 @@ def _measure_record(record: CallRecord) -> int:
     return parameter_bytes + len(record.segments) + sum(map(len, record.depends_on))
 
 
-def _find_base(program: Program, base_key: int) -> str:
+def _find_base(program: Program, base_key: PromptKey) -> str:
     if (last := program.last_completed) is not None and last.prompt_key == base_key:
         return last.call_id
     for summary in islice(iterate_newest_first(program), BASE_SEARCH_DEPTH):
         if summary.prompt_key == base_key and summary.status == "completed":
             return summary.call_id
-    raise RequestError("base_unknown", f"no recent call has the prompt key {base_key}")
+    raise RequestError("base_unknown", f"no recent call has the prompt key {base_key!r}")
 
 
 def is_parent_completed(program: Program, record: CallRecord) -> bool:
