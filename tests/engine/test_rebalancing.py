@@ -41,7 +41,10 @@ class Cell:
         local_counts = self.local_counts[host]
         ended = [drain for drain in self._drains if drain[1] == host and drain[0] < self._time_s]
         self._drains = [drain for drain in self._drains if drain not in ended]
-        for shard in choose_destinations(dict(enumerate(engine_counts)), len(ended)):
+        for shard in choose_destinations(
+            {shard: ShardLoad(1, count, 0, 0) for shard, count in enumerate(engine_counts)},
+            len(ended),
+        ):
             local_counts[shard] += 1
         loads = [
             ShardLoad(1, count, draining_shards.count(shard), local_counts[shard])
@@ -91,6 +94,25 @@ def test_a_failover_moves_nothing() -> None:
     balanced = [ShardLoad(1, 10, 0, 5), ShardLoad(1, 10, 0, 5)]
     unattached = [ShardLoad(1, 10, 0, 5), ShardLoad(2, 0, 0, 5)]
     partly_attached = [ShardLoad(1, 10, 0, 5), ShardLoad(2, 5, 0, 5)]
-    observations = [balanced] * 50 + [None] * 50 + [unattached] * 50
+    observations = [balanced] * 50 + [[balanced[0], None]] * 50 + [unattached] * 50
     observations += [partly_attached] * STABLE_CHECK_COUNT + [balanced] * 50
     assert not any(map(rebalancer.plan_drains, observations))
+    assert set(map(rebalancer.choose_donor, observations)) == {None}
+
+
+def test_an_empty_shard_gets_an_engine_while_another_host_flaps_and_an_owner_is_missing() -> None:
+    rebalancer = Rebalancer(random.Random(1))
+    empty = ShardLoad(1, 0, 0, 0)
+    assert rebalancer.choose_donor([empty, ShardLoad(1, 4, 0, 3), None]) is None
+    assert rebalancer.choose_donor([empty, ShardLoad(1, 3, 0, 3), None]) == 1
+    assert rebalancer.choose_donor([empty, ShardLoad(1, 1, 0, 1), None]) is None
+
+
+def test_engines_follow_slots_during_a_resize() -> None:
+    rebalancer = Rebalancer(random.Random(1))
+    for new_slot_count, expected in ((0, {}), (0, {0: 1}), (250, {0: 4})):
+        loads = [
+            ShardLoad(1, 16, 0, 16, 1000 - new_slot_count),
+            ShardLoad(1, 0, 0, 0, new_slot_count),
+        ]
+        assert rebalancer.plan_drains(loads, is_resizing=True) == expected

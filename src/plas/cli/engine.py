@@ -130,10 +130,10 @@ async def _run_host(config: ClusterConfig, arguments: argparse.Namespace) -> Non
     host = EngineHost(config, arguments.cell, arguments.name, arguments.ledger_dir)
     drivers = []
     for index, settings in enumerate(build_server_settings(arguments)):
-        spec, shard = _build_spec(arguments, index, config.shard_count)
+        spec, shard = _build_spec(arguments, index, config.get_shard_count(arguments.cell) or 1)
         drivers.append(ServerDriver(host, config, spec, settings, shard))
     for index in range(0 if drivers else arguments.engines):
-        spec, shard = _build_spec(arguments, index, config.shard_count)
+        spec, shard = _build_spec(arguments, index, config.get_shard_count(arguments.cell) or 1)
         host.add_engine(SimulatedEngine(spec, config.policy, random.Random()), shard)
     await run_until_stopped(
         [*(driver.run() for driver in drivers), host.run()],

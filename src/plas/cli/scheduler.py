@@ -102,7 +102,9 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     listener = None
     tasks: list[asyncio.Task[None]] = []
     try:
-        await _open_store(store, Layout(arguments.cell, len(config.cells), config.shard_count))
+        await _open_store(
+            store, Layout(arguments.cell, config.get_initial_cell_count(), config.shard_count)
+        )
         # Not earlier: a refused connection tells peers that the previous process has ended.
         listener = await _listen(config, arguments, server)
         coroutines = (

@@ -83,7 +83,7 @@ def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
 async def _run_sqlite(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     address = arguments.listen or get_sqlite_address(config, arguments.cell)
     check_listen_address(config, address)
-    layout = Layout(arguments.cell, len(config.cells), config.shard_count)
+    layout = Layout(arguments.cell, config.get_initial_cell_count(), config.shard_count)
     credentials = build_credentials(config, arguments.cell)
     stop_event = asyncio.Event()
     for signal_number in (signal.SIGINT, signal.SIGTERM):

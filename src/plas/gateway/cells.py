@@ -7,6 +7,8 @@ from collections.abc import Callable, Iterator
 from plas.gateway.pending import Operation, ShardQueue, Usage
 from plas.protocol.calls import AnyReply
 from plas.protocol.engines import CommandFrame
+from plas.protocol.slots import SlotMapCache
+from plas.protocol.wire import PeerRole
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.directory import Directory
 
@@ -20,9 +22,15 @@ class CellLink:
     def __init__(self, directory: Directory) -> None:
         self.directory = directory
         self.usage = Usage()
-        self.queues = [ShardQueue(owner, self.usage) for owner in directory.owners]
+        self.queues: dict[int, ShardQueue] = {}
         self.is_recently_used = True
         self.task: asyncio.Task[None] | None = None
+
+    def get_queue(self, shard: int) -> ShardQueue:
+        queue = self.queues.get(shard)
+        if queue is None:
+            queue = self.queues[shard] = ShardQueue(self.directory.get_owner(shard), self.usage)
+        return queue
 
 
 class CellLinks:
@@ -30,10 +38,13 @@ class CellLinks:
         self,
         config: ClusterConfig,
         own_cell: int,
+        slot_maps: SlotMapCache,
         on_message: Callable[[AnyReply | CommandFrame], None],
         on_owner_change: Callable[[ShardQueue], None],
     ) -> None:
         self._config = config
+        self._own_cell = own_cell
+        self._slot_maps = slot_maps
         self._on_message = on_message
         self._on_owner_change = on_owner_change
         self.own_link = self._build_link(own_cell)
@@ -49,11 +60,11 @@ class CellLinks:
 
     def iterate_operations(self) -> Iterator[Operation]:
         for link in self._links.values():
-            for queue in link.queues:
+            for queue in link.queues.values():
                 yield from queue.operations
 
     async def run(self) -> None:
-        """Run until cancelled. Raises `ConfigError` if the gateway's own cell refuses it."""
+        """Run until cancelled. Raises `ConfigError` if the gateway's own cell rejects it."""
         sweeper = asyncio.create_task(self._close_idle_links())
         try:
             await self.own_link.directory.run()
@@ -65,9 +76,14 @@ class CellLinks:
 
     def _build_link(self, cell: int) -> CellLink:
         def report_owner_change(shard: int) -> None:
-            self._on_owner_change(link.queues[shard])
+            self._on_owner_change(link.get_queue(shard))
 
-        link = CellLink(Directory(self._config, cell, self._on_message, report_owner_change))
+        role: PeerRole = "gateway" if cell == self._own_cell else "remote"
+        link = CellLink(
+            Directory(
+                self._config, cell, role, self._slot_maps, self._on_message, report_owner_change
+            )
+        )
         return link
 
     async def _close_idle_links(self) -> None:

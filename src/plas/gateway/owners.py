@@ -14,7 +14,7 @@ from plas.gateway.timers import TimerWheel
 from plas.protocol import calls
 from plas.protocol.calls import AnyReply, GetStats, Request, Submit, Wait
 from plas.protocol.engines import CommandFrame
-from plas.protocol.routing import locate_program
+from plas.protocol.slots import SlotMap, SlotMapCache
 from plas.runtime.config import ClusterConfig
 
 UNAVAILABLE_RETRY_AFTER_S = 0.5
@@ -28,18 +28,22 @@ class Owners:
         self._loop = asyncio.get_running_loop()
         self._operations_by_id: dict[int, Operation] = {}
         self._last_request_id = 0
-        self._cell_count = len(config.cells)
+        self.slot_maps = SlotMapCache(config.build_initial_map())
         self._timers = TimerWheel(self._check_deadlines)
-        self.cells = CellLinks(config, cell, self._receive, self._resend_all)
+        self.cells = CellLinks(config, cell, self.slot_maps, self._receive, self._resend_all)
         self.pending_count = 0
         self.buffered_bytes = 0
         self.resend_count = 0
         self.reply_count = 0
 
+    @property
+    def slot_map(self) -> SlotMap:
+        return self.slot_maps.current
+
     def locate(self, request: Request) -> int:
         """Set `request.shard` and return the cell."""
-        cell, request.shard = locate_program(
-            request.tenant, request.program_id, self._cell_count, self._config.shard_count
+        cell, request.shard = self.slot_maps.current.locate_program(
+            request.tenant, request.program_id
         )
         return cell
 
@@ -56,7 +60,7 @@ class Owners:
         link, settings = self.cells.use_link(cell), self._settings
         usage = link.usage
         request_count, total_bytes = self.pending_count + 1, self.buffered_bytes + buffered_bytes
-        if self._cell_count > 1:
+        if len(self.slot_maps.current.cells) > 1:
             # A cell's usage counts twice, so a failed cell leaves half of each limit to the others.
             request_count += usage.request_count
             total_bytes += usage.buffered_bytes
@@ -73,7 +77,7 @@ class Owners:
         operation.request = request
         operation.buffered_bytes = buffered_bytes
         operation.resubmit = resubmit
-        operation.queue = queue = link.queues[request.shard]
+        operation.queue = queue = link.get_queue(request.shard)
         queue.operations[operation] = None
         operation.unconfirmed_since = now = self._loop.time()
         operation.wait_deadline = now + wait_s

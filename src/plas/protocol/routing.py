@@ -20,9 +20,13 @@ def split_program_key(key: str) -> tuple[str, str]:
     return tenant, program_id
 
 
+def hash_program(tenant: str, program_id: str) -> int:
+    return xxh3_64_intdigest(build_program_key(tenant, program_id).encode())
+
+
 def locate_program(
     tenant: str, program_id: str, cell_count: int, shard_count: int
 ) -> tuple[int, int]:
-    """Return the index of the program's cell, and of its shard in that cell."""
-    key_hash = xxh3_64_intdigest(build_program_key(tenant, program_id).encode())
+    """Return the program's cell and shard in a fleet that has never been resized."""
+    key_hash = hash_program(tenant, program_id)
     return (key_hash >> 32) % cell_count, (key_hash & 0xFFFFFFFF) % shard_count

@@ -63,6 +63,7 @@ class Connection(asyncio.Protocol):
         self.is_open = False
         self.handshake_error: HandshakeError | None = None
         self.handshake_ended = asyncio.Event()
+        self.closed: asyncio.Future[None] = self._loop.create_future()
         self.silent_ticks = 0
         """Reset whenever bytes arrive. The connection's owner raises it to detect a dead peer."""
 
@@ -74,6 +75,7 @@ class Connection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._handshake_timer.cancel()
         self.handshake_ended.set()
+        self.closed.set_result(None)
         if self.is_open:
             self.is_open = False
             self._on_close(self)

@@ -1,18 +1,26 @@
 """What a scheduler's socket carries."""
 
+from typing import Literal
+
 from plas.protocol.base import Message
 from plas.protocol.calls import AnyReply, GetStats, ProgramRequest
 from plas.protocol.engines import CommandFrame, Hello, ReportFrame
+from plas.protocol.slots import SlotMap
+
+PeerRole = Literal["gateway", "engine_host", "remote"]
+"""A `remote` peer is a gateway of another cell, or a command."""
 
 
 class Ping(Message):
     """Tells a scheduler that the connection is alive."""
 
-    is_engine_host: bool = False
+    role: PeerRole = "gateway"
+    map_version: int = 0
+    """The scheduler answers with its `SlotMap` if that is later."""
 
 
 class Announcement(Message):
-    """Sent by a scheduler on every connection, periodically and when its shards change."""
+    """Sent when a scheduler's shards change, and periodically or in reply to a remote `Ping`."""
 
     shards: list[tuple[int, int, int]]
     """Index, epoch and engine count of each shard that it serves."""
@@ -20,7 +28,8 @@ class Announcement(Message):
     """The live schedulers of its cell."""
     draining_counts: dict[int, int] = {}
     """By shard: engines that are draining, which the engine count excludes."""
+    map_version: int = 0
 
 
-ToScheduler = ProgramRequest | GetStats | Hello | ReportFrame | Ping
-FromScheduler = AnyReply | CommandFrame | Announcement
+ToScheduler = ProgramRequest | GetStats | Hello | ReportFrame | Ping | SlotMap
+FromScheduler = AnyReply | CommandFrame | Announcement | SlotMap

@@ -6,6 +6,7 @@ from typing import Annotated, TypeVar
 import msgspec
 
 from plas.protocol.settings import Limits, PolicySettings, PositiveFloat, PositiveInt, Settings
+from plas.protocol.slots import CellEntry, SlotMap, build_initial_map
 
 BatchPause = Annotated[float, msgspec.Meta(ge=0, le=0.05)]
 
@@ -75,12 +76,16 @@ class CellSettings(Settings, frozen=True):
     gateways: list[Annotated[str, msgspec.Meta(pattern=r"^https?://\S+\Z")]] = []
     """Base URLs, by which the SDK reaches the cell directly."""
     store_members: list[StoreMemberSettings] = []
+    shard_count: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    """The shards that `plas resize` gives the cell, if not the initial count. 0 retires it."""
 
 
 class ClusterConfig(Settings, frozen=True):
     cells: Annotated[list[CellSettings], msgspec.Meta(min_length=1)]
     shard_count: PositiveInt = 1
-    """Per cell."""
+    """The number of shards per cell with which the fleet was created. It never changes."""
+    initial_cell_count: PositiveInt | None = None
+    """The number of cells with which the fleet was created, if cells have been added since."""
     secret: str = ""
     """Authenticates nodes to each other."""
     time_scale: PositiveFloat = 1.0
@@ -99,6 +104,25 @@ class ClusterConfig(Settings, frozen=True):
     postgres_parameters: dict[str, str | int] = {}
     """PostgreSQL settings of the replicated store, such as `shared_buffers`."""
     gateway: GatewaySettings = GatewaySettings()
+
+    def get_initial_cell_count(self) -> int:
+        return self.initial_cell_count or len(self.cells)
+
+    def get_shard_count(self, cell: int) -> int:
+        """Return the number of shards that `cell` has once the fleet matches this file."""
+        shard_count = self.cells[cell].shard_count
+        return self.shard_count if shard_count is None else shard_count
+
+    def build_initial_map(self) -> SlotMap:
+        cells = self.cells[: self.get_initial_cell_count()]
+        if len(cells) < self.get_initial_cell_count():
+            raise ConfigError(
+                f"initial_cell_count is {self.initial_cell_count}, but {len(cells)} cells are "
+                "listed; keep a retired cell in the list, with shard_count = 0"
+            )
+        return build_initial_map(
+            [CellEntry(self.shard_count, cell.schedulers, cell.gateways) for cell in cells]
+        )
 
 
 SettingsT = TypeVar("SettingsT", bound=Settings)

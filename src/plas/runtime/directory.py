@@ -1,6 +1,7 @@
 """Connections from a gateway or an engine host to the owners of one cell's shards."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable
 
 import msgspec
@@ -9,12 +10,15 @@ from plas.protocol import rpc
 from plas.protocol.calls import AnyReply
 from plas.protocol.engines import CommandFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
-from plas.protocol.wire import Announcement, FromScheduler, Ping
+from plas.protocol.slots import SlotMap, SlotMapCache
+from plas.protocol.wire import Announcement, FromScheduler, PeerRole, Ping
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.security import build_credentials
 
 # Counted in ticks, so that a pause of this process does not look like a failure of the peer.
 MAX_SILENT_TICKS = 16
+REMOTE_PING_TICKS = 8
+"""Each gateway can be connected to every cell, so it pings other cells this much less often."""
 RECONNECT_INTERVAL_S = 0.1
 
 
@@ -28,74 +32,117 @@ class Owner(msgspec.Struct):
 class Directory:
     """Tracks the scheduler that announces the highest epoch of each shard.
 
-    `on_owner_change(shard)` is called whenever `owners[shard]` gets another connection or epoch, or
-    loses its connection. Whatever was sent for the shard before may then be lost.
+    `on_owner_change(shard)` is called whenever the shard's owner gets another connection or epoch,
+    or loses its connection. Whatever was sent for the shard before may then be lost.
+
+    Whichever end of a connection has the later slot map sends it to the other.
     """
 
     def __init__(
         self,
         config: ClusterConfig,
         cell: int,
+        role: PeerRole,
+        slot_maps: SlotMapCache,
         on_message: Callable[[AnyReply | CommandFrame], None],
         on_owner_change: Callable[[int], None],
-        is_engine_host: bool = False,
     ) -> None:
-        self._ping = Ping(is_engine_host)
-        self.owners = [Owner() for _ in range(config.shard_count)]
+        self.role = role
+        self._config = config
+        self._cell = cell
+        self._slot_maps = slot_maps
+        self._owners: defaultdict[int, Owner] = defaultdict(Owner)
         self._credentials = build_credentials(config, cell)
-        self._seed_addresses = config.cells[cell].schedulers
         self._announced_addresses: list[str] = []
-        self._connected_addresses: set[str] = set()
+        self._announced_map_version: int | None = None
+        self._connections: dict[str, rpc.Connection | None] = {}
+        self._needs_connections = asyncio.Event()
         self._has_connected = False
         self._on_message = on_message
         self._on_owner_change = on_owner_change
 
+    @property
+    def owners(self) -> list[Owner]:
+        """The owner of each shard that the cell has in the current slot map."""
+        shard_count = self._slot_maps.current.get_shard_count(self._cell)
+        return [self._owners[shard] for shard in range(shard_count)]
+
+    def get_owner(self, shard: int) -> Owner:
+        return self._owners[shard]
+
+    def has_current_map(self) -> bool:
+        """Return whether a scheduler has been heard, and has announced no later slot map."""
+        version = self._announced_map_version
+        return version is not None and version <= self._slot_maps.current.version
+
+    def send_slot_map(self, slot_map: SlotMap) -> None:
+        """Offer `slot_map` to the cell, which stores it unless it has that version already."""
+        for connection in filter(None, self._connections.values()):
+            connection.send(slot_map)
+
     async def run(self) -> None:
-        """Run until cancelled. Raises `ConfigError` if the first scheduler refuses this node."""
+        """Run until cancelled. Raises `ConfigError` if the first scheduler rejects this node."""
         try:
             async with asyncio.TaskGroup() as tasks:
                 while True:
-                    addresses = {*self._seed_addresses, *self._announced_addresses}
-                    for address in addresses - self._connected_addresses:
-                        self._connected_addresses.add(address)
+                    self._needs_connections.clear()
+                    for address in self._list_addresses() - self._connections.keys():
+                        self._connections[address] = None
                         tasks.create_task(self._hold_connection(address))
                     await asyncio.sleep(RECONNECT_INTERVAL_S)
+                    await self._needs_connections.wait()
         except* ConfigError as errors:
             raise errors.exceptions[0] from None
 
+    def _list_addresses(self) -> set[str]:
+        addresses = set(self._announced_addresses)
+        if entry := self._slot_maps.current.cells.get(self._cell):
+            addresses.update(entry.schedulers)
+        if self._cell < len(self._config.cells):
+            addresses.update(self._config.cells[self._cell].schedulers)
+        return addresses
+
     async def _hold_connection(self, address: str) -> None:
-        connection = None
         try:
-            connection = await rpc.connect(
+            connection = self._connections[address] = await rpc.connect(
                 address, self._credentials, FromScheduler, self._receive, self._forget_connection
             )
             self._has_connected = True
             while connection.is_open and connection.silent_ticks < MAX_SILENT_TICKS:
-                connection.send(self._ping)
-                connection.silent_ticks += 1
-                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+                tick_count = REMOTE_PING_TICKS if self.role == "remote" else 1
+                connection.send(Ping(self.role, self._slot_maps.current.version))
+                connection.silent_ticks += tick_count
+                await asyncio.wait([connection.closed], timeout=tick_count * HEARTBEAT_INTERVAL_S)
         except rpc.HandshakeError as error:
             if not self._has_connected:
                 raise ConfigError(f"scheduler {address} does not match: {error}") from error
             await asyncio.sleep(1.0)
         except OSError:
-            pass  # `run` reconnects.
+            if self.role == "remote":
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
         finally:
-            self._connected_addresses.discard(address)
-            if connection is not None:
-                connection.close()
+            self._needs_connections.set()
+            if (open_connection := self._connections.pop(address)) is not None:
+                open_connection.close()
 
     def _receive(self, connection: rpc.Connection, messages: list[FromScheduler]) -> None:
         for message in messages:
-            if isinstance(message, Announcement):
+            if type(message) is Announcement:
                 self._apply_announcement(connection, message)
+            elif type(message) is SlotMap:
+                self._slot_maps.update(message)
             else:
-                self._on_message(message)
+                self._on_message(message)  # type: ignore[arg-type]
 
     def _apply_announcement(self, connection: rpc.Connection, announcement: Announcement) -> None:
-        self._announced_addresses = announcement.scheduler_addresses
+        if announcement.scheduler_addresses != self._announced_addresses:
+            self._announced_addresses = announcement.scheduler_addresses
+            self._needs_connections.set()
+        self._announced_map_version = announcement.map_version
+        if announcement.map_version < self._slot_maps.current.version:
+            connection.send(self._slot_maps.current)
         for shard, epoch, engine_count in announcement.shards:
-            owner = self.owners[shard]
+            owner = self._owners[shard]
             # One scheduler can be connected under two addresses, so an equal epoch keeps the first.
             if epoch > owner.epoch or (epoch == owner.epoch and owner.connection is None):
                 owner.connection, owner.epoch, owner.engine_count = connection, epoch, engine_count
@@ -105,7 +152,7 @@ class Directory:
                 owner.draining_count = announcement.draining_counts.get(shard, 0)
 
     def _forget_connection(self, connection: rpc.Connection) -> None:
-        for shard, owner in enumerate(self.owners):
+        for shard, owner in list(self._owners.items()):
             if owner.connection is connection:
                 owner.connection = None
                 self._on_owner_change(shard)

@@ -47,7 +47,7 @@ def build_tls_contexts(tls: TlsSettings) -> tuple[ssl.SSLContext, ssl.SSLContext
 def build_credentials(config: ClusterConfig, cell: int) -> Credentials:
     """Return the credentials for connections within, or into, `cell`."""
     layout = (
-        f"protocol {PROTOCOL_VERSION}, cell {cell} of {len(config.cells)}, "
-        f"{config.shard_count} shards"
+        f"protocol {PROTOCOL_VERSION}, cell {cell} of {config.get_initial_cell_count()}, "
+        f"{config.shard_count} initial shards"
     )
     return Credentials(config.secret, layout, *build_tls_contexts(config.tls) if config.tls else ())

@@ -71,8 +71,8 @@ class Ownership:
             self.incarnation,
             self._address,
             self.is_stopping,
-            gateway_count=self._server.count_responsive_peers(is_engine_host=False),
-            host_count=self._server.count_responsive_peers(is_engine_host=True),
+            gateway_count=self._server.count_responsive_peers("gateway"),
+            host_count=self._server.count_responsive_peers("engine_host"),
         )
 
     def _drop_lost_shards(self) -> None:

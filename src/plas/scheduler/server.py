@@ -10,8 +10,9 @@ from plas.protocol import rpc
 from plas.protocol.calls import Error, GetStats, Request, ShardStats, Submit, Unsubscribe
 from plas.protocol.engines import Hello, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.protocol.slots import SlotMap, SlotMapCache
 from plas.protocol.statistics import StoreStatus
-from plas.protocol.wire import Announcement, Ping, ToScheduler
+from plas.protocol.wire import Announcement, PeerRole, Ping, ToScheduler
 from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
 from plas.scheduler.shard import Shard
@@ -67,7 +68,8 @@ class SchedulerServer:
         self._create_policy = create_policy
         self._peers: dict[rpc.Connection, int] = {}
         self._connections: dict[int, rpc.Connection] = {}
-        self._is_engine_host: dict[rpc.Connection, bool] = {}
+        self._roles: dict[rpc.Connection, PeerRole] = {}
+        self.slot_maps = SlotMapCache(config.build_initial_map())
         self._peer_ids = count()
         self._has_events = asyncio.Event()
         self._message_count = 0
@@ -113,14 +115,14 @@ class SchedulerServer:
     def forget_connection(self, connection: rpc.Connection) -> None:
         peer = self._peers.pop(connection)
         del self._connections[peer]
-        self._is_engine_host.pop(connection, None)
+        self._roles.pop(connection, None)
         for shard in self.shards.values():
             shard.handle_disconnect(peer)
 
-    def count_responsive_peers(self, is_engine_host: bool) -> int:
+    def count_responsive_peers(self, role: PeerRole) -> int:
         return sum(
-            value == is_engine_host and connection.silent_ticks <= RESPONSIVE_SILENT_TICKS
-            for connection, value in self._is_engine_host.items()
+            value == role and connection.silent_ticks <= RESPONSIVE_SILENT_TICKS
+            for connection, value in self._roles.items()
         )
 
     def close_connections(self) -> None:
@@ -132,7 +134,9 @@ class SchedulerServer:
         self._message_count += len(messages)
         for message in messages:
             if isinstance(message, Ping):
-                self._is_engine_host[connection] = message.is_engine_host
+                self._handle_ping(connection, message)
+                continue
+            if isinstance(message, SlotMap):
                 continue
             shard = shards.get(message.shard)
             if shard is None:
@@ -175,7 +179,7 @@ class SchedulerServer:
                 (self._message_count - initial_message_count) / HEARTBEAT_INTERVAL_S,
                 len(self.shards),
             )
-            self._announce()
+            self._announce(includes_remote_peers=False)
             self._has_events.set()
 
     async def run_pacing(self) -> None:
@@ -268,9 +272,18 @@ class SchedulerServer:
             ],
             self.scheduler_addresses,
             {shard.index: shard.count_engines(is_draining=True) for shard in shards},
+            self.slot_maps.current.version,
         )
 
-    def _announce(self) -> None:
+    def _announce(self, includes_remote_peers: bool = True) -> None:
         announcement = self._build_announcement()
         for connection in self._peers:
-            connection.send(announcement)
+            if includes_remote_peers or self._roles.get(connection) != "remote":
+                connection.send(announcement)
+
+    def _handle_ping(self, connection: rpc.Connection, ping: Ping) -> None:
+        self._roles[connection] = ping.role
+        if ping.map_version < self.slot_maps.current.version:
+            connection.send(self.slot_maps.current)
+        if ping.role == "remote":
+            connection.send(self._build_announcement())

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable
 
 from plas.engine.interface import Engine
 from plas.protocol.engines import (
+    Abort,
     Acknowledge,
     CommandFrame,
     Dispatch,
@@ -68,7 +69,7 @@ class EngineGroup:
         self._reports: list[HostReport] = []
         self._sent_count = 0
         self._received_count = 0
-        self._heard_at = -math.inf
+        self._last_received_at = -math.inf
         self._lease_expires_at = -math.inf
         self._progress_reported_at = -math.inf
         self._events: list[tuple[float, int]] = []
@@ -96,6 +97,23 @@ class EngineGroup:
         """Move the engine to `drained` once the owner has settled its attempts."""
         self.draining.add(index)
         self._reports.append(EngineDraining(index))
+
+    def abort_attempts(self, index: int, now: float) -> None:
+        """End the engine's attempts. The owner retries their calls from their checkpoints."""
+        for attempt_id, dispatch in self.dispatches.items():
+            if dispatch.engine == index:
+                self._handle_command(Abort(index, attempt_id), now)
+
+    def release_engines(self, now: float) -> None:
+        """Move the engines to `drained` without an owner, because the shard has been removed."""
+        for index in list(self.engines):
+            self.draining.add(index)
+            self.abort_attempts(index, now)
+            running_ids = self.dispatches.keys() - self.results.keys()
+            if all(self.dispatches[attempt_id].engine != index for attempt_id in running_ids):
+                self._handle_command(Drained(index), now)
+        for result in list(self.results.values()):
+            self._handle_command(Acknowledge(result.engine, result.attempt_id), now)
 
     def fail_engine(self, index: int, reason: str) -> None:
         """Remove an engine that has stopped. Its unfinished attempts are lost."""
@@ -131,7 +149,7 @@ class EngineGroup:
             self.handle_owner_change(True, now)
             return
         self._received_count += 1
-        self._heard_at = now
+        self._last_received_at = now
         for command in frame.commands:
             self._handle_command(command, now)
         if frame.echoed_sent_at is not None:
@@ -182,7 +200,7 @@ class EngineGroup:
     def tick(self, now: float) -> None:
         """Send a heartbeat, or ask for a generation."""
         self.advance(now)
-        if now - self._heard_at > HOST_LEASE_S * self._time_scale:
+        if now - self._last_received_at > HOST_LEASE_S * self._time_scale:
             self.is_attached = False
         if not self.is_attached:
             self._send_hello()
@@ -220,7 +238,7 @@ class EngineGroup:
 
     def _attach(self, generation: int, now: float) -> None:
         self.generation, self.is_attached = generation, True
-        self._sent_count, self._received_count, self._heard_at = 0, 1, now
+        self._sent_count, self._received_count, self._last_received_at = 0, 1, now
         attempts: list[Progress | Finished] = []
         self._reports = []
         for engine in self.engines.values():

@@ -7,7 +7,7 @@ counts, which restarts the wait of the others. See journal/engine-host.md.
 """
 
 import random
-from collections.abc import Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 
@@ -16,6 +16,7 @@ CHECK_INTERVAL_S = 1.0
 STABLE_CHECK_COUNT = 8
 """Outlasts the reattachment of hosts after a failover, and the restart of a host."""
 CELL_MOVE_PROBABILITY = 0.25
+DONORS_PER_CHECK = 2.0
 
 
 class ShardLoad(msgspec.Struct, frozen=True):
@@ -25,62 +26,111 @@ class ShardLoad(msgspec.Struct, frozen=True):
     draining_count: int
     local_count: int
     """The part of `engine_count` that is on this host."""
+    slot_count: int = 1
+
+
+def compute_shares(total_count: int, loads: Sequence[ShardLoad]) -> list[int]:
+    """Divide `total_count` engines in proportion to slots, with at least one for each shard.
+
+    This is Adams's method of apportionment. Ties go to the shard that has more engines now, and
+    slot counts within 0.1% of each other tie, so that rounding moves no engine.
+    """
+    shares = [0] * len(loads)
+    for _ in range(total_count):
+        shares[min(range(len(loads)), key=lambda index: _rank(shares[index], loads[index]))] += 1
+    return shares
+
+
+def _rank(engine_count: int, load: ShardLoad) -> tuple[float, int]:
+    bias = 0.999 if engine_count < load.engine_count else 1.0
+    return bias * engine_count / (load.slot_count or 0.001), -load.engine_count
 
 
 def compute_surpluses(loads: Sequence[ShardLoad]) -> list[int]:
-    """Return how many engines each shard has beyond its even share.
+    """Return how many engines each shard has beyond its share.
 
     Draining engines count toward the total, because they are on their way to another shard.
     """
-    total_count = sum(load.engine_count + load.draining_count for load in loads)
-    share, remainder = divmod(total_count, len(loads))
-    fullest_shards = sorted(range(len(loads)), key=lambda shard: -loads[shard].engine_count)
-    larger_shards = set(fullest_shards[:remainder])
-    return [
-        max(0, load.engine_count - share - (shard in larger_shards))
-        for shard, load in enumerate(loads)
-    ]
+    shares = compute_shares(sum(load.engine_count + load.draining_count for load in loads), loads)
+    return [max(0, load.engine_count - share) for load, share in zip(loads, shares, strict=True)]
 
 
-def choose_destinations(engine_counts: dict[int, int], engine_count: int) -> list[int]:
-    """Return a shard for each of `engine_count` drained engines, given the counts by shard.
+def choose_destinations(loads: Mapping[int, ShardLoad], engine_count: int) -> list[int]:
+    """Return a shard for each of `engine_count` drained engines, given the loads by shard.
 
     The choice is made only when a drain has ended, because the counts can change during it.
     """
-    counts = dict(engine_counts)
+    counts = {shard: max(load.engine_count, load.local_count) for shard, load in loads.items()}
     destinations = []
     for _ in range(engine_count):
-        shard = min(counts, key=counts.__getitem__)
+        shard = min(counts, key=lambda shard: _rank(counts[shard], loads[shard]))
         counts[shard] += 1
         destinations.append(shard)
     return destinations
 
 
 class Rebalancer:
+    """Call both methods once per check interval, with None for a shard that has no owner."""
+
     def __init__(self, rng: random.Random) -> None:
         self._rng = rng
-        self._last_loads: Sequence[ShardLoad] | None = None
+        self._last_loads: Sequence[ShardLoad | None] = ()
         self._stable_check_count = 0
+        self._empty_shards: set[tuple[int, int]] = set()
 
-    def plan_drains(self, loads: Sequence[ShardLoad] | None) -> dict[int, int]:
-        """Return the number of local engines to drain, by shard. Call it once per check interval.
+    def choose_donor(self, loads: Sequence[ShardLoad | None]) -> int | None:
+        """Return a shard that must give up a local engine at once, because another has none.
 
-        `loads` is None while any shard has no reachable owner.
+        Only the empty shard must have been stable, for one check, which outlasts the reattachment
+        of hosts after a failover. Too many donors do less harm than a delay.
+        """
+        known = {shard: load for shard, load in enumerate(loads) if load is not None}
+        previous_shards, self._empty_shards = (
+            self._empty_shards,
+            {
+                (shard, load.epoch)
+                for shard, load in known.items()
+                if load.slot_count and not load.engine_count and not load.local_count
+            },
+        )
+        donors = {shard: load for shard, load in known.items() if load.engine_count > 1}
+        local_donors = [shard for shard, load in donors.items() if load.local_count]
+        if previous_shards & self._empty_shards and self._draw(donors.values(), DONORS_PER_CHECK):
+            return max(local_donors, key=lambda shard: donors[shard].engine_count)
+        return None
+
+    def plan_drains(
+        self, loads: Sequence[ShardLoad | None], is_resizing: bool = False
+    ) -> dict[int, int]:
+        """Return the number of local engines to drain, by shard.
+
+        The counts are never stable during a resize, so each host then drains its own part of each
+        surplus, rounded at random.
         """
         is_stable = loads == self._last_loads
         self._stable_check_count = self._stable_check_count + 1 if is_stable else 0
-        self._last_loads = loads
-        if loads is None or self._stable_check_count < STABLE_CHECK_COUNT:
-            return {}
-        if any(load.engine_count < load.local_count for load in loads):
+        previous_loads, self._last_loads = self._last_loads, loads
+        known = [load for load in loads if load and load.engine_count >= load.local_count]
+        if len(known) < len(loads) or not known:
             return {}  # An owner has not attached this host, so its count is incomplete.
-        surpluses = {
-            shard: surplus for shard, surplus in enumerate(compute_surpluses(loads)) if surplus
-        }
-        local_count = sum(loads[shard].local_count for shard in surpluses)
-        cell_count = sum(loads[shard].engine_count for shard in surpluses)
-        if self._rng.random() * cell_count >= CELL_MOVE_PROBABILITY * local_count:
+        surpluses = {shard: count for shard, count in enumerate(compute_surpluses(known)) if count}
+        epochs = [load.epoch for load in known]
+        if is_resizing and epochs == [load and load.epoch for load in previous_loads]:
+            return {
+                shard: int(
+                    count * known[shard].local_count / known[shard].engine_count
+                    + self._rng.random()
+                )
+                for shard, count in surpluses.items()
+            }
+        if self._stable_check_count < STABLE_CHECK_COUNT or not self._draw(
+            [known[shard] for shard in surpluses], CELL_MOVE_PROBABILITY
+        ):
             return {}
-        return {
-            shard: min(surplus, loads[shard].local_count) for shard, surplus in surpluses.items()
-        }
+        return {shard: min(count, known[shard].local_count) for shard, count in surpluses.items()}
+
+    def _draw(self, loads: Collection[ShardLoad], expected_host_count: float) -> bool:
+        """Return whether this host acts, so that `expected_host_count` hosts of the cell do."""
+        local_count = sum(load.local_count for load in loads)
+        cell_count = sum(load.engine_count for load in loads)
+        return self._rng.random() * cell_count < expected_host_count * local_count

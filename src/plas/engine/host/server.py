@@ -23,6 +23,7 @@ from plas.engine.interface import Engine
 from plas.protocol.calls import AnyReply, GetPrompt, Prompt
 from plas.protocol.engines import CommandFrame, Dispatch, Hello, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.protocol.slots import SlotMapCache
 from plas.runtime.config import ClusterConfig
 from plas.runtime.directory import Directory
 
@@ -42,13 +43,20 @@ class EngineHost:
         self.is_draining = False
         self.clock = ModelClock(config.time_scale)
         self._alarm = Alarm(self.clock, self._advance_groups, FLUSH_INTERVAL_S)
+        self._cell = cell
+        self._slot_maps = SlotMapCache(config.build_initial_map())
         self._directory = Directory(
-            config, cell, self._handle_message, self._handle_owner_change, is_engine_host=True
+            config,
+            cell,
+            "engine_host",
+            self._slot_maps,
+            self._handle_message,
+            self._handle_owner_change,
         )
-        self._groups = [
-            EngineGroup(shard, name, incarnation, config.time_scale, partial(self._send, shard))
-            for shard in range(config.shard_count)
-        ]
+        self._groups: dict[int, EngineGroup] = {}
+        self._create_group = partial(
+            EngineGroup, host=name, incarnation=incarnation, time_scale=config.time_scale
+        )
         self._group_by_engine: dict[int, EngineGroup] = {}
         self._ledger = Ledger(ledger_directory, name, incarnation) if ledger_directory else None
         self._rebalancer = Rebalancer(random.Random())
@@ -61,6 +69,7 @@ class EngineHost:
             (HEARTBEAT_INTERVAL_S, self._send_heartbeats),
             (STREAM_INTERVAL_S, self._report_streams),
             (CHECK_INTERVAL_S, self._rebalance_engines),
+            (HEARTBEAT_INTERVAL_S, self._reassign_drained_engines),
             (LEDGER_INTERVAL_S, self._write_ledger),
         ]
         tasks = [asyncio.create_task(self._repeat_job(*job)) for job in jobs]
@@ -80,20 +89,22 @@ class EngineHost:
     async def drain(self, timeout_s: float) -> None:
         """Take no more calls, and return once the owners have settled all attempts."""
         self.is_draining = True
-        for group in self._groups:
+        for group in self._groups.values():
             for index in group.engines.keys() - group.draining:
                 group.drain_engine(index)
         self._schedule_flush()
         try:
             async with asyncio.timeout(timeout_s):
-                while any(g.dispatches or (g.engines and g.is_attached) for g in self._groups):
+                while any(
+                    g.dispatches or (g.engines and g.is_attached) for g in self._groups.values()
+                ):
                     await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
         except TimeoutError:
-            attempt_count = sum(len(group.dispatches) for group in self._groups)
+            attempt_count = sum(len(group.dispatches) for group in self._groups.values())
             logger.warning("the drain timed out; %d attempts will be retried", attempt_count)
 
     def add_engine(self, engine: Engine, shard: int) -> None:
-        group = self._group_by_engine[engine.spec.engine] = self._groups[shard]
+        group = self._group_by_engine[engine.spec.engine] = self._get_group(shard)
         if self._ledger is not None:
             self._ledger.engine_names[engine.spec.engine] = engine.spec.name
         group.add_engine(engine, self.clock.get_time())
@@ -121,7 +132,7 @@ class EngineHost:
         """Ask until an owner answers. An owner that does not know the attempt aborts it."""
         shard = self._group_by_engine[dispatch.engine].shard
         while True:
-            if (connection := self._directory.owners[shard].connection) is not None:
+            if (connection := self._directory.get_owner(shard).connection) is not None:
                 request_id, future = next(self._request_ids), asyncio.Future[AnyReply | None]()
                 self._pending_replies[request_id] = shard, future
                 connection.send(
@@ -145,7 +156,7 @@ class EngineHost:
 
     def _handle_message(self, message: AnyReply | CommandFrame) -> None:
         if isinstance(message, CommandFrame):
-            self._groups[message.shard].handle_frame(message, self.clock.get_time())
+            self._get_group(message.shard).handle_frame(message, self.clock.get_time())
             self._schedule_flush()
         elif message.request_id in self._pending_replies:
             _, future = self._pending_replies[message.request_id]
@@ -156,77 +167,87 @@ class EngineHost:
         for request_shard, future in self._pending_replies.values():
             if request_shard == shard and not future.done():
                 future.set_result(None)
-        if self._groups:  # Connections also close after `run` has ended.
-            is_connected = self._directory.owners[shard].connection is not None
-            self._groups[shard].handle_owner_change(is_connected, self.clock.get_time())
+        is_connected = self._directory.get_owner(shard).connection is not None
+        self._get_group(shard).handle_owner_change(is_connected, self.clock.get_time())
 
     def _send(self, shard: int, message: Hello | ReportFrame) -> None:
         if self._ledger is not None and isinstance(message, ReportFrame):
             self._ledger.record_reports(self._groups[shard], message.reports, message.sent_at)
-        if (connection := self._directory.owners[shard].connection) is not None:
+        if (connection := self._directory.get_owner(shard).connection) is not None:
             connection.send(message)
 
     def _schedule_flush(self) -> None:
         self._alarm.bring_forward(self.clock.get_time())
 
     def _advance_groups(self, now: float) -> None:
-        for group in self._groups:
+        for group in self._groups.values():
             group.advance(now)
             group.flush(now)
         if self._groups:
-            self._alarm.bring_forward(min(group.next_event_at for group in self._groups))
+            self._alarm.bring_forward(min(group.next_event_at for group in self._groups.values()))
 
     def _send_heartbeats(self, now: float) -> None:
-        for group in self._groups:
+        for group in self._groups.values():
             group.tick(now)
 
     def _report_streams(self, now: float) -> None:
-        for group in self._groups:
+        for group in self._groups.values():
             group.report_streams(now)
 
     def _write_ledger(self, now: float) -> None:
         if self._ledger is not None:
-            for group in self._groups:
+            for group in self._groups.values():
                 self._ledger.record_unreported_work(group, now)
 
-    def _rebalance_engines(self, _now: float) -> None:
+    def _get_group(self, shard: int) -> EngineGroup:
+        if shard not in self._groups:
+            self._groups[shard] = self._create_group(shard, send=partial(self._send, shard))
+        return self._groups[shard]
+
+    def _rebalance_engines(self, now: float) -> None:
         if self.is_draining:
             return
-        self._reassign_drained_engines()
-        for shard, engine_count in self._rebalancer.plan_drains(self._get_shard_loads()).items():
+        loads, slot_map = self._get_shard_loads(), self._slot_maps.current
+        if loads and self._directory.has_current_map():
+            for shard in self._groups.keys() - range(len(loads)):
+                self._groups[shard].release_engines(now)
+        drains = self._rebalancer.plan_drains(loads, is_resizing=slot_map.resize is not None)
+        if (donor := self._rebalancer.choose_donor(loads)) is not None:
+            drains = {donor: 1}
+        for shard, engine_count in drains.items():
             group = self._groups[shard]
             attempt_counts = Counter(dispatch.engine for dispatch in group.dispatches.values())
             indexes = sorted(group.engines.keys() - group.draining, key=attempt_counts.__getitem__)
             for index in indexes[:engine_count]:
                 logger.info("draining %s from shard %d", group.engines[index].spec.name, shard)
                 group.drain_engine(index)
+                if donor is not None:
+                    group.abort_attempts(index, now)
 
-    def _reassign_drained_engines(self) -> None:
-        engine_counts = {
-            group.shard: self._directory.owners[group.shard].engine_count
-            for group in self._groups
-            if group.is_attached
-        }
-        if not engine_counts:
+    def _reassign_drained_engines(self, _now: float) -> None:
+        engines = [engine for group in self._groups.values() for engine in group.drained]
+        if self.is_draining or not engines:
             return
-        engines = [engine for group in self._groups for engine in group.drained]
-        for group in self._groups:
+        loads = {shard: load for shard, load in enumerate(self._get_shard_loads()) if load}
+        if not loads:
+            return
+        for group in self._groups.values():
             group.drained.clear()
-        for engine, shard in zip(
-            engines, choose_destinations(engine_counts, len(engines)), strict=True
-        ):
+        for engine, shard in zip(engines, choose_destinations(loads, len(engines)), strict=True):
             logger.info("adding %s to shard %d", engine.spec.name, shard)
             self.add_engine(engine, shard)
 
-    def _get_shard_loads(self) -> list[ShardLoad] | None:
-        if not all(group.is_attached for group in self._groups):
-            return None
-        return [
-            ShardLoad(
-                owner.epoch,
-                owner.engine_count,
-                owner.draining_count,
-                len(group.engines) - len(group.draining),
+    def _get_shard_loads(self) -> list[ShardLoad | None]:
+        slot_counts = self._slot_maps.current.assignment.count_slots()
+        loads: list[ShardLoad | None] = []
+        for shard, owner in enumerate(self._directory.owners):
+            group = self._get_group(shard)
+            load = ShardLoad(
+                epoch=owner.epoch,
+                engine_count=owner.engine_count,
+                draining_count=owner.draining_count,
+                local_count=len(group.engines) - len(group.draining),
+                slot_count=slot_counts[self._cell, shard],
             )
-            for owner, group in zip(self._directory.owners, self._groups, strict=True)
-        ]
+            loads.append(load if group.is_attached else None)
+        return loads

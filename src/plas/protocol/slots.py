@@ -1,0 +1,151 @@
+"""The versioned map from hash slots to shards.
+
+Each shard that a fleet is created with stands for `SLOTS_PER_INITIAL_SHARD` consecutive slots, so
+version 0 of the map agrees with `locate_program` and needs no storage.
+"""
+
+from bisect import bisect_right
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from itertools import accumulate, pairwise
+
+import msgspec
+
+from plas.protocol.base import Message
+from plas.protocol.routing import hash_program
+
+SLOTS_PER_INITIAL_SHARD = 1 << 16
+
+ShardAddress = tuple[int, int]
+"""The index of a cell, and of a shard in that cell."""
+SlotRange = tuple[int, int, ShardAddress]
+"""The first slot, the slot after the last one, and their shard."""
+
+
+class Assignment(msgspec.Struct, array_like=True, frozen=True):
+    """`shards[i]` has the slots from `boundaries[i]` to before `boundaries[i + 1]`."""
+
+    boundaries: list[int]
+    shards: list[ShardAddress]
+
+    def get_shard(self, slot: int) -> ShardAddress:
+        return self.shards[bisect_right(self.boundaries, slot) - 1]
+
+    def iterate_ranges(self) -> Iterator[SlotRange]:
+        return zip(self.boundaries, self.boundaries[1:], self.shards, strict=False)
+
+    def count_slots(self) -> Counter[ShardAddress]:
+        counts: Counter[ShardAddress] = Counter()
+        for start, end, shard in self.iterate_ranges():
+            counts[shard] += end - start
+        return counts
+
+
+class CellEntry(msgspec.Struct, array_like=True, frozen=True):
+    """A cell's addresses let a node reach it even if the node's configuration predates it."""
+
+    shard_count: int
+    schedulers: list[str] = []
+    gateways: list[str] = []
+
+
+class Resize(msgspec.Struct, array_like=True, frozen=True):
+    """A change of the assignment that is in progress. It moves each slot at most once."""
+
+    resize_id: int
+    """The version of the map that began it."""
+    source: Assignment
+    target: Assignment
+    target_cells: dict[int, CellEntry]
+    progress: float = 0.0
+    """The share of the moving slots that `SlotMap.assignment` gives to their target."""
+
+
+class SlotMap(Message):
+    version: int
+    initial_cell_count: int
+    initial_shard_count: int
+    cells: dict[int, CellEntry]
+    """During a resize, this includes both the added and the removed cells and shards."""
+    assignment: Assignment
+    resize: Resize | None = None
+
+    def compute_slot(self, tenant: str, program_id: str) -> int:
+        key_hash, shard_count = hash_program(tenant, program_id), self.initial_shard_count
+        quotient, cell = divmod(key_hash >> 32, self.initial_cell_count)
+        initial_shard = cell * shard_count + (key_hash & 0xFFFFFFFF) % shard_count
+        return initial_shard * SLOTS_PER_INITIAL_SHARD + quotient % SLOTS_PER_INITIAL_SHARD
+
+    def locate_program(self, tenant: str, program_id: str) -> ShardAddress:
+        return self.assignment.get_shard(self.compute_slot(tenant, program_id))
+
+    def get_shard_count(self, cell: int) -> int:
+        return self.cells[cell].shard_count if cell in self.cells else 0
+
+
+class SlotMapCache:
+    """The latest map that one process knows."""
+
+    def __init__(self, initial: SlotMap, on_change: Callable[[], None] = lambda: None) -> None:
+        self.current = initial
+        self._on_change = on_change
+
+    def update(self, slot_map: SlotMap) -> None:
+        if slot_map.version > self.current.version:
+            self.current = slot_map
+            self._on_change()
+
+
+def list_shards(cells: Mapping[int, CellEntry]) -> list[ShardAddress]:
+    return [(cell, shard) for cell in sorted(cells) for shard in range(cells[cell].shard_count)]
+
+
+def build_initial_map(cells: list[CellEntry]) -> SlotMap:
+    """Return version 0 of the map of a fleet whose `cells` have equal shard counts."""
+    entries = dict(enumerate(cells))
+    shards = list_shards(entries)
+    boundaries = [index * SLOTS_PER_INITIAL_SHARD for index in range(len(shards) + 1)]
+    return SlotMap(0, len(cells), cells[0].shard_count, entries, Assignment(boundaries, shards))
+
+
+def plan_assignment(current: Assignment, weights: Mapping[ShardAddress, float]) -> Assignment:
+    """Give each shard slots in proportion to its weight, and move as few slots as possible."""
+    slots_per_weight = current.boundaries[-1] / sum(weights.values())
+    ends = [round(total * slots_per_weight) for total in accumulate(weights.values(), initial=0.0)]
+    quotas = {
+        shard: end - start for shard, (start, end) in zip(weights, pairwise(ends), strict=True)
+    }
+    ranges: list[SlotRange] = []
+
+    def assign_slots(start: int, end: int, shard: ShardAddress) -> int:
+        slot_count = min(end - start, quotas.get(shard, 0))
+        if slot_count:
+            quotas[shard] -= slot_count
+            ranges.append((start, start + slot_count, shard))
+        return start + slot_count
+
+    free_ranges = [(assign_slots(*item), item[1]) for item in current.iterate_ranges()]
+    for start, end in free_ranges:
+        while start < end:
+            start = assign_slots(start, end, next(shard for shard in quotas if quotas[shard]))
+    return _merge_ranges(sorted(ranges))
+
+
+def interpolate_assignment(source: Assignment, target: Assignment, progress: float) -> Assignment:
+    """Return `source` with the share `progress` of each moving range given to its target."""
+    ranges: list[SlotRange] = []
+    for start, end in pairwise(sorted({*source.boundaries, *target.boundaries})):
+        middle = start + round((end - start) * progress)
+        ranges += [(start, middle, target.get_shard(start)), (middle, end, source.get_shard(start))]
+    return _merge_ranges(ranges)
+
+
+def _merge_ranges(ranges: Iterable[SlotRange]) -> Assignment:
+    assignment = Assignment([0], [])
+    for start, end, shard in ranges:
+        if assignment.shards[-1:] == [shard]:
+            assignment.boundaries[-1] = end
+        elif start < end:
+            assignment.boundaries.append(end)
+            assignment.shards.append(shard)
+    return assignment
