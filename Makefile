@@ -45,6 +45,6 @@ lock:
 	$(PIP_INSTALL) --editable ".[postgres,dev]"
 	touch $@ .venv/.installed
 
-.tools/.installed: scripts/install-tools.sh | .venv/pyvenv.cfg
+.tools/.installed: scripts/install-tools.sh scripts/install-vllm.sh | .venv/pyvenv.cfg
 	scripts/install-tools.sh .tools
 	touch $@
