@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 
+from plas.bench.live.chat import PLAS_ID_HEADERS, STOCK_ID_HEADERS
 from plas.bench.live.replay import ReplayResult, choose_id_suffix, run_replay
 from plas.bench.live.replay_worker import ReplayJob
 from plas.bench.live.target import Target, probe_target
@@ -62,6 +63,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "repeat it to spread the workers over gateways and to fail over",
     )
     add_api_arguments(parser)
+    parser.add_argument(
+        "--no-finish",
+        action="store_true",
+        help="send only what a stock client sends: no program is finished, and a chat completion "
+        "has X-Session-Id but no program ID or call ID",
+    )
+    parser.add_argument(
+        "--no-session-id",
+        action="store_true",
+        help="with --api chat --no-finish, omit X-Session-Id too, as the OpenAI SDK does",
+    )
     parser.add_argument("--model", default=defaults.model, help="model name for --api chat")
     parser.add_argument("--api-key", metavar="KEY", help="default: $PLAS_API_KEY")
     parser.add_argument(
@@ -112,6 +124,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_report_arguments(parser)
 
 
+def _select_id_headers(arguments: argparse.Namespace) -> tuple[str, ...]:
+    if arguments.api != "chat" or not arguments.no_finish:
+        if arguments.no_session_id:
+            raise ConfigError("--no-session-id requires --api chat and --no-finish")
+        return PLAS_ID_HEADERS
+    return () if arguments.no_session_id else STOCK_ID_HEADERS
+
+
 def _resolve_time_scale(requested_scale: float | None, target: Target) -> float:
     if target.cluster is None:
         return requested_scale or 1.0
@@ -138,12 +158,16 @@ def _print_summary(result: ReplayResult) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
+    if arguments.history and arguments.no_finish:
+        raise ConfigError("--history records call IDs and final totals, which --no-finish omits")
     target = msgspec.structs.replace(
         build_target(arguments),
         urls=arguments.url,
         model=arguments.model,
         api_key=arguments.api_key or os.environ.get("PLAS_API_KEY"),
         retry_timeout_s=arguments.retry_timeout_s,
+        finishes_programs=not arguments.no_finish,
+        id_headers=_select_id_headers(arguments),
     )
     summary = scan_workload(arguments.file)
     scoring = build_scoring_window(arguments, summary.metadata.scoring)

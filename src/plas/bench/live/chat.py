@@ -2,6 +2,7 @@
 
 import time
 from collections import Counter
+from collections.abc import Sequence
 
 import aiohttp
 import msgspec
@@ -13,6 +14,11 @@ from plas.bench.live.session import Answer, Message, Session, WrongAnswerError
 from plas.bench.workload import WorkloadCall, WorkloadProgram
 from plas.client import AsyncClient
 from plas.client.models import Output, Timing, Usage
+
+CALL_ID_HEADER = "X-Call-Id"
+STOCK_ID_HEADERS = ("X-Session-Id",)
+"""Coding agents name their session, but neither a program nor a call."""
+PLAS_ID_HEADERS = (*STOCK_ID_HEADERS, "X-Program-Id", CALL_ID_HEADER)
 
 
 class _Choice(msgspec.Struct):
@@ -65,7 +71,11 @@ def _build_answer(text: str, usage: _ChatUsage | None, timing: Timing | None) ->
 
 
 class ChatSession(Session):
-    """Sends the whole conversation with every call. `client` is None for another router."""
+    """Sends the whole conversation with every call.
+
+    `client` finishes the program, unless it is None. Each of `id_headers` carries the ID of the
+    program, except `X-Call-Id`, which carries that of the call.
+    """
 
     def __init__(
         self,
@@ -76,11 +86,13 @@ class ChatSession(Session):
         transport: ChatTransport,
         model: str,
         is_streaming: bool,
+        id_headers: Sequence[str] = PLAS_ID_HEADERS,
     ) -> None:
         super().__init__(program, program_id, history)
         self._client = client
         self._transport = transport
         self._is_streaming = is_streaming
+        self._id_headers = id_headers
         self._options: dict[str, object] = {"model": model, "ignore_eos": True}
         if is_streaming:
             self._options |= {"stream": True, "stream_options": {"include_usage": True}}
@@ -93,12 +105,9 @@ class ChatSession(Session):
             msgspec.Raw(_encode_json(message)) for message in messages
         ]
         request = self._options | {"max_tokens": call.output_tokens, "messages": conversation}
-        headers = {
-            "X-Tenant-Id": self.program.tenant,
-            "X-Program-Id": self.program_id,
-            "X-Session-Id": self.program_id,
-            "X-Call-Id": call.call_id,
-        }
+        headers = {"X-Tenant-Id": self.program.tenant}
+        for name in self._id_headers:
+            headers[name] = call.call_id if name == CALL_ID_HEADER else self.program_id
 
         async def read_response(response: aiohttp.ClientResponse) -> Answer:
             if self._is_streaming:

@@ -87,7 +87,8 @@ class ReplayWorker:
         self._live_program_count += 1
         try:
             finish_s = await self._run_calls(session, outcome)
-            await session.finish()
+            if self._job.target.finishes_programs:
+                await session.finish()
             outcome.finish_s = finish_s
         except* ProgramRejectedError:
             pass  # The program leaves, and `refusal_count` says why.

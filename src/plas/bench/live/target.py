@@ -8,7 +8,7 @@ import aiohttp
 import msgspec
 
 from plas.bench.history import HistoryWriter
-from plas.bench.live.chat import ChatSession
+from plas.bench.live.chat import PLAS_ID_HEADERS, ChatSession
 from plas.bench.live.chat_transport import ChatTransport
 from plas.bench.live.native import NativeSession
 from plas.bench.live.session import Session
@@ -32,6 +32,9 @@ class Target(msgspec.Struct, frozen=True):
     retry_timeout_s: float = 120.0
     cluster: ClusterInfo | None = None
     """None if the endpoint is not a plas gateway."""
+    finishes_programs: bool = True
+    id_headers: tuple[str, ...] = PLAS_ID_HEADERS
+    """The headers that identify a chat completion."""
 
 
 async def _fetch_cluster(target: Target) -> ClusterInfo | None:
@@ -97,6 +100,7 @@ class Driver:
             self._transport,
             target.model,
             target.is_streaming,
+            target.id_headers,
         )
 
     async def close(self) -> None:
