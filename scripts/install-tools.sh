@@ -49,3 +49,5 @@ fi
 python3 -m venv "$tools/agents"
 "$tools/agents/bin/pip" install --quiet "mini-swe-agent==3.1.0" "litellm==1.116.0"
 npm install --silent --global --prefix "$tools/agents" "@openai/codex@0.182.0"
+
+"$(dirname "$0")/install-vllm.sh" "$tools/vllm"

@@ -7,10 +7,11 @@ import pytest
 
 from plas.bench.peers.conversations import generate_conversations
 from plas.bench.peers.cpu import Measurement, format_measurements, measure_cpu
-from plas.bench.peers.deployment import Fleet, deploy_peer
+from plas.bench.peers.deployment import deploy_peer
+from plas.bench.peers.engines import Fleet
 from plas.bench.peers.routers import RouterSettings, build_router_command
 from plas.bench.workload import validate_calls, write_workload
-from plas.protocol.cost_model import STEP_OVERHEAD_S, compute_prefill_us
+from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.runtime.config import ConfigError
 
 MISSING_ROUTER = RouterSettings("sglang-router", "/nonexistent/python")
@@ -41,7 +42,8 @@ def test_vllm_router_gets_the_cost_model_in_wall_time():
         + model["linear_seconds_per_1k_tokens"] * 40
         + model["quadratic_seconds_per_1k_tokens_squared"] * 40**2
     )
-    assert predicted_s * 4 == pytest.approx(STEP_OVERHEAD_S + compute_prefill_us(0, 40_000) / 1e6)
+    prefill_s = DEFAULT_COST_MODEL.compute_prefill_us(0, 40_000) / 1e6
+    assert predicted_s * 4 == pytest.approx(DEFAULT_COST_MODEL.step_overhead_s + prefill_s)
     assert scheduling["metrics_interval_seconds"] == 0.25
 
 

@@ -17,7 +17,8 @@ import msgspec
 from plas.bench.files import write_json_output
 from plas.bench.peers.conversations import MIN_PROMPT_TOKENS, generate_conversations
 from plas.bench.peers.cpu import VARIANTS, format_measurements, measure_cpu
-from plas.bench.peers.deployment import Fleet, deploy_peer
+from plas.bench.peers.deployment import deploy_peer
+from plas.bench.peers.engines import Fleet, deploy_engines
 from plas.bench.peers.routers import ROUTER_NAMES, RouterSettings
 from plas.bench.workload import write_workload
 from plas.cli.options import (
@@ -44,7 +45,7 @@ def parse_load(text: str) -> tuple[int, float]:
     return int(prompt_tokens), parse_positive_float(calls_per_s)
 
 
-def _add_deployment_arguments(parser: argparse.ArgumentParser, fleet: Fleet) -> None:
+def _add_router_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("--router", choices=ROUTER_NAMES, default=ROUTER_NAMES[0], help="default: %(default)s")
     add("--python", default=sys.executable, help="interpreter that has the router installed")
@@ -56,6 +57,16 @@ def _add_deployment_arguments(parser: argparse.ArgumentParser, fleet: Fleet) -> 
         metavar="JSON",
         help="overrides of vllm-router's program scheduling configuration",
     )
+
+
+def _add_fleet_arguments(parser: argparse.ArgumentParser, fleet: Fleet) -> None:
+    add = parser.add_argument
+    add(
+        "--vllm",
+        metavar="PROGRAM",
+        help="run this `vllm` executable with a sleeping worker, in place of standalone engines",
+    )
+    add("--vllm-arguments", type=shlex.split, default=[], metavar="TEXT", help="further options")
     add_preset_argument(parser, fleet.engine_preset)
     for option, parse, default in (
         ("--engines", parse_positive_int, fleet.engine_count),
@@ -69,12 +80,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     actions = parser.add_subparsers(dest="action", required=True, metavar="ACTION")
     description = "run a router for `plas replay --api chat`; prints `ready URL` once it serves"
     serve = actions.add_parser("serve", help=description, description=description)
-    _add_deployment_arguments(serve, Fleet(16, "small-cache", 1.0, 1))
-    serve.add_argument("--log-dir", type=Path, metavar="DIR", help="default: a temporary one")
+    _add_router_arguments(serve)
+    description = "run only the engines, for `plas up --server-url`; prints `ready URL...`"
+    engines = actions.add_parser("engines", help=description, description=description)
+    for action in (serve, engines):
+        _add_fleet_arguments(action, Fleet(8))
+        action.add_argument("--log-dir", type=Path, metavar="DIR", help="default: a temporary one")
 
     description = "measure the CPU time per call of a router and of plas, alternately"
     cpu = actions.add_parser("cpu", help=description, description=description)
-    _add_deployment_arguments(cpu, Fleet(400, "large-cache", 10.0, 2))
+    _add_router_arguments(cpu)
+    _add_fleet_arguments(cpu, Fleet(400, "large-cache", 10.0, 2))
     cpu.add_argument(
         "--load",
         type=parse_load,
@@ -102,25 +118,38 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    router = RouterSettings(
-        arguments.router, arguments.python, arguments.router_arguments, arguments.program_scheduling
-    )
     fleet = Fleet(
-        arguments.engines, arguments.engine_preset, arguments.time_scale, arguments.engine_hosts
+        engine_count=arguments.engines,
+        engine_preset=arguments.engine_preset,
+        time_scale=arguments.time_scale,
+        engine_host_count=arguments.engine_hosts,
+        vllm_program=arguments.vllm,
+        vllm_arguments=arguments.vllm_arguments,
     )
-    with tempfile.TemporaryDirectory(prefix="plas-peers-") as directory:
-        if arguments.action == "serve":
-            _serve(router, fleet, arguments.log_dir or Path(directory))
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with tempfile.TemporaryDirectory(prefix="plas-peers-") as directory_name:
+        directory = Path(directory_name)
+        if arguments.action == "cpu":
+            _compare_cpu(_build_router(arguments), fleet, arguments, directory)
+        elif arguments.action == "engines":
+            with deploy_engines(fleet, arguments.log_dir or directory) as engines:
+                _wait_for_signal(engines.urls)
         else:
-            _compare_cpu(router, fleet, arguments, Path(directory))
+            router = _build_router(arguments)
+            with deploy_peer(router, fleet, arguments.log_dir or directory) as deployment:
+                _wait_for_signal([deployment.url])
     return 0
 
 
-def _serve(router: RouterSettings, fleet: Fleet, log_directory: Path) -> None:
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    with deploy_peer(router, fleet, log_directory) as deployment:
-        print(f"ready {deployment.url}", flush=True)
-        signal.pause()
+def _build_router(arguments: argparse.Namespace) -> RouterSettings:
+    return RouterSettings(
+        arguments.router, arguments.python, arguments.router_arguments, arguments.program_scheduling
+    )
+
+
+def _wait_for_signal(urls: list[str]) -> None:
+    print("ready", *urls, flush=True)
+    signal.pause()
 
 
 def _compare_cpu(

@@ -13,7 +13,8 @@ from plas.bench.live.replay import run_replay
 from plas.bench.live.replay_worker import ReplayJob
 from plas.bench.live.resources import measure_roles
 from plas.bench.live.target import Target, probe_target
-from plas.bench.peers.deployment import Deployment, Fleet, deploy_peer
+from plas.bench.peers.deployment import Deployment, deploy_peer
+from plas.bench.peers.engines import Fleet
 from plas.bench.peers.routers import RouterSettings
 from plas.bench.report_text import format_table
 from plas.bench.workload import scan_workload

@@ -5,10 +5,10 @@ from typing import Any
 
 import msgspec
 
-from plas.protocol import cost_model
+from plas.deploy.topology import LOOPBACK
+from plas.protocol.cost_model import DEFAULT_COST_MODEL, PS_PER_S
 
 ROUTER_NAMES = ("sglang-router", "vllm-router")
-LOOPBACK = "127.0.0.1"
 
 # The share of the cache that vllm-router's tuning guide tells an operator to configure.
 CAPACITY_RATIO = 0.95
@@ -44,16 +44,16 @@ def build_program_scheduling(cache_tokens: int, time_scale: float) -> dict[str, 
     def scale_durations(durations: dict[str, float], unit_s: float) -> dict[str, float]:
         return {name: duration * unit_s / time_scale for name, duration in durations.items()}
 
-    step_overhead_ps = cost_model.STEP_OVERHEAD_S * cost_model.PS_PER_S
+    model = DEFAULT_COST_MODEL
     prefill_model_ps = {
-        "intercept_seconds": step_overhead_ps,
-        "linear_seconds_per_1k_tokens": cost_model.PREFILL_TOKEN_PS * 1e3,
-        "quadratic_seconds_per_1k_tokens_squared": cost_model.PREFILL_ATTENTION_PS * 1e6 / 2,
+        "intercept_seconds": model.step_overhead_s * PS_PER_S,
+        "linear_seconds_per_1k_tokens": model.prefill_token_ps * 1e3,
+        "quadratic_seconds_per_1k_tokens_squared": model.prefill_attention_ps * 1e6 / 2,
     }
     decode_model_ps = {
-        "fixed_step_seconds": step_overhead_ps,
-        "batch_step_seconds_per_request": cost_model.DECODE_SEQUENCE_PS,
-        "context_step_seconds_per_token": cost_model.DECODE_CONTEXT_PS,
+        "fixed_step_seconds": model.step_overhead_s * PS_PER_S,
+        "batch_step_seconds_per_request": model.decode_sequence_ps,
+        "context_step_seconds_per_token": model.decode_context_ps,
     }
     return {
         "program_scheduling_enable_key": "auto",
@@ -62,9 +62,9 @@ def build_program_scheduling(cache_tokens: int, time_scale: float) -> dict[str, 
         "token_capacity_per_dp_rank": int(cache_tokens * CAPACITY_RATIO),
         "max_active_programs_per_target": REQUEST_LIMIT,
         "queue_timeout_seconds": TIMEOUT_S,
-        "prefill_cost_model": scale_durations(prefill_model_ps, 1 / cost_model.PS_PER_S)
+        "prefill_cost_model": scale_durations(prefill_model_ps, 1 / PS_PER_S)
         | {"decode_throughput_alpha": 0.15},
-        "decode_throughput_model": scale_durations(decode_model_ps, 1 / cost_model.PS_PER_S),
+        "decode_throughput_model": scale_durations(decode_model_ps, 1 / PS_PER_S),
         **scale_durations(PROGRAM_SCHEDULING_TIMERS_S, 1.0),
     }
 

@@ -1,0 +1,69 @@
+"""The command line of a `vllm serve` on the simulated platform."""
+
+import json
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+import plas
+from plas.bench.simulated_vllm.settings import WorkerSettings
+from plas.bench.simulated_vllm.vocabulary import write_model
+from plas.protocol.cost_model import MAX_NUM_SEQS, MAX_STEP_TOKENS
+
+ENTRY_POINTS = f"""\
+[vllm.platform_plugins]
+plas_simulated = {__package__}.platform:get_class_name
+[vllm.general_plugins]
+plas_tokenizer = {__package__}.tokenizer:install_tokenizer
+"""
+# vLLM binds this endpoint to a free port of $VLLM_HOST_IP.
+KV_EVENTS_CONFIG = {"enable_kv_cache_events": True, "publisher": "zmq", "endpoint": "tcp://*:0"}
+
+
+def write_server_files(directory: Path) -> None:
+    """Fill the empty `directory` with the model, and with plas as an importable distribution.
+
+    The entry points are not in plas's own metadata, or a vLLM that has plas installed for the
+    scheduler plugin would select the simulated platform instead of its GPU.
+    """
+    write_model(directory / "model")
+    (directory / "plas").symlink_to(Path(plas.__file__).parent)
+    metadata_directory = directory / "plas_simulated_vllm-0.dist-info"
+    metadata_directory.mkdir()
+    (metadata_directory / "METADATA").write_text("Name: plas-simulated-vllm\nVersion: 0\n")
+    (metadata_directory / "entry_points.txt").write_text(ENTRY_POINTS)
+
+
+def build_server_command(
+    program: str,
+    directory: Path,
+    host: str,
+    port: int,
+    settings: WorkerSettings,
+    arguments: Sequence[str],
+) -> list[str]:
+    """`program` is the `vllm` executable, and `directory` is that of `write_server_files`."""
+    environment = {
+        "PYTHONPATH": directory,
+        "VLLM_CACHE_ROOT": directory,
+        "VLLM_CONFIG_ROOT": directory,
+        "VLLM_HOST_IP": host,
+        "VLLM_NO_USAGE_STATS": 1,
+        "HF_HUB_OFFLINE": 1,
+        "OMP_NUM_THREADS": 1,
+    }
+    return [
+        *("env", *(f"{name}={value}" for name, value in environment.items())),
+        *(program, "serve", str(directory / "model"), f"--host={host}", f"--port={port}"),
+        "--served-model-name=simulated",
+        f"--max-num-seqs={MAX_NUM_SEQS}",
+        f"--max-num-batched-tokens={MAX_STEP_TOKENS}",
+        "--enforce-eager",
+        "--disable-uvicorn-access-log",
+        "--scheduling-policy=priority",
+        "--enable-prompt-tokens-details",
+        *("--kv-events-config", json.dumps(KV_EVENTS_CONFIG)),
+        *("--additional-config", msgspec.json.encode(settings).decode()),
+        *arguments,
+    ]
