@@ -163,6 +163,8 @@ class Progress(Work):
     """Work that must be granted at once, such as an uncached prefill."""
     deltas: list[OutputDelta] | None = None
     """Follows `text`, for streaming attempts only. `Stream` and a snapshot repeat it from 0."""
+    output_tokens: int | None = None
+    """Tokens up to the end of `text`. None stands for the resumed tokens plus `decode_tokens`."""
 
 
 CONTEXT_OVERFLOW_PREFIX = "context_limit_exceeded: "
@@ -204,6 +206,8 @@ class Finished(Work):
     not reported work."""
     first_token_s: float | None = None
     """From the arrival at the engine to the first output token of this attempt."""
+    output_tokens: int | None = None
+    """Tokens of the whole output. None stands for the resumed tokens plus `decode_tokens`."""
 
 
 class EngineStatus(Report):
