@@ -3,6 +3,8 @@
 from xxhash import xxh3_64_intdigest
 
 ENGINES_PER_SHARD = 50
+SUCCESSOR_SEPARATOR = "~plas-"
+"""A program ID is hashed only up to this text, so a successor shares its predecessor's slot."""
 
 
 def choose_shard_count(engine_count: int) -> int:
@@ -21,7 +23,8 @@ def split_program_key(key: str) -> tuple[str, str]:
 
 
 def hash_program(tenant: str, program_id: str) -> int:
-    return xxh3_64_intdigest(build_program_key(tenant, program_id).encode())
+    first_id = program_id.partition(SUCCESSOR_SEPARATOR)[0]
+    return xxh3_64_intdigest(build_program_key(tenant, first_id).encode())
 
 
 def locate_program(
