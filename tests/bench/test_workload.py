@@ -2,6 +2,7 @@ import json
 import os
 import subprocess
 
+import msgspec
 import pytest
 
 from plas.bench.outcomes import compute_program_cost
@@ -150,6 +151,6 @@ def test_alone_time_is_the_critical_path_and_service_is_the_sum(tmp_path):
     [program] = read_text(tmp_path, build_line(calls=calls))
     root_service_s, root_s = compute_step_by_step(1500, 9000, 120)
     child_service_s, child_s = compute_step_by_step(10_620, 400, 120)
-    cost = compute_program_cost(program)
+    cost = compute_program_cost(msgspec.structs.replace(program, cold_prefix_tokens=0))
     assert cost.alone_s == pytest.approx(1 + root_s + 7 + 2 * child_s)
     assert cost.service_s == pytest.approx(root_service_s + 3 * child_service_s)

@@ -7,19 +7,24 @@ import msgspec
 
 from plas.bench.files import open_output_file
 from plas.bench.workload import WorkloadProgram
-from plas.protocol.cost_model import compute_overhead_s, compute_service_s
+from plas.protocol.cost_model import DEFAULT_COST_MODEL, CostModel
 
 
 class ProgramCost(msgspec.Struct, gc=False):
-    """A program's cost with the prefix and each parent's context cached."""
+    """A program's cost with each parent's context cached."""
 
     alone_s: float
-    """The critical path with each call alone on an engine, delays included."""
+    """The critical path with each call alone on an engine, delays included.
+
+    The prefix is cached too, except for the parts that no earlier program has used.
+    """
     service_s: float
-    """Summed over all calls."""
+    """The sum over all calls, with the whole prefix cached."""
 
 
-def compute_program_cost(program: WorkloadProgram) -> ProgramCost:
+def compute_program_cost(
+    program: WorkloadProgram, cost_model: CostModel = DEFAULT_COST_MODEL
+) -> ProgramCost:
     context_tokens: dict[str | None, int] = {None: sum(part.tokens for part in program.prefix)}
     finish_s: dict[str, float] = {}
     total_service_s = 0.0
@@ -27,14 +32,19 @@ def compute_program_cost(program: WorkloadProgram) -> ProgramCost:
         cached_tokens = context_tokens[call.parent]
         prompt_tokens = cached_tokens + call.new_tokens
         context_tokens[call.call_id] = prompt_tokens + call.output_tokens
-        service_s = compute_service_s(prompt_tokens, cached_tokens, call.output_tokens)
+        service_s = cost_model.compute_service_s(prompt_tokens, cached_tokens, call.output_tokens)
         total_service_s += service_s
+        if program.cold_prefix_tokens and not call.depends_on:
+            cached_tokens -= program.cold_prefix_tokens
+            service_s = cost_model.compute_service_s(
+                prompt_tokens, cached_tokens, call.output_tokens
+            )
         ready_s = 0.0
         for dependency_id in call.depends_on:
             if finish_s[dependency_id] > ready_s:
                 ready_s = finish_s[dependency_id]
-        alone_s = service_s + compute_overhead_s(prompt_tokens, cached_tokens, call.output_tokens)
-        finish_s[call.call_id] = ready_s + call.delay_s + alone_s
+        overhead_s = cost_model.compute_overhead_s(prompt_tokens, cached_tokens, call.output_tokens)
+        finish_s[call.call_id] = ready_s + call.delay_s + service_s + overhead_s
     return ProgramCost(max(finish_s.values()), total_service_s)
 
 
@@ -57,11 +67,16 @@ class ProgramOutcome(msgspec.Struct, gc=False):
     promoted_call_count: int = 0
     prefill_tokens: int = 0
     minimum_prefill_tokens: int = 0
+    cold_prefix_tokens: int = 0
+    call_latencies_s: list[float] | None = None
+    """The latency of each completed call. A simulation records it for the probe tenant."""
 
     def record_call(
         self, new_tokens: int, prefill_tokens: int, max_wait_s: float, was_promoted: bool
     ) -> None:
         """Add a completed call. `prefill_tokens` is its prefill work, recomputes included."""
+        if not self.completed_call_count:
+            new_tokens += self.cold_prefix_tokens
         self.completed_call_count += 1
         self.promoted_call_count += was_promoted
         self.minimum_prefill_tokens += new_tokens
@@ -70,9 +85,11 @@ class ProgramOutcome(msgspec.Struct, gc=False):
             self.max_wait_s = max_wait_s
 
 
-def create_outcome(program: WorkloadProgram) -> ProgramOutcome:
+def create_outcome(
+    program: WorkloadProgram, cost_model: CostModel = DEFAULT_COST_MODEL
+) -> ProgramOutcome:
     """Return the outcome of a program that has not started."""
-    cost = compute_program_cost(program)
+    cost = compute_program_cost(program, cost_model)
     return ProgramOutcome(
         program.program_id,
         program.tenant,
@@ -80,6 +97,7 @@ def create_outcome(program: WorkloadProgram) -> ProgramOutcome:
         cost.alone_s,
         cost.service_s,
         len(program.calls),
+        cold_prefix_tokens=program.cold_prefix_tokens,
     )
 
 

@@ -15,6 +15,7 @@ from plas.bench.workload import ScoringWindow
 
 SHORT_PROGRAM_MAX_CALLS = 20
 LONG_PROGRAM_MIN_CALLS = 100
+GOODPUT_MAX_SLOWDOWN = 3
 ARRIVAL_INTERVAL_S = 60
 LARGE_TENANT_MIN_SHARE = 0.01
 LARGE_TENANT_MIN_PROGRAMS = 100
@@ -46,6 +47,27 @@ class TenantScore(msgspec.Struct):
     short_slowdown: Percentiles
 
 
+class GroupScore(msgspec.Struct):
+    """The figures of the programs of one tenant, or of all other tenants."""
+
+    program_count: int
+    rejected_share: float
+    short_slowdown: Percentiles
+    slowdown: Percentiles
+    max_wait_s: float
+
+
+class ProbeScore(msgspec.Struct):
+    """Compares the workload's probe tenant with all other tenants."""
+
+    tenant: str
+    own: GroupScore
+    others: GroupScore
+    early_call_p90_s: float | None
+    late_call_p90_s: float | None
+    """The p90 latency of the tenant's calls after a program's first `SHORT_PROGRAM_MAX_CALLS`."""
+
+
 class Report(msgspec.Struct):
     """Counts the programs that arrive in `scoring`. JSON has null for an infinite value."""
 
@@ -68,7 +90,12 @@ class Report(msgspec.Struct):
     max_wait_s: float
     prefill_over_minimum: float
     intervals: list[ArrivalInterval]
-    max_program_wait_s: float | None = None
+    max_program_wait_s: float | None
+    goodput: float | None
+    """The share of offered short programs that finish within `GOODPUT_MAX_SLOWDOWN`."""
+    rejected_mean_completion_s: float | None
+    """The mean completion time of the programs that were rejected at least once."""
+    probe: ProbeScore | None
 
 
 def compute_percentiles(values: Sequence[float]) -> Percentiles:
@@ -120,18 +147,59 @@ def _compute_programs_per_hour(outcomes: Sequence[ProgramOutcome], scoring: Scor
     return 3600 * sum(map(scoring.contains, finish_times)) / (end_s - scoring.start_s)
 
 
-def build_report(outcomes: Sequence[ProgramOutcome], scoring: ScoringWindow) -> Report:
+def _select_short(outcomes: Sequence[ProgramOutcome]) -> list[ProgramOutcome]:
+    return [outcome for outcome in outcomes if outcome.call_count <= SHORT_PROGRAM_MAX_CALLS]
+
+
+def _compute_mean(values: Sequence[float]) -> float | None:
+    return float(np.mean(values)) if values else None
+
+
+def _compute_p90(values: Sequence[float]) -> float | None:
+    return float(np.quantile(values, 0.9, method="inverted_cdf")) if values else None
+
+
+def _score_group(outcomes: Sequence[ProgramOutcome]) -> GroupScore:
+    return GroupScore(
+        program_count=len(outcomes),
+        rejected_share=_compute_mean([outcome.refusal_count > 0 for outcome in outcomes]) or 0.0,
+        short_slowdown=_compute_slowdown(_select_short(outcomes)),
+        slowdown=_compute_slowdown(outcomes),
+        max_wait_s=max((outcome.max_wait_s for outcome in outcomes), default=0.0),
+    )
+
+
+def _score_probe(outcomes: Sequence[ProgramOutcome], tenant: str) -> ProbeScore:
+    own = [outcome for outcome in outcomes if outcome.tenant == tenant]
+    early_latencies_s: list[float] = []
+    late_latencies_s: list[float] = []
+    for outcome in own:
+        if latencies_s := outcome.call_latencies_s:
+            early_latencies_s += latencies_s[:SHORT_PROGRAM_MAX_CALLS]
+            late_latencies_s += latencies_s[SHORT_PROGRAM_MAX_CALLS:]
+    return ProbeScore(
+        tenant=tenant,
+        own=_score_group(own),
+        others=_score_group([outcome for outcome in outcomes if outcome.tenant != tenant]),
+        early_call_p90_s=_compute_p90(early_latencies_s),
+        late_call_p90_s=_compute_p90(late_latencies_s),
+    )
+
+
+def build_report(
+    outcomes: Sequence[ProgramOutcome], scoring: ScoringWindow, probe_tenant: str | None = None
+) -> Report:
     """If no program arrives in `scoring`, as in the first lines of a file, score all of them."""
     scored = [outcome for outcome in outcomes if scoring.contains(outcome.arrival_s)]
     if not scored:
         scored, scoring = list(outcomes), ScoringWindow(stop_s=scoring.stop_s)
-    short = [outcome for outcome in scored if outcome.call_count <= SHORT_PROGRAM_MAX_CALLS]
+    short = _select_short(scored)
     long = [outcome for outcome in scored if outcome.call_count >= LONG_PROGRAM_MIN_CALLS]
     interval_slowdowns = _compute_slowdown_by_key(
         short, lambda outcome: outcome.arrival_s // ARRIVAL_INTERVAL_S * ARRIVAL_INTERVAL_S
     )
     intervals = [ArrivalInterval(*item) for item in sorted(interval_slowdowns.items())]
-    short_slowdown = _compute_slowdown(short)
+    total = _score_group(scored)
     call_count = sum(outcome.completed_call_count for outcome in scored)
     minimum_prefill_tokens = sum(outcome.minimum_prefill_tokens for outcome in scored)
     return Report(
@@ -139,22 +207,29 @@ def build_report(outcomes: Sequence[ProgramOutcome], scoring: ScoringWindow) -> 
         program_count=len(scored),
         unfinished_count=sum(outcome.finish_s is None for outcome in scored),
         completed_call_count=call_count,
-        short_p99_slowdown=short_slowdown.p99,
-        short_slowdown=short_slowdown,
+        short_p99_slowdown=total.short_slowdown.p99,
+        short_slowdown=total.short_slowdown,
         short_added_s=compute_percentiles([_get_completion_s(o) - o.alone_s for o in short]),
-        slowdown=_compute_slowdown(scored),
+        slowdown=total.slowdown,
         worst_interval=max(intervals, key=lambda item: item.short_slowdown.p99 or 0, default=None),
         worst_large_tenant=_find_worst_large_tenant(short),
         work_deciles=_compute_work_deciles(scored),
-        mean_completion_s=float(np.mean([_get_completion_s(o) for o in scored] or [math.inf])),
+        mean_completion_s=_compute_mean([_get_completion_s(o) for o in scored]) or math.inf,
         long_completion_s=compute_percentiles([_get_completion_s(outcome) for outcome in long]),
         programs_per_hour=_compute_programs_per_hour(outcomes, scoring),
-        refused_share=sum(outcome.refusal_count > 0 for outcome in scored) / max(len(scored), 1),
+        refused_share=total.rejected_share,
         promoted_call_share=sum(o.promoted_call_count for o in scored) / max(call_count, 1),
-        max_wait_s=max((outcome.max_wait_s for outcome in scored), default=0.0),
+        max_wait_s=total.max_wait_s,
         prefill_over_minimum=sum(o.prefill_tokens for o in scored) / max(minimum_prefill_tokens, 1),
         intervals=intervals,
         max_program_wait_s=max(filter(None, (o.max_program_wait_s for o in scored)), default=None),
+        goodput=_compute_mean(
+            [_get_completion_s(o) <= GOODPUT_MAX_SLOWDOWN * o.alone_s for o in short]
+        ),
+        rejected_mean_completion_s=_compute_mean(
+            [_get_completion_s(outcome) for outcome in scored if outcome.refusal_count]
+        ),
+        probe=None if probe_tenant is None else _score_probe(scored, probe_tenant),
     )
 
 

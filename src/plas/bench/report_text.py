@@ -4,9 +4,11 @@ from collections.abc import Sequence
 
 from plas.bench.report import (
     ARRIVAL_INTERVAL_S,
+    GOODPUT_MAX_SLOWDOWN,
     LONG_PROGRAM_MIN_CALLS,
     SHORT_PROGRAM_MAX_CALLS,
     Percentiles,
+    ProbeScore,
     Report,
 )
 
@@ -27,6 +29,20 @@ def _format_percentiles(values: Percentiles) -> str:
     return " / ".join(map(format_number, (values.p50, values.p99, values.p999)))
 
 
+def _format_probe(probe: ProbeScore) -> list[tuple[str, str]]:
+    rows = []
+    for label, score in ((f"Tenant {probe.tenant}", probe.own), ("Other tenants", probe.others)):
+        figures = (
+            f"{score.program_count:,} programs, {score.rejected_share:.1%} rejected, p99 slowdown "
+            f"{format_number(score.slowdown.p99)} (short {format_number(score.short_slowdown.p99)})"
+            f", longest wait {format_number(score.max_wait_s)} s"
+        )
+        rows.append((label, figures))
+    label = f"Call p90 of {probe.tenant}, first {SHORT_PROGRAM_MAX_CALLS} calls / later, s"
+    latencies = map(format_number, (probe.early_call_p90_s, probe.late_call_p90_s))
+    return [*rows, (label, " / ".join(latencies))]
+
+
 def format_report(report: Report) -> str:
     scoring = report.scoring
     end = "the end" if scoring.end_s is None else f"{scoring.end_s:,.0f} s"
@@ -43,6 +59,10 @@ def format_report(report: Report) -> str:
         ),
         ("  slowdown p50 / p99 / p99.9", _format_percentiles(report.short_slowdown)),
         ("  added seconds p50 / p99 / p99.9", _format_percentiles(report.short_added_s)),
+        (
+            f"  goodput (share within a slowdown of {GOODPUT_MAX_SLOWDOWN})",
+            "-" if report.goodput is None else f"{report.goodput:.3f}",
+        ),
     ]
     if interval := report.worst_interval:
         label = f"  p99 in the worst {ARRIVAL_INTERVAL_S} s of arrivals"
@@ -53,6 +73,7 @@ def format_report(report: Report) -> str:
         rows.append(("  p99 of the worst large tenant", f"{p99} ({tenant.tenant})"))
     deciles = [decile.slowdown for decile in report.work_deciles]
     rows += [
+        ("All programs' slowdown p50 / p99 / p99.9", _format_percentiles(report.slowdown)),
         ("Slowdown p50 by work decile", " ".join(format_number(item.p50) for item in deciles)),
         ("Slowdown p99 by work decile", " ".join(format_number(item.p99) for item in deciles)),
         ("Mean completion time, s", format_number(report.mean_completion_s)),
@@ -61,10 +82,13 @@ def format_report(report: Report) -> str:
             format_number(report.long_completion_s.p99),
         ),
         ("Programs per hour", format_number(report.programs_per_hour)),
-        ("Programs refused at least once", f"{report.refused_share:.2%}"),
+        ("Programs rejected at least once", f"{report.refused_share:.2%}"),
+        ("  their mean completion time, s", format_number(report.rejected_mean_completion_s)),
         ("Calls promoted", f"{report.promoted_call_share:.2%}"),
         ("Longest wait of a runnable call, s", format_number(report.max_wait_s)),
         ("Longest wait of a runnable program, s", format_number(report.max_program_wait_s)),
         ("Prefill tokens over the minimum", f"{report.prefill_over_minimum:.2f}x"),
     ]
+    if report.probe:
+        rows += _format_probe(report.probe)
     return format_table(rows)

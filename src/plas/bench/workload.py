@@ -7,6 +7,7 @@ from typing import Annotated
 import msgspec
 
 from plas.bench.files import open_output_file, read_json_lines
+from plas.protocol.cost_model import DEFAULT_COST_MODEL, CostModel
 from plas.protocol.settings import PositiveFloat, PositiveInt
 from plas.runtime.config import ConfigError
 
@@ -38,6 +39,14 @@ class WorkloadMetadata(msgspec.Struct, frozen=True, omit_defaults=True):
     engine_count: PositiveInt | None = None
     engine_speeds: tuple[PositiveFloat, ...] = ()
     scoring: ScoringWindow = ScoringWindow()
+    cost_model: CostModel = DEFAULT_COST_MODEL
+    cache_tokens: PositiveInt | None = None
+    max_num_seqs: PositiveInt | None = None
+    """The last three fields describe the engines from which the workload was recorded."""
+    probe_tenant: str | None = None
+    """The tenant that the report compares with all other tenants."""
+    calls_per_program_id: PositiveInt | None = None
+    """In a simulation, each program of `probe_tenant` takes a new ID after this many calls."""
 
 
 class PrefixPart(msgspec.Struct, frozen=True, gc=False):
@@ -66,16 +75,40 @@ class WorkloadProgram(msgspec.Struct, gc=False, omit_defaults=True):
     """In topological order."""
     metadata: WorkloadMetadata | None = None
     """Optional, and read from the first program of a file only."""
+    cold_prefix_tokens: int = 0
+    """The tokens of the prefix parts that no earlier program has used. Files do not store it."""
 
 
-class _ProgramKey(msgspec.Struct, gc=False):
+class PrefixHistory:
+    """The prefix parts that the programs of a workload have used so far."""
+
+    def __init__(self) -> None:
+        self._tokens_by_id: dict[str, int] = {}
+
+    def add_prefix(self, prefix: tuple[PrefixPart, ...]) -> int:
+        """Record the next program's `prefix`, and return the tokens of its new parts."""
+        cold_tokens = 0
+        for part in prefix:
+            earlier_tokens = self._tokens_by_id.get(part.id)
+            if earlier_tokens is None:
+                self._tokens_by_id[part.id] = part.tokens
+                cold_tokens += part.tokens
+            elif earlier_tokens != part.tokens:
+                raise ConfigError(
+                    f"prefix {part.id!r} has {part.tokens} tokens here and {earlier_tokens} earlier"
+                )
+        return cold_tokens
+
+
+class _ProgramHeader(msgspec.Struct, gc=False):
     program_id: str
     tenant: str
+    prefix: tuple[PrefixPart, ...]
 
 
-_key_decoder = msgspec.json.Decoder(_ProgramKey)
 # Not strict, because other tools write a token count as 400.0 or "400".
 _decoder = msgspec.json.Decoder(WorkloadProgram, strict=False)
+_header_decoder = msgspec.json.Decoder(_ProgramHeader, strict=False)
 
 
 def _is_ancestor(call_id: str, call: WorkloadCall, earlier_calls: dict[str, WorkloadCall]) -> bool:
@@ -117,7 +150,6 @@ class _FileValidator:
     def __init__(self) -> None:
         self._last_arrival_s = 0.0
         self._program_ids: set[tuple[str, str]] = set()
-        self._prefix_tokens: dict[str, int] = {}
 
     def validate_program(self, program: WorkloadProgram) -> None:
         if program.arrival_s < self._last_arrival_s:
@@ -135,12 +167,6 @@ class _FileValidator:
         if key in self._program_ids:
             raise ConfigError(f"program_id {key[1]!r} is repeated for tenant {key[0]!r}")
         self._program_ids.add(key)
-        for part in program.prefix:
-            earlier_tokens = self._prefix_tokens.setdefault(part.id, part.tokens)
-            if earlier_tokens != part.tokens:
-                raise ConfigError(
-                    f"prefix {part.id!r} has {part.tokens} tokens here and {earlier_tokens} earlier"
-                )
         validate_calls(program)
 
 
@@ -151,15 +177,17 @@ def read_workload(
 
     A program for which `is_selected(tenant, program_id)` is false is skipped without validation.
     """
-    validator = _FileValidator()
+    validator, prefix_history = _FileValidator(), PrefixHistory()
 
     def decode_program(line: bytes) -> WorkloadProgram | None:
         if is_selected is not None:
-            key = _key_decoder.decode(line)
-            if not is_selected(key.tenant, key.program_id):
+            header = _header_decoder.decode(line)
+            if not is_selected(header.tenant, header.program_id):
+                prefix_history.add_prefix(header.prefix)
                 return None
         program = _decoder.decode(line)
         validator.validate_program(program)
+        program.cold_prefix_tokens = prefix_history.add_prefix(program.prefix)
         return program
 
     is_empty = True
@@ -203,8 +231,9 @@ def write_workload(
     encoder = msgspec.json.Encoder()
     with open_output_file(path) as file:
         for program in programs:
+            program = msgspec.structs.replace(program, cold_prefix_tokens=0)
             if summary.program_count == 0 and metadata is not None:
-                program = msgspec.structs.replace(program, metadata=metadata)
+                program.metadata = metadata
             file.write(encoder.encode(program) + b"\n")
             summary.add_program(program)
         if summary.program_count == 0:

@@ -59,9 +59,10 @@ def publish_report(
     outcomes: Sequence[ProgramOutcome],
     scoring: ScoringWindow,
     details: dict[str, Any],
+    probe_tenant: str | None = None,
 ) -> None:
     """Print the report and write the requested files. `details` are further fields of the JSON."""
-    report = build_report(outcomes, scoring)
+    report = build_report(outcomes, scoring, probe_tenant)
     print(format_report(report))
     if arguments.report:
         write_report(arguments.report, report, details)

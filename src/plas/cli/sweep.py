@@ -13,13 +13,12 @@ from plas.bench.comparison.runs import read_comparison
 from plas.bench.comparison.table import format_comparison
 from plas.bench.scenarios.catalog import SCENARIOS
 from plas.bench.scenarios.generator import REFERENCE_LOAD, GeneratedWorkload
-from plas.bench.simulator.settings import SimulationSettings, WorkloadSource
+from plas.bench.simulator.settings import WorkloadSource, build_default_settings
 from plas.bench.simulator.sweep import SweepJob, run_sweep
 from plas.bench.workload import WorkloadMetadata, scan_workload
 from plas.cli import options
 from plas.deploy.topology import count_usable_cores
 from plas.protocol.cost_model import ENGINE_PRESETS
-from plas.protocol.routing import choose_shard_count
 from plas.protocol.settings import PolicySettings
 from plas.runtime.config import ConfigError
 
@@ -108,13 +107,10 @@ def _build_jobs(arguments: argparse.Namespace) -> Iterator[SweepJob]:
         _iterate_sources(arguments), arguments.engine_presets, policies
     ):
         engine_count = arguments.engines or metadata.engine_count or options.DEFAULT_ENGINE_COUNT
-        settings = SimulationSettings(
-            engine_count=engine_count,
+        settings = msgspec.structs.replace(
+            build_default_settings(metadata, engine_count),
             engine_preset=preset,
-            engine_speeds=metadata.engine_speeds,
-            shard_count=choose_shard_count(engine_count),
             policy=policy,
-            scoring=metadata.scoring,
             drops_refused=arguments.drop_refused,
             stops_when_scored=True,
         )

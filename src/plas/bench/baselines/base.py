@@ -7,7 +7,6 @@ from operator import attrgetter
 import msgspec
 
 from plas.policy.interface import Dispatcher
-from plas.protocol.cost_model import compute_prefill_us
 from plas.protocol.engines import EngineStatus, Finished
 from plas.protocol.settings import Limits, PolicySettings
 from plas.scheduler.state import EngineHandle, OpenCall, Program
@@ -97,5 +96,7 @@ class BaselinePolicy(ABC):
     ) -> None:
         self._loads[engine].call_count += 1
         cached_tokens = call.parent_tokens if call.program.last_engine == engine.spec.name else 0
-        prefill_us = compute_prefill_us(cached_tokens, call.prompt_tokens - cached_tokens)
+        prefill_us = engine.spec.cost_model.compute_prefill_us(
+            cached_tokens, call.prompt_tokens - cached_tokens
+        )
         self._dispatcher.start_attempt(call, engine, now, prefill_us, hints)

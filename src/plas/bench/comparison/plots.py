@@ -96,7 +96,7 @@ _RUN_PLOTS: list[tuple[Callable[[Run], Series], str, str, bool]] = [
     (_get_decile_series, "Decile of work", "p99 slowdown", True),
     (_get_timeline_series("useful_service_s", True), "Time, s", "Useful service, s per s", False),
     (_get_timeline_series("live_program_count", False), "Time, s", "Live programs", False),
-    (_get_timeline_series("refusal_count", True), "Time, s", "Refusals per s", False),
+    (_get_timeline_series("refusal_count", True), "Time, s", "Rejections per s", False),
 ]
 
 

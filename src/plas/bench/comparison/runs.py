@@ -21,6 +21,7 @@ class Run(msgspec.Struct):
 
     unfinished_count: int
     short_slowdown: Percentiles
+    slowdown: Percentiles
     mean_completion_s: float | None
     long_completion_s: Percentiles
     refused_share: float
@@ -32,6 +33,7 @@ class Run(msgspec.Struct):
     settings: SimulationSettings | None = None
     sample_interval_s: float = SAMPLE_INTERVAL_S
     timeline: list[Sample] = []
+    goodput: float | None = None
 
 
 class Setup(NamedTuple):

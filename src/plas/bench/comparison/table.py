@@ -8,10 +8,12 @@ from plas.bench.report_text import format_number, format_table
 
 _COLUMNS: dict[str, Callable[[Run], float | None]] = {
     "Short p99 slowdown": lambda run: get_p99(run.short_slowdown),
+    "All p99": lambda run: get_p99(run.slowdown),
+    "Goodput": lambda run: run.goodput,
     "Mean completion, s": lambda run: run.mean_completion_s or math.inf,
     "Long p99, s": lambda run: get_p99(run.long_completion_s),
     "Longest wait, s": lambda run: run.max_wait_s,
-    "Refused, %": lambda run: 100 * run.refused_share,
+    "Rejected, %": lambda run: 100 * run.refused_share,
     "Prefill / minimum": lambda run: run.prefill_over_minimum,
 }
 

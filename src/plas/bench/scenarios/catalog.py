@@ -2,6 +2,7 @@
 
 import msgspec
 
+from plas.bench.scenarios import probes
 from plas.bench.scenarios.programs import LogNormal, Mixture, Population, ProgramDistribution
 
 RateProfile = tuple[tuple[float, float], ...]
@@ -31,6 +32,11 @@ class Scenario(msgspec.Struct, frozen=True):
     drain_s: float = 4800.0
     """How long the run continues after the last arrival."""
     engine_speeds: tuple[float, ...] = ()
+    generate_probes: probes.ProbeGenerator | None = None
+    """Adds scripted programs, whose work does not count in the load."""
+    probe_tenant: str | None = None
+    calls_per_program_id: int | None = None
+    """The last two fields are as in `WorkloadMetadata`."""
 
 
 _FLASH_CROWD = Stream(
@@ -41,6 +47,17 @@ _FLASH_CROWD = Stream(
 )
 _HOUR_LONG_PROGRAMS = ProgramDistribution(
     call_count=LogNormal(270, 0.1, 200, 300), delay_s=LogNormal(8, 1.0, 0.02, 900)
+)
+_LONG_PROGRAM_TENANT = Scenario(
+    "one tenant offers half of all work, in programs of about 150 calls",
+    (
+        Stream(load_share=0.5),
+        Stream(
+            ProgramDistribution(LogNormal(150, 0.3, 100, 300), tenants=Population("long", 1)),
+            load_share=0.5,
+        ),
+    ),
+    probe_tenant="long-0",
 )
 
 SCENARIOS: dict[str, Scenario] = {
@@ -88,6 +105,7 @@ SCENARIOS: dict[str, Scenario] = {
             Stream(load_share=0.5),
             Stream(ProgramDistribution(tenants=Population("greedy", 1)), load_share=0.5),
         ),
+        probe_tenant="greedy-0",
     ),
     "mixed-speed": Scenario(
         "swing on engines that alternate between 0.6 and 1.4 times the standard speed",
@@ -98,5 +116,31 @@ SCENARIOS: dict[str, Scenario] = {
         (Stream(rate=((0, 1), (1 / 2, 1), (1 / 2, 2), (2 / 3, 2), (2 / 3, 0.5), (1, 0.5))),),
         period_s=3600.0,
         period_count=1,
+    ),
+    "chat-probe": Scenario(
+        "swing beside 30-turn chats with 100 output tokens per turn and 15 s pauses",
+        generate_probes=probes.generate_chats,
+        probe_tenant=probes.PROBE_TENANT,
+    ),
+    "flooding-tenant": Scenario(
+        "a steady rate, and 20 programs of one tenant that repeat fan-outs of 4 x 60,000 tokens",
+        (Stream(rate=STEADY_RATE),),
+        period_count=1,
+        generate_probes=probes.generate_flood,
+        probe_tenant=probes.PROBE_TENANT,
+    ),
+    "long-program-tenant": _LONG_PROGRAM_TENANT,
+    "renaming-tenant": msgspec.structs.replace(
+        _LONG_PROGRAM_TENANT,
+        description="long-program-tenant with a new program ID every 20 calls (simulation only)",
+        calls_per_program_id=20,
+    ),
+    "mass-return": Scenario(
+        "a steady rate, and 300 idle programs of 60,000 tokens per engine that return together",
+        (Stream(rate=STEADY_RATE),),
+        period_s=2 * probes.MASS_RETURN_AT_S,
+        period_count=1,
+        generate_probes=probes.generate_mass_return,
+        probe_tenant=probes.PROBE_TENANT,
     ),
 }

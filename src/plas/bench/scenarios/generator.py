@@ -8,7 +8,7 @@ import numpy as np
 
 from plas.bench.scenarios.catalog import SCENARIOS, STEADY_RATE, Stream
 from plas.bench.scenarios.programs import ProgramSampler, estimate_mean_service_s
-from plas.bench.workload import ScoringWindow, WorkloadMetadata, WorkloadProgram
+from plas.bench.workload import PrefixHistory, ScoringWindow, WorkloadMetadata, WorkloadProgram
 from plas.runtime.config import ConfigError
 
 REFERENCE_LOAD = 0.55
@@ -36,6 +36,8 @@ class GeneratedWorkload:
         self.duration_s = duration_s or self._period_s * scenario.period_count
         self._drain_s = scenario.drain_s
         self._seed = seed
+        self._engine_count = engine_count
+        self._generate_probes = scenario.generate_probes
         self._streams = list(scenario.streams)
         if is_steady:
             self._streams = [_flatten_rate(stream) for stream in self._streams]
@@ -49,7 +51,14 @@ class GeneratedWorkload:
                 f"the limit of {MAX_PROGRAM_COUNT:,} programs per file"
             )
         self.metadata = WorkloadMetadata(
-            scenario_name, seed, load, engine_count, scenario.engine_speeds, self._build_scoring()
+            scenario_name,
+            seed,
+            load,
+            engine_count,
+            scenario.engine_speeds,
+            self._build_scoring(),
+            probe_tenant=scenario.probe_tenant,
+            calls_per_program_id=scenario.calls_per_program_id,
         )
 
     def _build_scoring(self) -> ScoringWindow:
@@ -62,10 +71,14 @@ class GeneratedWorkload:
         )
 
     def generate_programs(self) -> Iterator[WorkloadProgram]:
-        streams = map(self._generate_stream, range(len(self._streams)))
+        streams = list(map(self._generate_stream, range(len(self._streams))))
+        if self._generate_probes is not None:
+            streams.append(self._generate_probes(self._engine_count, self.duration_s))
+        prefix_history = PrefixHistory()
         merged = heapq.merge(*streams, key=lambda program: program.arrival_s)
         for index, program in enumerate(merged):
             program.program_id = f"p{index}"
+            program.cold_prefix_tokens = prefix_history.add_prefix(program.prefix)
             yield program
 
     def _generate_stream(self, index: int) -> Iterator[WorkloadProgram]:

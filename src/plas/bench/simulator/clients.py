@@ -9,11 +9,11 @@ from xxhash import xxh3_64_intdigest
 
 from plas.bench.outcomes import ProgramOutcome, create_outcome
 from plas.bench.simulator.program_waits import ProgramWaits
+from plas.bench.simulator.renaming import ProgramRenamer
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.timeline import Sample
 from plas.bench.workload import WorkloadCall, WorkloadProgram
 from plas.protocol.calls import CallState, Error, FinishProgram, ProgramRequest, Submit, Wait
-from plas.protocol.cost_model import compute_service_s
 from plas.protocol.engines import Sampling
 from plas.protocol.segments import pack_segment
 from plas.runtime.config import ConfigError
@@ -21,6 +21,8 @@ from plas.runtime.config import ConfigError
 CLIENT_PEER = 0
 MIN_RETRY_AFTER_S = 0.001
 MAX_RETRY_AFTER_S = 60.0
+MIN_OUTPUT_LIMIT_TOKENS = 4096
+"""Policies can read `max_tokens`, so a call sets at least this to hide its output length."""
 
 
 class _ProgramRun(msgspec.Struct, gc=False):
@@ -31,6 +33,7 @@ class _ProgramRun(msgspec.Struct, gc=False):
     blocker_counts: dict[str, int]
     """Missing results of each call that has several dependencies."""
     has_left: bool = False
+    renamer: ProgramRenamer | None = None
 
 
 class SimulatedClients:
@@ -55,7 +58,8 @@ class SimulatedClients:
         self._awaited_count = 0
         self._request_count = 0
         self._timers: list[tuple[float, int, _ProgramRun, WorkloadCall]] = []
-        self._submitted: dict[int, tuple[_ProgramRun, WorkloadCall]] = {}
+        self._submitted: dict[int, tuple[_ProgramRun, WorkloadCall, str, float]] = {}
+        """The program, call, submitted program ID and submission time of each open request."""
         self._read_next_program()
 
     def is_done(self) -> bool:
@@ -79,7 +83,7 @@ class SimulatedClients:
 
     def handle_result(self, reply: CallState, now: float) -> bool:
         """Return whether a request was sent."""
-        run, call = self._submitted.pop(reply.request_id)
+        run, call, program_id, submitted_at = self._submitted.pop(reply.request_id)
         result, outcome, sample = reply.call, run.outcome, self.sample
         if result.status != "completed":
             raise _build_call_error(run, call, result.error)
@@ -87,9 +91,13 @@ class SimulatedClients:
         outcome.record_call(
             call.new_tokens, result.prefill_tokens, timing.max_wait_s, timing.was_promoted
         )
-        self.program_waits.remove_call(outcome, call.call_id, now)
+        self.program_waits.remove_call((outcome.tenant, program_id), call.call_id, now)
+        if outcome.call_latencies_s is not None:
+            outcome.call_latencies_s.append(now - submitted_at)
+        if run.renamer is not None:
+            run.renamer.record_output(call, result.text)
         sample.completed_call_count += 1
-        sample.useful_service_s += compute_service_s(
+        sample.useful_service_s += self._settings.cost_model.compute_service_s(
             prompt_tokens, prompt_tokens - call.new_tokens, call.output_tokens
         )
         for dependent in run.dependents.get(call.call_id, ()):
@@ -102,32 +110,32 @@ class SimulatedClients:
             return False
         outcome.finish_s = now
         self._awaited_count -= self._is_awaited(outcome.arrival_s)
-        request = FinishProgram(0, 0, outcome.tenant, outcome.program_id)
-        self._send_request(CLIENT_PEER, request, now)
-        return True
+        if self._settings.sends_finish:
+            self._send_request(CLIENT_PEER, FinishProgram(0, 0, outcome.tenant, program_id), now)
+        return self._settings.sends_finish
 
     def handle_error(self, error: Error, now: float) -> None:
-        run, call = self._submitted.pop(error.request_id)
-        if error.code != "program_rejected":
+        run, call, program_id, _ = self._submitted.pop(error.request_id)
+        if error.code != "program_rejected" and not error.retry_after_s:
             raise _build_call_error(run, call, error.message)
-        self.program_waits.remove_call(run.outcome, call.call_id, now)
+        self.program_waits.remove_call((run.outcome.tenant, program_id), call.call_id, now)
         run.outcome.refusal_count += 1
         self.sample.refusal_count += 1
-        if self._settings.drops_refused:
+        if self._settings.drops_refused and error.code == "program_rejected":
+            self._awaited_count -= not run.has_left and self._is_awaited(run.outcome.arrival_s)
             run.has_left = True
-            self._awaited_count -= self._is_awaited(run.outcome.arrival_s)
         else:
             delay_s = min(max(error.retry_after_s, MIN_RETRY_AFTER_S), MAX_RETRY_AFTER_S)
             self._schedule_call(now + delay_s, run, call)
 
     def end_run(self, get_wait_s: Callable[[str, str, str], float]) -> None:
         """Count the waits of open calls, by tenant, program and call, and the unread programs."""
-        for run, call in self._submitted.values():
+        for run, call, program_id, _ in self._submitted.values():
             outcome = run.outcome
-            wait_s = get_wait_s(outcome.tenant, outcome.program_id, call.call_id)
+            wait_s = get_wait_s(outcome.tenant, program_id, call.call_id)
             outcome.max_wait_s = max(outcome.max_wait_s, wait_s)
         while self._next_program is not None and self._is_awaited(self._next_arrival_s):
-            self.outcomes.append(create_outcome(self._next_program))
+            self.outcomes.append(create_outcome(self._next_program, self._settings.cost_model))
             self._read_next_program()
 
     def _is_awaited(self, arrival_s: float) -> bool:
@@ -139,7 +147,7 @@ class SimulatedClients:
         self._next_arrival_s = math.inf if program is None else program.arrival_s
 
     def _start_program(self, program: WorkloadProgram) -> None:
-        outcome = create_outcome(program)
+        outcome = create_outcome(program, self._settings.cost_model)
         self.outcomes.append(outcome)
         self.sample.arrival_count += 1
         self.sample.offered_service_s += outcome.service_s
@@ -149,6 +157,10 @@ class SimulatedClients:
             for part in program.prefix
         )
         run = _ProgramRun(program, outcome, prefix_segments, {}, {})
+        if program.tenant == self._settings.probe_tenant:
+            outcome.call_latencies_s = []
+            if calls_per_program_id := self._settings.calls_per_program_id:
+                run.renamer = ProgramRenamer(program, calls_per_program_id)
         for call in program.calls:
             for dependency_id in call.depends_on:
                 run.dependents.setdefault(dependency_id, []).append(call)
@@ -170,8 +182,7 @@ class SimulatedClients:
         segments = pack_segment(request_id, call.new_tokens)
         if call.parent is None:
             segments = run.prefix_segments + segments
-        # Policies can read `max_tokens`, so it must not reveal the output length.
-        max_tokens = max(call.output_tokens, self._settings.limits.default_max_tokens)
+        max_tokens = max(call.output_tokens, MIN_OUTPUT_LIMIT_TOKENS)
         program = run.program
         request = Submit(
             request_id,
@@ -187,8 +198,10 @@ class SimulatedClients:
             call.parent,
             call.depends_on,
         )
-        self._submitted[request_id] = (run, call)
-        self.program_waits.add_call(run.outcome, now)
+        if run.renamer is not None:
+            run.renamer.rename_request(request)
+        self._submitted[request_id] = (run, call, request.program_id, now)
+        self.program_waits.add_call((program.tenant, request.program_id), run.outcome, now)
         self._send_request(CLIENT_PEER, request, now)
 
 

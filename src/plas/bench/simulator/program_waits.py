@@ -31,13 +31,11 @@ class ProgramWaits:
     def __init__(self) -> None:
         self._programs: dict[Owner, _RunnableProgram] = {}
 
-    def add_call(self, outcome: ProgramOutcome, now: float) -> None:
-        owner = (outcome.tenant, outcome.program_id)
+    def add_call(self, owner: Owner, outcome: ProgramOutcome, now: float) -> None:
         self._programs.setdefault(owner, _RunnableProgram(outcome, now)).call_count += 1
 
-    def remove_call(self, outcome: ProgramOutcome, call_id: str, now: float) -> None:
-        """The call has produced its last token, or was refused."""
-        owner = (outcome.tenant, outcome.program_id)
+    def remove_call(self, owner: Owner, call_id: str, now: float) -> None:
+        """The call has produced its last token, or was rejected."""
         program = self._programs[owner]
         program.sequences.pop(call_id, None)
         program.wait_started_at = now

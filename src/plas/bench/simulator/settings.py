@@ -6,8 +6,9 @@ from pathlib import Path
 import msgspec
 
 from plas.bench.scenarios.generator import GeneratedWorkload
-from plas.bench.workload import ScoringWindow, WorkloadProgram, read_workload
-from plas.protocol.routing import locate_program
+from plas.bench.workload import ScoringWindow, WorkloadMetadata, WorkloadProgram, read_workload
+from plas.protocol.cost_model import DEFAULT_COST_MODEL, CostModel
+from plas.protocol.routing import choose_shard_count, locate_program
 from plas.protocol.settings import Limits, PolicySettings
 
 
@@ -21,13 +22,34 @@ class SimulationSettings(msgspec.Struct, frozen=True, kw_only=True):
     limits: Limits = Limits()
     scoring: ScoringWindow = ScoringWindow()
     drops_refused: bool = False
-    """Whether a refused program leaves instead of retrying."""
+    """Whether a rejected program leaves instead of retrying."""
     stops_when_scored: bool = False
     """End once every scored program has finished. The report is the same, and takes less time.
 
     It is off for `plas simulate`, whose `--programs-out` lists the later programs too, and on for
     sweeps. See journal/simulator.md.
     """
+    cost_model: CostModel = DEFAULT_COST_MODEL
+    policy_cost_model: CostModel | None = None
+    """The cost model that the policy sees, if it differs from the engines' `cost_model`."""
+    sends_finish: bool = True
+    """Whether a client reports the end of its program, which stock clients do not."""
+    probe_tenant: str | None = None
+    calls_per_program_id: int | None = None
+    """The last two fields are as in `WorkloadMetadata`."""
+
+
+def build_default_settings(metadata: WorkloadMetadata, engine_count: int) -> SimulationSettings:
+    """Return the settings that a workload's `metadata` implies for `engine_count` engines."""
+    return SimulationSettings(
+        engine_count=engine_count,
+        engine_speeds=metadata.engine_speeds,
+        shard_count=choose_shard_count(engine_count),
+        scoring=metadata.scoring,
+        cost_model=metadata.cost_model,
+        probe_tenant=metadata.probe_tenant,
+        calls_per_program_id=metadata.calls_per_program_id,
+    )
 
 
 WorkloadSource = Path | GeneratedWorkload

@@ -52,8 +52,16 @@ class ShardSimulation:
             range(index, settings.engine_count, settings.shard_count)
         ):
             speed = speeds[position % len(speeds)]
-            spec = EngineSpec(engine, f"engine-{engine}", cache_tokens, speed)
-            simulated = SimulatedEngine(spec, settings.policy, random.Random(engine))
+            spec = EngineSpec(
+                engine,
+                f"engine-{engine}",
+                cache_tokens,
+                speed,
+                settings.policy_cost_model or settings.cost_model,
+            )
+            simulated = SimulatedEngine(
+                spec, settings.policy, random.Random(engine), settings.cost_model
+            )
             simulated.scheduler.on_wait_end = self._clients.program_waits.end_wait
             self.group.add_engine(simulated, 0)
 

@@ -29,7 +29,11 @@ def _run_job(job: SweepJob, output_directory: Path) -> Path:
     result = simulate_fleet(job.source, job.settings)
     path = output_directory / job.build_file_name()
     details = describe_simulation(job.settings, result) | {"workload": job.metadata}
-    write_report(path, build_report(result.outcomes, job.settings.scoring), details)
+    write_report(
+        path,
+        build_report(result.outcomes, job.settings.scoring, job.metadata.probe_tenant),
+        details,
+    )
     return path
 
 

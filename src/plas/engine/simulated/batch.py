@@ -4,12 +4,7 @@ import math
 from bisect import insort
 
 from plas.engine.simulated.sequence import Sequence
-from plas.protocol.cost_model import (
-    PS_PER_S,
-    STEP_OVERHEAD_S,
-    compute_decode_ps,
-    compute_prefill_ps,
-)
+from plas.protocol.cost_model import PS_PER_S, CostModel
 
 
 class Batch:
@@ -18,7 +13,8 @@ class Batch:
     A decoding sequence's totals follow from `step_index`, so a step costs nothing per sequence.
     """
 
-    def __init__(self, speed: float) -> None:
+    def __init__(self, cost_model: CostModel, speed: float) -> None:
+        self._cost_model = cost_model
         self.speed = speed
         self.step_index = 0
         self.decode_count = 0
@@ -52,21 +48,23 @@ class Batch:
         """Bring the totals of a decoding sequence up to `step_index`."""
         step_count = self.step_index - sequence.settled_step
         context_tokens = sequence.dispatch.prompt_tokens + sequence.output_tokens
-        sequence.service_ps += compute_decode_ps(context_tokens, step_count)
+        sequence.service_ps += self._cost_model.compute_decode_ps(context_tokens, step_count)
         sequence.output_tokens += step_count
         sequence.held_output_tokens += step_count
         sequence.settled_step = self.step_index
 
     def compute_duration_s(self, step_count: int) -> float:
         """Return the duration of the next `step_count` steps."""
-        work_ps = compute_decode_ps(self.context_tokens, step_count, self.decode_count)
+        work_ps = self._cost_model.compute_decode_ps(
+            self.context_tokens, step_count, self.decode_count
+        )
         for sequence, chunk_tokens in self.chunks:
             position = sequence.position
             new_tokens = sequence.dispatch.prompt_tokens + sequence.output_tokens - position
             if new_tokens > chunk_tokens * step_count:
                 new_tokens = chunk_tokens * step_count
-            work_ps += compute_prefill_ps(position, new_tokens)
-        return (step_count * STEP_OVERHEAD_S + work_ps / PS_PER_S) / self.speed
+            work_ps += self._cost_model.compute_prefill_ps(position, new_tokens)
+        return (step_count * self._cost_model.step_overhead_s + work_ps / PS_PER_S) / self.speed
 
     def find_current_step(
         self, elapsed_s: float, step_count: int, duration_s: float
@@ -98,6 +96,6 @@ class Batch:
             new_tokens = sequence.dispatch.prompt_tokens + sequence.output_tokens - position
             if new_tokens > chunk_tokens * step_count:
                 new_tokens = chunk_tokens * step_count
-            sequence.service_ps += compute_prefill_ps(position, new_tokens)
+            sequence.service_ps += self._cost_model.compute_prefill_ps(position, new_tokens)
             sequence.prefill_tokens += new_tokens
             sequence.position = position + new_tokens

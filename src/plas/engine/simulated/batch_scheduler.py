@@ -9,7 +9,6 @@ from plas.engine.simulated.batch import Batch
 from plas.engine.simulated.policies.fcfs import FcfsPolicy
 from plas.engine.simulated.prefix_cache import Node, Owner, PrefixCache
 from plas.engine.simulated.sequence import Sequence
-from plas.protocol.cost_model import compute_decode_ps, compute_prefill_ps, count_decode_steps
 from plas.protocol.engines import EngineSpec
 
 GROWTH_STEPS = 64
@@ -34,7 +33,7 @@ class BatchScheduler:
         self.capacity_tokens = spec.cache_tokens
         self.policy = policy
         self.cache = PrefixCache()
-        self.batch = Batch(spec.speed)
+        self.batch = Batch(spec.cost_model, spec.speed)
         self.waiting: list[Sequence] = []
         self.running: list[Sequence] = []
         self.prefilling: list[Sequence] = []
@@ -45,6 +44,7 @@ class BatchScheduler:
         self.evicted_owners: list[Owner] = []
         self.on_wait_end: Callable[[Sequence, float], None] | None = None
         """Observes each sequence that starts or resumes its output."""
+        self._cost_model = spec.cost_model
         self._grant_margin_ps = grant_margin_ps
         self._request_grant = request_grant
 
@@ -80,7 +80,7 @@ class BatchScheduler:
             self._start_waiting(now)
         free_tokens = self.capacity_tokens - self.cache.used_tokens - self.held_output_tokens
         if free_tokens < len(self.running):
-            free_tokens = self._make_room(now)
+            free_tokens = self._free_cache(now)
         step_count = 0
         if self.prefilling:
             candidates, budget_tokens, max_steps = self.policy.plan_prefill(
@@ -113,6 +113,8 @@ class BatchScheduler:
         sequence.output_tokens += 1
         sequence.held_output_tokens += 1
         self.held_output_tokens += 1
+        if sequence.first_token_s is None:
+            sequence.first_token_s = now - sequence.arrived_at
         self._end_wait(sequence, now)
 
     def continue_sequence(self, sequence: Sequence, now: float) -> None:
@@ -122,7 +124,7 @@ class BatchScheduler:
             return
         self._update_position(sequence)
         new_tokens = sequence.get_context_tokens() - sequence.position
-        prefill_ps = compute_prefill_ps(sequence.position, new_tokens)
+        prefill_ps = self._cost_model.compute_prefill_ps(sequence.position, new_tokens)
         spare_ps = sequence.ceiling_ps - sequence.service_ps - prefill_ps
         if spare_ps < self._grant_margin_ps:
             self._request_grant(sequence, prefill_ps, now)
@@ -130,23 +132,25 @@ class BatchScheduler:
             insort(self.prefilling, sequence, key=_get_rank)
 
     def _start_decoding(self, sequence: Sequence, now: float) -> None:
-        output_tokens = sequence.output_tokens
+        cost_model, output_tokens = self._cost_model, sequence.output_tokens
         context_tokens = sequence.dispatch.prompt_tokens + output_tokens
         step_count = sequence.hidden_output_tokens - output_tokens
         if sequence.review_output_tokens < sequence.hidden_output_tokens:
             step_count = max(int(sequence.review_output_tokens) - output_tokens, 1)
         spare_ps = sequence.ceiling_ps - sequence.service_ps
         review_ps = sequence.review_service_ps - sequence.service_ps
-        work_ps = compute_decode_ps(context_tokens, step_count)
+        work_ps = cost_model.compute_decode_ps(context_tokens, step_count)
         if work_ps > review_ps:
-            step_count = count_decode_steps(context_tokens, math.ceil(review_ps) - 1) + 1
+            step_count = cost_model.count_decode_steps(context_tokens, math.ceil(review_ps) - 1) + 1
         if work_ps > spare_ps - self._grant_margin_ps:
             granted_steps = 0
             if not sequence.is_grant_requested:
-                granted_steps = count_decode_steps(context_tokens, spare_ps - self._grant_margin_ps)
+                granted_steps = cost_model.count_decode_steps(
+                    context_tokens, spare_ps - self._grant_margin_ps
+                )
             if not granted_steps:
-                self._request_grant(sequence, compute_decode_ps(context_tokens, 1), now)
-                granted_steps = count_decode_steps(context_tokens, spare_ps)
+                self._request_grant(sequence, cost_model.compute_decode_ps(context_tokens, 1), now)
+                granted_steps = cost_model.count_decode_steps(context_tokens, spare_ps)
                 if not granted_steps:
                     return
             step_count = min(step_count, granted_steps)
@@ -159,7 +163,7 @@ class BatchScheduler:
         while waiting:
             sequence = waiting[0]
             has_slot = len(running) < self.policy.max_num_seqs
-            if has_slot and self._has_room(sequence):
+            if has_slot and self._has_capacity(sequence):
                 del waiting[0]
                 self._start_running(sequence, now)
             elif not running:
@@ -170,16 +174,16 @@ class BatchScheduler:
             elif not (has_slot and sequence.rank[0] < 0 and self._drop_last_output()):
                 return
 
-    def _has_room(self, sequence: Sequence) -> bool:
+    def _has_capacity(self, sequence: Sequence) -> bool:
         # A margin for growth, so that the next step does not preempt the sequence again.
         margin_tokens = GROWTH_STEPS * len(self.running) + 1
         if self.running:
             margin_tokens += self.policy.get_reserved_tokens(sequence, self.running[-1])
-        room_tokens = self.capacity_tokens - self.cache.pinned_tokens - self.held_output_tokens
+        free_tokens = self.capacity_tokens - self.cache.pinned_tokens - self.held_output_tokens
         needed_tokens = sequence.get_context_tokens() - sequence.held_output_tokens + margin_tokens
         return (
-            needed_tokens <= room_tokens
-            or needed_tokens - self.cache.match_prefix(sequence.dispatch.prompt)[1] <= room_tokens
+            needed_tokens <= free_tokens
+            or needed_tokens - self.cache.match_prefix(sequence.dispatch.prompt)[1] <= free_tokens
         )
 
     def _start_running(self, sequence: Sequence, now: float) -> None:
@@ -230,7 +234,7 @@ class BatchScheduler:
                 return True
         return False
 
-    def _make_room(self, now: float) -> int:
+    def _free_cache(self, now: float) -> int:
         """Free at least one token per running sequence, and return the free tokens."""
         cache, running = self.cache, self.running
         while self.capacity_tokens - cache.pinned_tokens - self.held_output_tokens < len(running):

@@ -8,11 +8,13 @@ import math
 import random
 from typing import Literal
 
+import msgspec
+
 from plas.engine.simulated.batch_scheduler import BatchScheduler
 from plas.engine.simulated.policies.registry import ENGINE_POLICIES
 from plas.engine.simulated.prefix_cache import EVICT_FIRST
 from plas.engine.simulated.sequence import Sequence, create_sequence
-from plas.protocol.cost_model import PS_PER_US
+from plas.protocol.cost_model import PS_PER_US, CostModel
 from plas.protocol.engines import (
     Abort,
     Dispatch,
@@ -35,7 +37,15 @@ GRANT_MARGIN_DIVISOR = 4
 
 
 class SimulatedEngine:
-    def __init__(self, spec: EngineSpec, settings: PolicySettings, rng: random.Random) -> None:
+    """Policies see `spec`. Steps follow `actual_cost_model` instead of the spec's, if it is set."""
+
+    def __init__(
+        self,
+        spec: EngineSpec,
+        settings: PolicySettings,
+        rng: random.Random,
+        actual_cost_model: CostModel | None = None,
+    ) -> None:
         self.spec = spec
         self.reports: list[EngineReport] = []
         self.next_event_at = math.inf
@@ -43,7 +53,10 @@ class SimulatedEngine:
         """By attempt ID, in order of arrival."""
         self.policy = ENGINE_POLICIES[settings.name](spec, settings)
         grant_margin_ps = settings.grant_us * PS_PER_US // GRANT_MARGIN_DIVISOR
-        self.scheduler = BatchScheduler(spec, self.policy, grant_margin_ps, self._request_grant)
+        actual_spec = msgspec.structs.replace(spec, cost_model=actual_cost_model or spec.cost_model)
+        self.scheduler = BatchScheduler(
+            actual_spec, self.policy, grant_margin_ps, self._request_grant
+        )
         self._batch = self.scheduler.batch
         self._rng = rng
         self._arrival_count = 0
@@ -141,10 +154,10 @@ class SimulatedEngine:
         self.sequences[dispatch.attempt_id] = sequence
         self._streaming_count += dispatch.is_streaming
         self.scheduler.add_sequence(sequence, now)
-        room_tokens = self.spec.cache_tokens - dispatch.prompt_tokens
-        if sequence.hidden_output_tokens > room_tokens:
-            sequence.hidden_output_tokens = room_tokens
-        if room_tokens <= 0:
+        free_tokens = self.spec.cache_tokens - dispatch.prompt_tokens
+        if sequence.hidden_output_tokens > free_tokens:
+            sequence.hidden_output_tokens = free_tokens
+        if free_tokens <= 0:
             cause = (
                 f"prompt_tokens={dispatch.prompt_tokens} leaves no room for output in "
                 f"cache_tokens={self.spec.cache_tokens}"

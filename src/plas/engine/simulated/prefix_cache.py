@@ -6,6 +6,7 @@ as it prefills. Unpinned leaves are evicted from their end, lowest `eviction_key
 
 import heapq
 import math
+from collections.abc import Callable
 
 from plas.protocol.segments import SEGMENT_BYTES, count_tokens
 
@@ -63,6 +64,8 @@ class PrefixCache:
         self.used_tokens = 0
         """Pinned tokens, computed or not, and computed tokens that are not pinned."""
         self.pinned_tokens = 0
+        self.on_evict: Callable[[bytes, int, int], None] | None = None
+        """Observes each eviction: a context, and the start and end of its evicted tokens."""
         self._heap: list[tuple[float, int, Node]] = []
         self._heap_limit = 64
         self._last_entry_id = 0
@@ -162,6 +165,9 @@ class PrefixCache:
                 heapq.heappop(heap)
                 continue
             freed_tokens = node.cached_end - node.start_tokens
+            if self.on_evict is not None:
+                first_token = node.cached_end - min(freed_tokens, token_count)
+                self.on_evict(node.prefix, first_token, node.cached_end)
             if freed_tokens > token_count:
                 node.cached_end -= token_count
                 self.used_tokens -= token_count

@@ -65,6 +65,7 @@ class Sequence(msgspec.Struct, gc=False, eq=False):
     cached_tokens: int = 0
     queue_s: float = 0.0
     max_wait_s: float = 0.0
+    first_token_s: float | None = None
     reported_length: int = 0
 
     def get_context_tokens(self) -> int:
@@ -107,6 +108,7 @@ class Sequence(msgspec.Struct, gc=False, eq=False):
             self.max_wait_s,
             self.was_promoted,
             tool_calls,
+            first_token_s=self.first_token_s,
         )
 
     def _get_totals(self) -> tuple[int, int, int, int, int]:
