@@ -21,6 +21,7 @@ from plas.store.interface import (
     ProgramStatus,
     ReadExpired,
     ReadProgram,
+    ReadProgramKeys,
     ReadPrompts,
     ReadResult,
     ReadResults,
@@ -28,10 +29,11 @@ from plas.store.interface import (
     ShardRow,
     Store,
     StoredProgram,
-    StoreRefusedError,
+    StorePermanentError,
     StoreUnavailableError,
 )
 from plas.store.postgres.client import PostgresStore
+from plas.store.rollback import RollbackDetector
 from plas.store.sqlite.client import SqliteClient
 from plas.store.sqlite.server import DATABASE_FILE_NAME, serve_sqlite
 from tests.store.memory_store import MemoryStore
@@ -40,7 +42,7 @@ from tests.store.writer import build_batch, open_and_acquire
 
 pytestmark = pytest.mark.anyio
 
-LIVE, DORMANT, DELETED = ProgramStatus
+LIVE, DORMANT, DELETED, IMPORTING = ProgramStatus
 
 
 @pytest.fixture(params=["sqlite", "postgres"])
@@ -147,7 +149,7 @@ async def test_heartbeats_remove_the_log_of_an_idle_shard(
 
 
 async def test_prompt_that_is_not_in_the_log_cannot_be_archived(store: Store) -> None:
-    with pytest.raises(StoreUnavailableError):
+    with pytest.raises(StorePermanentError):
         await store.commit([build_batch(1, archived_prompts=[("p", 1, 7, 0, 1)])])
 
 
@@ -226,7 +228,7 @@ async def test_heartbeats_count_and_removal_checks_the_incarnation(store: Store)
 
 
 async def test_another_layout_is_refused(store: Store) -> None:
-    with pytest.raises(StoreRefusedError, match="shard_count=2"):
+    with pytest.raises(StorePermanentError, match="shard_count=2"):
         await store.open(Layout(0, 1, 2))
 
 
@@ -283,3 +285,72 @@ async def test_random_operations_match_the_in_memory_database(store: Store, seed
                 for row in model.send_heartbeat(scheduler).shards[:3]:
                     await compare_archives(store, model, row)
                 await store.send_heartbeat(scheduler)
+
+
+async def test_two_shards_hold_the_same_key_independently(store: Store) -> None:
+    references = [("p", 1, 1, 0, 1)]
+    reads = [ReadProgram("p"), ReadPrompts([("p", 1, 0, 0, 1)])]  # Commit 0 is not in the log.
+    for shard, value in ((1, b"a"), (2, b"b")):
+        parts = {"programs": [("p", DORMANT, value)], "archived_prompts": references}
+        await store.commit([build_batch(1, shard, 0, prompts=value, **parts)])
+    await store.commit([build_batch(2, 1, 0, dropped_programs=["p"], dropped_prompts=["p"])])
+    kept = [ReadResult([StoredProgram("p", DORMANT, b"b")]), ReadResult(values=[b"b"])]
+    batches = [build_batch(2, shard, 0, reads=reads) for shard in (1, 2)]
+    async with asyncio.timeout(WAIT_TIMEOUT_S):
+        while [o.reads for o in await store.commit(batches)] != [[ReadResult()] * 2, kept]:
+            await store.send_heartbeat(SchedulerRow("s", 0, "h:1", False))
+
+
+async def test_program_keys_are_listed_in_pages(store: Store) -> None:
+    programs = [(key, status, b"state") for key, status in zip("dcba", ProgramStatus, strict=True)]
+    await store.commit([build_batch(1, 1, 0, programs=[("aa", LIVE, b"")])])
+    reads = [ReadProgramKeys("", 3), ReadProgramKeys("c", 3), ReadExpired(1 << 40, 9)]
+    [outcome] = await store.commit([build_batch(1, programs=programs, reads=reads)])
+    rows = [StoredProgram(key, status, b"") for key, status, _ in sorted(programs)]
+    expired = [StoredProgram("c", DORMANT, b"state")]
+    assert [read.programs for read in outcome.reads] == [rows[:3], rows[3:], expired]
+
+
+async def test_only_a_higher_version_replaces_the_slot_map(store: Store) -> None:
+    assert await store.exchange_slot_map(0, b"ignored", 30) == b""
+    assert await store.exchange_slot_map(2, b"second", 12) == b"second"
+    assert await store.exchange_slot_map(2, b"ignored", 30) == b"second"
+    assert await store.exchange_slot_map(3, b"third", 1) == b"third"
+    membership = await store.send_heartbeat(SchedulerRow("s", 1, "h:1", False, round_trip_us=7))
+    assert [row.shard for row in membership.shards] == list(range(12))
+    assert (membership.map_version, membership.schedulers[0].round_trip_us) == (3, 7)
+    batch = build_batch(1, 11, 0, prompts=b"a", archived_prompts=[("p", 1, 1, 0, 1)])
+    assert await store.commit([batch]) == [Outcome(CommitStatus.COMMITTED)]
+
+
+async def test_stop_rejects_every_write_until_it_is_cleared(store: Store) -> None:
+    await store.set_stop_reason("stopped by the test", 5)
+    for operation in (
+        store.open(LAYOUT),
+        store.commit([build_batch(1, epoch=5)]),
+        store.send_heartbeat(SchedulerRow("s", 1, "h:1", False)),
+        store.acquire_shard(0, 5, 1),
+        store.exchange_slot_map(1, b"map", 1),
+    ):
+        with pytest.raises(StorePermanentError, match="stopped by the test"):
+            await operation
+    await store.set_stop_reason(None)
+    assert await store.commit([build_batch(1)]) == [Outcome(CommitStatus.FENCED)]
+    assert (await store.acquire_shard(0, 5, 1)).commit_number == 0
+
+
+async def test_pipelined_batches_commit_in_order(store: Store) -> None:
+    detector = RollbackDetector(store)
+    batches = [build_batch(number, record=b"%d" % number) for number in range(1, 21)]
+    batches[0].prompts = bytes(8 << 20)  # The other batches overtake this one.
+    outcomes = await asyncio.gather(*(detector.commit([batch]) for batch in batches))
+    assert outcomes == [[Outcome(CommitStatus.COMMITTED)]] * len(batches)
+    with pytest.raises(StoreUnavailableError, match="previous batch"):
+        await detector.commit([build_batch(22)])
+    assert (await detector.acquire_shard(0, 1, 2)).records == [batch.record for batch in batches]
+
+
+async def test_status_reports_the_size(store: Store) -> None:
+    initial_bytes = (await store.read_status()).size_bytes
+    await store.commit([build_batch(1, prompts=bytes(4 << 20))])
+    assert (await store.read_status()).size_bytes > initial_bytes + (3 << 20)

@@ -17,7 +17,7 @@ from plas.store.interface import (
     ReadPrompts,
     ReadResults,
     SchedulerRow,
-    StoreRefusedError,
+    StorePermanentError,
     StoreUnavailableError,
 )
 from plas.store.postgres.client import PostgresStore
@@ -40,12 +40,12 @@ async def store(postgres: PostgresServer) -> AsyncIterator[PostgresStore]:
     await store.close()
 
 
-async def read_refusal(url: str) -> str:
+async def read_rejection(url: str) -> str:
     store = PostgresStore(url, 0)
-    with pytest.raises(StoreRefusedError) as refusal:
+    with pytest.raises(StorePermanentError) as rejection:
         await retry_until_available(lambda: store.open(LAYOUT))
     await store.close()
-    return str(refusal.value)
+    return str(rejection.value)
 
 
 @pytest.mark.parametrize(
@@ -64,26 +64,35 @@ async def test_unsafe_setting_stops_commits_and_starts(
     postgres.change_setting(name, value)
     with pytest.raises(StoreUnavailableError, match=name):
         await store.commit([build_batch(1)])
-    assert f"{name} is '{value}'" in await read_refusal(postgres.url)
+    assert f"{name} is '{value}'" in await read_rejection(postgres.url)
 
 
 async def test_several_hosts_require_synchronous_standbys(postgres: PostgresServer) -> None:
     address = f"{HOST}:{postgres.port}"
     url = postgres.url.replace(address, f"{address},{address}")
-    assert "synchronous_standby_names is ''" in await read_refusal(url)
+    assert "synchronous_standby_names is ''" in await read_rejection(url)
     assert postgres.execute("SELECT FROM pg_namespace WHERE nspname = 'plas_cell_0'") == []
 
 
-async def test_asynchronous_standby_is_refused(postgres: PostgresServer) -> None:
-    with psycopg.connect(postgres.url, replication="true", application_name="standby"):
-        assert "synchronous_standby_names" in await read_refusal(postgres.url)
+async def test_asynchronous_standby_stops_commits_and_starts_unless_it_is_declared(
+    postgres: PostgresServer, store: PostgresStore
+) -> None:
+    with psycopg.connect(postgres.url, replication="true", application_name="reports"):
+        assert "synchronous_standby_names" in await read_rejection(postgres.url)
+        with pytest.raises(StoreUnavailableError, match="standby 'reports' is attached"):
+            await store.commit([build_batch(1)])
+        declaring_store = PostgresStore(f"{postgres.url}?plas.read_replicas=barman,reports", 0)
+        await declaring_store.open(LAYOUT)
+        assert (await declaring_store.commit([build_batch(1)]))[0].status is CommitStatus.COMMITTED
+        await declaring_store.close()
+    assert (await store.commit([build_batch(2)]))[0].status is CommitStatus.COMMITTED
 
 
-async def test_wrong_password_and_database_are_refused(postgres: PostgresServer) -> None:
-    refusal = await read_refusal(postgres.url.replace(PASSWORD, "wrong-password"))
-    assert "password authentication failed" in refusal
-    assert "wrong-password" not in refusal
-    assert "does not exist" in await read_refusal(f"{postgres.url}_other")
+async def test_wrong_password_and_database_are_rejected(postgres: PostgresServer) -> None:
+    rejection = await read_rejection(postgres.url.replace(PASSWORD, "wrong-password"))
+    assert "password authentication failed" in rejection
+    assert "wrong-password" not in rejection
+    assert "does not exist" in await read_rejection(f"{postgres.url}_other")
 
 
 async def test_cancelled_replication_wait_is_never_acknowledged(
@@ -202,7 +211,11 @@ async def test_commits_archive_as_many_prompts_as_they_add_only_while_the_archiv
 
     monkeypatch.setattr("plas.store.postgres.client.MAX_ARCHIVE_LAG_S", 0.0)
     assert [await commit_and_count_archived(number) for number in (1, 2, 3)] == [0, 0, 0]
-    postgres.execute("ALTER TABLE plas_cell_0.archived_prompts ADD CONSTRAINT fails CHECK (false)")
+    postgres.execute(
+        "SET search_path = plas_cell_0",
+        "CREATE FUNCTION fail() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RAISE disk_full; END'",
+        "ALTER TABLE archived_prompts ADD CONSTRAINT fails CHECK (fail())",
+    )
     await maintain_log()
     postgres.execute("ALTER TABLE plas_cell_0.archived_prompts DROP CONSTRAINT fails")
     assert await commit_and_count_archived(4, prompt_count=0) == 0
@@ -258,10 +271,10 @@ def test_url_is_split_by_host() -> None:
 
 
 @pytest.mark.parametrize("minimum", [150013, 160009, 170005])
-def test_release_that_can_skip_the_quorum_wait_is_refused(minimum: int) -> None:
+def test_release_that_can_skip_the_quorum_wait_is_rejected(minimum: int) -> None:
     check_postgres_version(minimum)
     for version_number in (minimum - 1, 140099):
-        with pytest.raises(StoreRefusedError, match="expected at least"):
+        with pytest.raises(StorePermanentError, match="expected at least"):
             check_postgres_version(version_number)
 
 

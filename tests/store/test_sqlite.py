@@ -14,14 +14,14 @@ import msgspec
 import pytest
 
 from plas.protocol.rpc import Credentials
-from plas.store.connect import create_store
+from plas.store.connect import create_back_end, create_store
 from plas.store.interface import (
     CommitStatus,
     ReadProgram,
     ReadPrompts,
     ReadResults,
     SchedulerRow,
-    StoreRefusedError,
+    StorePermanentError,
     StoreUnavailableError,
 )
 from plas.store.sqlite.client import SqliteClient
@@ -95,7 +95,7 @@ async def test_failed_write_is_not_acknowledged(
 async def test_empty_disk_and_restored_backup_report_missing_commits(
     servers: StoreServers, server: StoreProcess, tmp_path: Path, has_backup: bool
 ) -> None:
-    store = create_store(servers.config, 0)
+    store = create_back_end(servers.config, 0)
     await open_and_acquire(store)
     await store.commit([build_batch(1, record=b"saved")])
     backup_directory = tmp_path / "backup"
@@ -112,9 +112,9 @@ async def test_empty_disk_and_restored_backup_report_missing_commits(
     await store.close()
 
 
-async def test_bad_configurations_are_refused(servers: StoreServers, server: StoreProcess) -> None:
+async def test_bad_configurations_are_rejected(servers: StoreServers, server: StoreProcess) -> None:
     store = create_store(msgspec.structs.replace(servers.config, secret="other"), 0)
-    with pytest.raises(StoreRefusedError, match="another cluster secret"):
+    with pytest.raises(StorePermanentError, match="another cluster secret"):
         await open_and_acquire(store)
     assert "in use by another" in read_startup_error(server.command)
     server.kill()
@@ -123,15 +123,15 @@ async def test_bad_configurations_are_refused(servers: StoreServers, server: Sto
     assert "shard counts cannot change" in read_startup_error(server.command)
 
 
-def test_other_schema_version_and_foreign_file_are_refused(tmp_path: Path) -> None:
+def test_other_schema_version_and_foreign_file_are_rejected(tmp_path: Path) -> None:
     path = tmp_path / DATABASE_FILE_NAME
     with closing(SqliteDatabase(path)) as database, closing(sqlite3.connect(path)) as connection:
         database.open(LAYOUT)
         connection.executescript("UPDATE layout SET schema_version = 99")
-        with pytest.raises(StoreRefusedError, match="schema version 99"):
+        with pytest.raises(StorePermanentError, match="schema version 99"):
             database.open(LAYOUT)
     path.write_bytes(b"x" * 5000)
-    with pytest.raises(StoreRefusedError, match="not a database"):
+    with pytest.raises(StorePermanentError, match="not a database"):
         SqliteDatabase(path)
 
 

@@ -18,7 +18,7 @@ from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.ports import join_address
 from plas.runtime.security import build_credentials, check_listen_address
 from plas.store.connect import get_sqlite_address
-from plas.store.interface import Layout, StoreRefusedError, StoreUnavailableError
+from plas.store.interface import Layout, StorePermanentError, StoreUnavailableError
 from plas.store.postgres.replication import REPLICATED_STORE
 from plas.store.sqlite.server import serve_sqlite
 
@@ -57,7 +57,7 @@ def run(arguments: argparse.Namespace) -> int:
             _back_up(config, arguments)
         else:
             _serve(config, arguments)
-    except (OSError, StoreRefusedError, StoreUnavailableError) as error:
+    except (OSError, StorePermanentError, StoreUnavailableError) as error:
         raise ConfigError(f"store in {arguments.data_dir}: {error}") from error
     return 0
 

@@ -1,12 +1,12 @@
-"""The files that `plas up` keeps in its data directory."""
+"""The files that `plas up` and `plas store` keep in a data directory, and their migrations."""
 
 import fcntl
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 
@@ -15,8 +15,13 @@ from plas.runtime.config import ConfigError
 CONFIG_FILE = "cluster.toml"
 IDENTITY_FILE = "identity.json"
 PROCESSES_FILE = "cluster.json"
+VERSION_FILE = "version.json"
 LOCK_TIMEOUT_S = 3.0
 
+DIRECTORY_MIGRATIONS: list[Callable[[Path], None]] = []
+"""Entry N upgrades a directory from version N + 1. It is idempotent, because a crash repeats it."""
+
+T = TypeVar("T")
 Role = Literal["store", "scheduler", "engine", "gateway"]
 StoreKind = Literal["sqlite", "postgres", "url"]
 
@@ -68,31 +73,44 @@ def write_atomically(path: Path, content: bytes, *, sync: bool = False) -> None:
         sync_directory(path.parent)
 
 
-def write_json(path: Path, value: msgspec.Struct, *, sync: bool = False) -> None:
+def write_json(path: Path, value: object, *, sync: bool = False) -> None:
     write_atomically(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n", sync=sync)
+
+
+def read_json(path: Path, value_type: type[T]) -> T:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=value_type)
+    except (OSError, msgspec.DecodeError) as error:
+        raise ConfigError(f"cannot read {path}: {error}") from error
 
 
 def read_identity(data_dir: Path) -> Identity | None:
     path = data_dir / IDENTITY_FILE
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=Identity)
-    except FileNotFoundError:
-        return None
-    except (OSError, msgspec.DecodeError) as error:
-        raise ConfigError(f"cannot read {path}: {error}") from error
+    return read_json(path, Identity) if path.exists() else None
 
 
 def read_process_list(data_dir: Path) -> ProcessList:
-    path = data_dir / PROCESSES_FILE
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=ProcessList)
-    except (OSError, msgspec.DecodeError) as error:
-        raise ConfigError(f"cannot read {path}: {error}") from error
+    return read_json(data_dir / PROCESSES_FILE, ProcessList)
+
+
+def migrate_directory(data_dir: Path) -> None:
+    """Upgrade the locked `data_dir`. Without a version file, it is new or has version 1."""
+    path = data_dir / VERSION_FILE
+    stored_version = read_json(path, int) if path.exists() else 1
+    if stored_version > len(DIRECTORY_MIGRATIONS) + 1:
+        raise ConfigError(
+            f"data directory {data_dir} has version {stored_version}, but this release of plas "
+            f"supports versions up to {len(DIRECTORY_MIGRATIONS) + 1}"
+        )
+    for version, migrate in enumerate(DIRECTORY_MIGRATIONS, start=2):
+        if version > stored_version:
+            migrate(data_dir)
+            write_json(path, version, sync=True)
 
 
 @contextmanager
 def lock_cluster(data_dir: Path) -> Iterator[int]:
-    """Create and lock `data_dir`, and yield the lock's file descriptor.
+    """Create, lock and migrate `data_dir`, and yield the lock's file descriptor.
 
     Children inherit the descriptor, so a restart waits until all killed processes are gone.
     """
@@ -113,4 +131,5 @@ def lock_cluster(data_dir: Path) -> Iterator[int]:
                         f"data directory {data_dir} is in use by another `plas` process"
                     ) from None
                 time.sleep(0.05)
+        migrate_directory(data_dir)
         yield lock_file.fileno()

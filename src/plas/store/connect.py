@@ -11,6 +11,7 @@ from plas.store.postgres.replication import (
     build_client_url,
     derive_credential,
 )
+from plas.store.rollback import RollbackDetector
 from plas.store.sqlite.client import SqliteClient
 
 SQLITE_SCHEME = "sqlite://"
@@ -35,6 +36,10 @@ def get_sqlite_address(config: ClusterConfig, cell: int) -> str:
 
 def create_store(config: ClusterConfig, cell: int) -> Store:
     """Return the cell's store. It connects on first use."""
+    return RollbackDetector(create_back_end(config, cell))
+
+
+def create_back_end(config: ClusterConfig, cell: int) -> Store:
     url = config.cells[cell].store
     if url == REPLICATED_STORE:
         password = derive_credential(config, cell, CLIENT_ROLE)

@@ -6,7 +6,9 @@ from typing import Protocol
 
 import msgspec
 
-SCHEMA_VERSION = 6
+from plas.protocol.statistics import StoreStatus
+
+SCHEMA_VERSION = 8
 LOG_PAGE_BYTES = 8 << 20
 """A takeover reads the log in pages, each of which ends once it has this size."""
 MAX_READ_BYTES = 4 << 20
@@ -17,8 +19,11 @@ class StoreUnavailableError(Exception):
     """The operation may or may not have taken effect. Repeating it is safe."""
 
 
-class StoreRefusedError(Exception):
-    """The store has another schema version or layout, or settings that would lose commits."""
+class StorePermanentError(Exception):
+    """Repeating the operation cannot succeed until an operator acts, so the process must stop."""
+
+
+StoreRefusedError = StorePermanentError
 
 
 class Row(msgspec.Struct, array_like=True, gc=False):
@@ -37,6 +42,7 @@ class ProgramStatus(IntEnum):
     LIVE = 0  # Dormant earlier. Its state is in the log.
     DORMANT = 1  # Finished or idle. Loaded on request, and subject to retention.
     DELETED = 2  # A tombstone.
+    IMPORTING = 3  # Being copied from another shard. It never expires.
 
 
 PromptReference = tuple[str, int, int, int, int]
@@ -57,6 +63,13 @@ class ReadExpired(Row, tag="expired"):
     limit: int
 
 
+class ReadProgramKeys(Row, tag="keys"):
+    """The shard's programs of every status after `after_key`, in key order, with empty states."""
+
+    after_key: str
+    limit: int
+
+
 class ReadResults(Row, tag="results"):
     result_ids: list[int]
 
@@ -67,7 +80,7 @@ class ReadPrompts(Row, tag="prompts"):
     references: list[PromptReference]
 
 
-Read = ReadProgram | ReadExpired | ReadResults | ReadPrompts
+Read = ReadProgram | ReadExpired | ReadProgramKeys | ReadResults | ReadPrompts
 
 
 class StoredProgram(Row):
@@ -108,12 +121,14 @@ class Batch(Row):
     """Programs whose archived prompts are deleted."""
     dropped_results: list[int] = []
     reads: list[Read] = []
+    dropped_programs: list[str] = []
+    """Programs whose rows are deleted, with no tombstone."""
 
 
 class CommitStatus(IntEnum):
     COMMITTED = 0
     FENCED = 1  # The stored epoch is higher. Nothing was written.
-    COMMIT_MISSING = 2  # The store has lost an acknowledged commit or epoch. Nothing was written.
+    COMMIT_MISSING = 2  # The store lacks the previous commit or the epoch. Nothing was written.
 
 
 class Outcome(Row):
@@ -132,6 +147,7 @@ class SchedulerRow(Row):
     gateway_count: int = 0
     host_count: int = 0
     """Like `gateway_count`, counts the nodes from which the scheduler receives messages."""
+    round_trip_us: int = 0
 
 
 class ShardRow(Row):
@@ -145,6 +161,7 @@ class ShardRow(Row):
 class Membership(Row):
     schedulers: list[SchedulerRow]
     shards: list[ShardRow]
+    map_version: int = 0
 
 
 class Acquisition(Row):
@@ -164,12 +181,13 @@ class Acquisition(Row):
 class Store(Protocol):
     """Every method returns only after its write is durable, or raises `StoreUnavailableError`.
 
+    Any method can also raise `StorePermanentError`.
     A client that is paused or cut off in mid-operation holds no lock. Methods can run concurrently,
     and a heartbeat does not wait behind a commit or an acquisition.
     """
 
     async def open(self, layout: Layout) -> None:
-        """Create or verify the schema. Raises `StoreRefusedError`."""
+        """Create, migrate or verify the schema."""
 
     async def commit(self, batches: list[Batch]) -> list[Outcome]:
         """Commit batches of different shards.
@@ -188,5 +206,20 @@ class Store(Protocol):
 
     async def acquire_shard(self, shard: int, epoch: int, incarnation: int) -> Acquisition | None:
         """If the stored epoch is `epoch`, commit `epoch + 1` and the owner, then load the shard."""
+
+    async def exchange_slot_map(self, version: int, body: bytes, shard_count: int) -> bytes:
+        """Return the body of the cell's slot map, which initially is empty and has version 0.
+
+        If `version` is higher than the stored one, first store it with `body`, and create the
+        missing shards below `shard_count`.
+        """
+
+    async def set_stop_reason(self, reason: str | None, min_epoch: int = 0) -> None:
+        """Make every other write raise `StorePermanentError(reason)`, until `reason` is None.
+
+        A stop also raises every epoch, to at least `min_epoch`.
+        """
+
+    async def read_status(self) -> StoreStatus: ...
 
     async def close(self) -> None: ...

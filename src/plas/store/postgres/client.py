@@ -1,22 +1,21 @@
-"""The PostgreSQL back end. schema.sql holds the schema and the procedures that it calls."""
+"""The PostgreSQL back end. procedures.sql holds the procedures that it calls."""
 
 import asyncio
 import logging
 import math
 import time
 from collections.abc import AsyncIterator, Iterable, Sequence
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from functools import partial
-from importlib.resources import files
 from typing import Any
 
 import asyncpg
 import msgspec
 
+from plas.protocol.statistics import StoreStatus
 from plas.store.interface import (
     LOG_PAGE_BYTES,
     MAX_READ_BYTES,
-    SCHEMA_VERSION,
     Acquisition,
     Batch,
     CommitStatus,
@@ -27,10 +26,10 @@ from plas.store.interface import (
     ReadResult,
     SchedulerRow,
     StoredProgram,
-    StoreRefusedError,
+    StorePermanentError,
     StoreUnavailableError,
 )
-from plas.store.layout import check_layout
+from plas.store.postgres.migration import migrate_schema
 from plas.store.postgres.pool import PrimaryPool
 from plas.store.postgres.replication import check_postgres_version
 
@@ -41,19 +40,18 @@ MAX_SEGMENT_BYTES_PER_SHARD = 500 << 20
 MAX_ARCHIVE_LAG_S = 60.0
 """Once an update has lasted this long, a commit first archives as many prompts as it adds."""
 
-_COMMIT_CALL = (
-    "CALL commit_batches($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, NULL, NULL, NULL)"
-)
+_COMMIT_CALL = "CALL commit_batches($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, NULL, NULL, NULL)"
 _JSON_FIELDS = [
     name
     for name in Batch.__struct_fields__
     if name not in ("record", "prompts", "results", "programs")
 ]
-# These columns of the statistics views are visible without privileges.
-_HAS_STANDBY_QUERY = """
-SELECT current_setting('synchronous_standby_names') <> '' OR EXISTS (
-    SELECT FROM pg_stat_replication JOIN pg_stat_activity USING (pid, application_name)
-    WHERE datid IS NULL AND application_name NOT IN ('pg_basebackup', 'pg_receivewal'))
+_STATUS_QUERY = """
+SELECT pg_database_size(current_database()), count(*),
+    CASE WHEN count(sync_state) = count(*)
+        THEN count(*) FILTER (WHERE sync_state IN ('sync', 'quorum')) END,
+    max(pg_current_wal_flush_lsn() - flush_lsn)::bigint
+FROM pg_stat_replication WHERE application_name <> 'pg_basebackup'
 """
 
 logger = logging.getLogger(__name__)
@@ -65,28 +63,20 @@ class PostgresStore:
     def __init__(self, url: str, cell: int, password: str | None = None) -> None:
         self._schema = f"plas_cell_{cell}"
         self._pool = PrimaryPool(url, self._schema, password)
-        self._requires_standby = len(self._pool.host_urls) > 1
         self._layout: Layout | None = None
         self._maintenance: asyncio.Task[None] | None = None
         self._next_trim_at = time.monotonic() + TRIM_INTERVAL_S
         self._archive_deadline = math.inf
 
     async def open(self, layout: Layout) -> None:
-        async with self._pool.use_connection() as connection:
-            check_postgres_version(int(await connection.fetchval("SHOW server_version_num")))
-            self._requires_standby |= await connection.fetchval(_HAS_STANDBY_QUERY)
-            try:
-                if await connection.fetchval("SELECT to_regclass('layout') IS NULL"):
-                    await self._create_schema(connection, layout)
-                [layout_row] = await connection.fetch("SELECT * FROM layout")
-                check_layout(list(layout_row), layout)
-                await connection.execute("SELECT check_durability($1)", self._requires_standby)
-            except (
-                asyncpg.InvalidParameterValueError,
-                asyncpg.InsufficientPrivilegeError,
-            ) as error:
-                raise StoreRefusedError(f"cannot use this PostgreSQL server: {error}") from error
         self._layout = layout
+        # The duration of a migration grows with the store.
+        async with self._pool.use_connection(timeout_s=None) as connection:
+            check_postgres_version(int(await connection.fetchval("SHOW server_version_num")))
+            await migrate_schema(connection, self._schema, layout)
+            if risk := await connection.fetchval("SELECT find_durability_risk()"):
+                raise StorePermanentError(f"cannot use this PostgreSQL server: {risk}")
+            await connection.execute("SELECT check_writable()")
 
     async def commit(self, batches: list[Batch]) -> list[Outcome]:
         ordered = sorted(batches, key=lambda batch: batch.shard)
@@ -98,7 +88,6 @@ class PostgresStore:
                         await connection.execute("CALL update_archive($1, $2)", batch.shard, count)
             [(statuses, read_counts, read_rows)] = await connection.fetch(
                 _COMMIT_CALL,
-                self._requires_standby,
                 MAX_READ_BYTES,
                 msgspec.json.encode(json_parts).decode(),
                 [batch.record for batch in ordered],
@@ -120,33 +109,24 @@ class PostgresStore:
 
     async def send_heartbeat(self, scheduler: SchedulerRow) -> Membership:
         async with self._use_schema() as connection:
-            reply = await connection.fetchval(
-                "CALL send_heartbeat($1, $2, $3, $4, $5, $6, $7, NULL)",
-                self._requires_standby,
-                scheduler.name,
-                scheduler.incarnation,
-                scheduler.address,
-                scheduler.is_draining,
-                scheduler.gateway_count,
-                scheduler.host_count,
-            )
+            row = msgspec.json.encode(msgspec.structs.asdict(scheduler)).decode()
+            reply = await connection.fetchval("CALL send_heartbeat($1, NULL)", row)
         membership = msgspec.json.decode(reply, type=Membership)
         if self._maintenance is None or self._maintenance.done():
+            if self._maintenance is not None:
+                self._maintenance.result()  # Raises its permanent error.
             owned = [r for r in membership.shards if r.owner_incarnation == scheduler.incarnation]
             self._maintenance = asyncio.create_task(self._maintain_logs([r.shard for r in owned]))
         return membership
 
     async def remove_scheduler(self, name: str, incarnation: int) -> None:
         async with self._use_schema() as connection:
-            await connection.execute(
-                "CALL remove_scheduler($1, $2, $3)", self._requires_standby, name, incarnation
-            )
+            await connection.execute("CALL remove_scheduler($1, $2)", name, incarnation)
 
     async def acquire_shard(self, shard: int, epoch: int, incarnation: int) -> Acquisition | None:
         async with self._use_schema() as connection:
             reply = await connection.fetchval(
-                "CALL raise_epoch($1, $2, $3, $4, NULL)",
-                self._requires_standby,
+                "CALL raise_epoch($1, $2, $3, NULL)",
                 shard,
                 epoch,
                 incarnation,
@@ -157,10 +137,24 @@ class PostgresStore:
                 await acquisition.load_records(partial(connection.fetchval, call, shard, epoch + 1))
         return acquisition
 
+    async def exchange_slot_map(self, version: int, body: bytes, shard_count: int) -> bytes:
+        async with self._use_schema() as connection:
+            call = "CALL exchange_slot_map($1, $2, $3, NULL)"
+            return bytes(await connection.fetchval(call, version, body, shard_count))
+
+    async def set_stop_reason(self, reason: str | None, min_epoch: int = 0) -> None:
+        async with self._use_schema() as connection:
+            await connection.execute("CALL set_stop_reason($1, $2)", reason, min_epoch)
+
+    async def read_status(self) -> StoreStatus:
+        async with self._use_schema() as connection:
+            [(size_bytes, *replication)] = await connection.fetch(_STATUS_QUERY)
+        return StoreStatus(size_bytes, None, None, *replication)
+
     async def close(self) -> None:
         if self._maintenance is not None:
             self._maintenance.cancel()
-            await asyncio.wait([self._maintenance])
+            await asyncio.gather(self._maintenance, return_exceptions=True)
         await self._pool.close()
 
     async def _maintain_logs(self, shards: list[int]) -> None:
@@ -184,32 +178,16 @@ class PostgresStore:
 
     @asynccontextmanager
     async def _use_schema(self) -> AsyncIterator[asyncpg.Connection]:
-        try:
-            async with self._pool.use_connection() as connection:
-                try:
-                    yield connection
-                except asyncpg.UndefinedFunctionError:
-                    # The server is back with an empty disk. With a schema, it can answer the
-                    # repeated commit with `COMMIT_MISSING`.
-                    assert self._layout is not None
-                    await self._create_schema(connection, self._layout)
+        async with self._pool.use_connection() as connection:
+            try:
+                yield connection
+            except asyncpg.UndefinedFunctionError as error:
+                # The server is back with an empty disk or an older schema. With the current
+                # schema, the repeated operation reveals the rollback.
+                if self._layout is None:
                     raise
-        except StoreRefusedError as error:
-            raise StoreUnavailableError(str(error)) from error
-
-    async def _create_schema(self, connection: asyncpg.Connection, layout: Layout) -> None:
-        # A script is one message and one transaction. Of concurrent ones, all but the first fail.
-        with suppress(asyncpg.UniqueViolationError, asyncpg.DuplicateTableError):
-            await connection.execute(
-                f"""CREATE SCHEMA IF NOT EXISTS {self._schema};
-                {files("plas.store.postgres").joinpath("schema.sql").read_text()}
-                INSERT INTO layout VALUES (
-                    {SCHEMA_VERSION}, {layout.cell}, {layout.cell_count}, {layout.shard_count});
-                INSERT INTO shards (shard) SELECT generate_series(0, {layout.shard_count - 1});
-                INSERT INTO archive_positions (shard) SELECT shard FROM shards;
-                CALL create_partitions();
-                SELECT check_durability({self._requires_standby});"""
-            )
+                await migrate_schema(connection, self._schema, self._layout)
+                raise StoreUnavailableError(f"the schema was missing: {error}") from error
 
 
 def _transpose(rows: list[tuple[Any, ...]], column_count: int) -> Iterable[Sequence[Any]]:

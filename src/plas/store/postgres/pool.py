@@ -10,7 +10,7 @@ import asyncpg
 from asyncpg.connect_utils import SessionAttribute
 
 from plas.runtime.config import ConfigError
-from plas.store.interface import StoreRefusedError, StoreUnavailableError
+from plas.store.interface import SCHEMA_VERSION, StorePermanentError, StoreUnavailableError
 
 POLL_INTERVAL_S = 0.1
 SILENCE_TIMEOUT_S = 2.0
@@ -24,6 +24,16 @@ CONNECTION_ERRORS = (
     asyncpg.InterfaceError,
     asyncpg.InternalClientError,
 )
+# The classes of SQLSTATE that a repeated operation would only get again.
+_PERMANENT_ERRORS = (
+    asyncpg.DataError,
+    asyncpg.IntegrityConstraintViolationError,
+    asyncpg.SyntaxOrAccessError,
+    asyncpg.ProgramLimitExceededError,
+    asyncpg.PLPGSQLError,
+    asyncpg.DataCorruptedError,
+    asyncpg.IndexCorruptedError,
+)
 _CONFIGURATION_ERRORS = (
     asyncpg.InvalidAuthorizationSpecificationError,
     asyncpg.InvalidCatalogNameError,
@@ -31,6 +41,7 @@ _CONFIGURATION_ERRORS = (
 )
 _SESSION_SETTINGS = {
     "application_name": "plas",
+    "plas.schema_version": str(SCHEMA_VERSION),
     "client_min_messages": "warning",
     "default_transaction_isolation": "read committed",
     # A session keeps its plans, and the first ones are made while the tables are empty. Only index
@@ -71,7 +82,12 @@ class PrimaryPool:
     def __init__(self, url: str, schema: str, password: str | None) -> None:
         self.host_urls = split_hosts(url)
         self._password = password
-        self._settings = {**_SESSION_SETTINGS, "search_path": schema}
+        self._settings = {
+            **_SESSION_SETTINGS,
+            "search_path": schema,
+            "plas.host_count": str(len(self.host_urls)),
+        }
+        self._has_connected = False
         self._timelines: dict[int, int] = {}
         """By the index of each reachable primary."""
         self._errors: dict[int, Exception] = {}
@@ -83,11 +99,13 @@ class PrimaryPool:
         self._monitors: list[asyncio.Task[None]] = []
 
     @asynccontextmanager
-    async def use_connection(self) -> AsyncIterator[asyncpg.Connection]:
-        """Yield a connection to the primary. Its failures become `StoreUnavailableError`."""
+    async def use_connection(
+        self, timeout_s: float | None = OPERATION_TIMEOUT_S
+    ) -> AsyncIterator[asyncpg.Connection]:
+        """Yield a connection to the primary. Its failures become the errors of `Store`."""
         connection = await self._take_connection()
         try:
-            async with asyncio.timeout(OPERATION_TIMEOUT_S):
+            async with asyncio.timeout(timeout_s):
                 yield connection
             # A commit whose replication wait was cancelled succeeds with only a warning.
             if connection in self._warnings:
@@ -96,6 +114,8 @@ class PrimaryPool:
             # asyncpg can raise anything on a connection that a change of primary has terminated.
             failures = CONNECTION_ERRORS if connection in self._connections else Exception
             self._discard_connection(connection)
+            if isinstance(error, _PERMANENT_ERRORS):
+                raise StorePermanentError(f"PostgreSQL failed: {error.args[0]}") from error
             if isinstance(error, failures):
                 raise StoreUnavailableError(f"PostgreSQL failed: {error!r}") from error
             raise
@@ -124,6 +144,7 @@ class PrimaryPool:
             raise StoreUnavailableError("the PostgreSQL primary changed")
         connection.add_log_listener(self._record_warning)
         self._connections.add(connection)
+        self._has_connected = True
         return connection
 
     async def _wait_for_primary(self) -> int:
@@ -138,8 +159,9 @@ class PrimaryPool:
         if self._primary_index is not None:
             return self._primary_index
         for error in self._errors.values():
-            if isinstance(error, _CONFIGURATION_ERRORS):
-                raise StoreRefusedError(f"cannot connect to PostgreSQL: {error}") from error
+            # Later, such an error can come from one host that is being rebuilt.
+            if isinstance(error, _CONFIGURATION_ERRORS) and not self._has_connected:
+                raise StorePermanentError(f"cannot connect to PostgreSQL: {error}") from error
         raise StoreUnavailableError(
             f"no PostgreSQL primary is reachable; errors by host index: {self._errors}"
         )

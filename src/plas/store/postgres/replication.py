@@ -5,7 +5,7 @@ from urllib.parse import urlencode
 
 from plas.runtime.config import ClusterConfig, ConfigError, StoreMemberSettings
 from plas.runtime.ports import join_address
-from plas.store.interface import StoreRefusedError
+from plas.store.interface import StorePermanentError
 
 REPLICATED_STORE = "postgres"
 """The value of `store` in a cell whose store consists of its `store_members`."""
@@ -22,7 +22,7 @@ def check_postgres_version(version_number: int) -> None:
     major, minor = divmod(version_number, 10_000)
     if major < min(MIN_MINOR_VERSIONS) or minor < MIN_MINOR_VERSIONS.get(major, 0):
         expected = ", ".join("{}.{}".format(*version) for version in MIN_MINOR_VERSIONS.items())
-        raise StoreRefusedError(
+        raise StorePermanentError(
             f"PostgreSQL has version {major}.{minor}, expected at least {expected} or 18"
         )
 

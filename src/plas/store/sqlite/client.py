@@ -5,28 +5,33 @@ import itertools
 
 from plas.protocol import rpc
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.protocol.statistics import StoreStatus
 from plas.protocol.wire import Ping
 from plas.store.interface import (
+    SCHEMA_VERSION,
     Acquisition,
     Batch,
     Layout,
     Membership,
     Outcome,
     SchedulerRow,
-    StoreRefusedError,
+    StorePermanentError,
     StoreUnavailableError,
 )
 from plas.store.sqlite.messages import (
     Commit,
+    ExchangeSlotMap,
     Failure,
     FromStore,
     Open,
     Operation,
     RaiseEpoch,
     ReadLog,
+    ReadStatus,
     RemoveScheduler,
     Request,
     SendHeartbeat,
+    SetStopReason,
     Success,
 )
 
@@ -50,7 +55,7 @@ class SqliteClient:
             await self._call(Open(layout))
         except StoreUnavailableError as error:
             if isinstance(error.__cause__, rpc.HandshakeError):
-                raise StoreRefusedError(str(error)) from error
+                raise StorePermanentError(str(error)) from error
             raise
 
     async def commit(self, batches: list[Batch]) -> list[Outcome]:
@@ -73,6 +78,17 @@ class SqliteClient:
             await acquisition.load_records(read_page)
         return acquisition
 
+    async def exchange_slot_map(self, version: int, body: bytes, shard_count: int) -> bytes:
+        return (await self._call(ExchangeSlotMap(version, body, shard_count))).slot_map
+
+    async def set_stop_reason(self, reason: str | None, min_epoch: int = 0) -> None:
+        await self._call(SetStopReason(reason, min_epoch))
+
+    async def read_status(self) -> StoreStatus:
+        status = (await self._call(ReadStatus())).status
+        assert status is not None
+        return status
+
     async def close(self) -> None:
         if self._connection is not None:
             self._connection.close()
@@ -83,12 +99,12 @@ class SqliteClient:
         request_id = next(self._request_ids)
         future = self._replies[request_id] = asyncio.Future[Success | Failure]()
         try:
-            connection.send_now([Request(request_id, operation)])
+            connection.send_now([Request(request_id, operation, SCHEMA_VERSION)])
             reply = await future
         finally:
             del self._replies[request_id]
         if isinstance(reply, Failure):
-            error_type = StoreRefusedError if reply.is_refusal else StoreUnavailableError
+            error_type = StorePermanentError if reply.is_permanent else StoreUnavailableError
             raise error_type(f"store at {self._address}: {reply.message}")
         return reply
 

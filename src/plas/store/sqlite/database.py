@@ -1,5 +1,6 @@
 """The SQLite back end: the operations of `Store`, synchronous and on one connection."""
 
+import shutil
 import sqlite3
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -9,10 +10,10 @@ from typing import Any
 
 import msgspec
 
+from plas.protocol.statistics import StoreStatus
 from plas.store.interface import (
     LOG_PAGE_BYTES,
     MAX_READ_BYTES,
-    SCHEMA_VERSION,
     Acquisition,
     Batch,
     CommitStatus,
@@ -24,16 +25,17 @@ from plas.store.interface import (
     Read,
     ReadExpired,
     ReadProgram,
+    ReadProgramKeys,
     ReadPrompts,
     ReadResult,
     ReadResults,
     SchedulerRow,
     ShardRow,
     StoredProgram,
-    StoreRefusedError,
+    StorePermanentError,
     StoreUnavailableError,
 )
-from plas.store.layout import check_layout
+from plas.store.sqlite.migration import migrate_database
 
 # A checkpoint delays the commit that triggers it, so checkpoints are small.
 _PRAGMAS = """
@@ -44,34 +46,6 @@ PRAGMA secure_delete = FAST;
 PRAGMA cache_size = -65536;
 PRAGMA wal_autocheckpoint = 500;
 PRAGMA journal_size_limit = 67108864;
-"""
-
-# schema.sql gives the reasons for these tables.
-_SCHEMA = """
-CREATE TABLE layout (
-    schema_version INTEGER NOT NULL, cell INTEGER NOT NULL,
-    cell_count INTEGER NOT NULL, shard_count INTEGER NOT NULL);
-CREATE TABLE schedulers (
-    name TEXT PRIMARY KEY, incarnation INTEGER NOT NULL, address TEXT NOT NULL,
-    is_draining INTEGER NOT NULL, heartbeat_count INTEGER NOT NULL,
-    gateway_count INTEGER NOT NULL, host_count INTEGER NOT NULL);
-CREATE TABLE shards (
-    shard INTEGER PRIMARY KEY, epoch INTEGER NOT NULL DEFAULT 0,
-    owner_incarnation INTEGER NOT NULL DEFAULT 0, commit_number INTEGER NOT NULL DEFAULT 0,
-    log_start INTEGER NOT NULL DEFAULT 1, replay_start INTEGER NOT NULL DEFAULT 1,
-    write_count INTEGER NOT NULL DEFAULT 0);
-CREATE TABLE log (
-    shard INTEGER NOT NULL, number INTEGER NOT NULL, chunk INTEGER NOT NULL,
-    record BLOB NOT NULL, prompts BLOB NOT NULL, PRIMARY KEY (shard, number, chunk));
-CREATE TABLE results (
-    shard INTEGER NOT NULL, id INTEGER NOT NULL, body BLOB NOT NULL, PRIMARY KEY (shard, id));
-CREATE TABLE programs (
-    key TEXT PRIMARY KEY, shard INTEGER NOT NULL, status INTEGER NOT NULL,
-    updated_at REAL NOT NULL, state BLOB NOT NULL);
-CREATE INDEX dormant_programs ON programs (shard, updated_at) WHERE status = 1;
-CREATE TABLE archived_prompts (
-    key TEXT NOT NULL, call_index INTEGER NOT NULL, content BLOB NOT NULL,
-    PRIMARY KEY (key, call_index))
 """
 
 # SQLite reads a value whole. As PostgreSQL does by itself, a commit's prompts are therefore split
@@ -85,6 +59,24 @@ _RECORD_CHUNK = -1
 _TRIMMED_ROWS_PER_NEW_ROW = 2
 _TRIMMED_ROWS_PER_HEARTBEAT = 128
 
+_TRANSIENT_ERROR_CODES = (
+    sqlite3.SQLITE_BUSY,
+    sqlite3.SQLITE_CANTOPEN,
+    sqlite3.SQLITE_FULL,
+    sqlite3.SQLITE_IOERR,
+    sqlite3.SQLITE_PROTOCOL,
+)
+
+
+@contextmanager
+def _translate_errors() -> Iterator[None]:
+    try:
+        yield
+    except sqlite3.Error as error:
+        is_transient = getattr(error, "sqlite_errorcode", 0) & 0xFF in _TRANSIENT_ERROR_CODES
+        error_type = StoreUnavailableError if is_transient else StorePermanentError
+        raise error_type(f"SQLite failed: {error}") from error
+
 
 class SqliteDatabase:
     """Every method raises `StoreUnavailableError` if the disk fails or is full.
@@ -95,17 +87,13 @@ class SqliteDatabase:
 
     def __init__(self, path: Path | str = ":memory:", clock: Callable[[], float] = time.time):
         self._clock = clock
-        try:
+        with _translate_errors():
             self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
-        except sqlite3.Error as error:
-            raise StoreUnavailableError(f"cannot open {path}: {error}") from error
-        try:
-            self._connection.executescript(_PRAGMAS)
-        except sqlite3.Error as error:
-            self._connection.close()
-            is_transient = isinstance(error, sqlite3.OperationalError)
-            error_type = StoreUnavailableError if is_transient else StoreRefusedError
-            raise error_type(f"cannot open {path}: {error}") from error
+            try:
+                self._connection.executescript(_PRAGMAS)
+            except sqlite3.Error:
+                self._connection.close()
+                raise
         self._execute = self._connection.execute
 
     @contextmanager
@@ -114,26 +102,35 @@ class SqliteDatabase:
         if self._connection.in_transaction:
             yield
             return
-        try:
-            with self._connection:
-                self._execute("BEGIN")
-                yield
-        except sqlite3.Error as error:
-            raise StoreUnavailableError(f"SQLite failed: {error}") from error
+        with _translate_errors(), self._connection:
+            self._execute("BEGIN")
+            yield
 
     def open(self, layout: Layout) -> None:
+        with _translate_errors():
+            migrate_database(self._connection, layout)
+
+    def check_writable(self) -> None:
+        [(stop_reason,)] = self._execute("SELECT stop_reason FROM layout")
+        if stop_reason is not None:
+            raise StorePermanentError(stop_reason)
+
+    def set_stop_reason(self, reason: str | None, min_epoch: int = 0) -> None:
         with self.transaction():
-            if not self._execute("SELECT 1 FROM sqlite_master WHERE name = 'layout'").fetchall():
-                for statement in _SCHEMA.split(";"):
-                    self._execute(statement)
-                self._execute(
-                    "INSERT INTO layout VALUES (?, ?, ?, ?)",
-                    (SCHEMA_VERSION, layout.cell, layout.cell_count, layout.shard_count),
-                )
+            self._execute("UPDATE layout SET stop_reason = ?", (reason,))
+            if reason is not None:
+                self._execute("UPDATE shards SET epoch = max(epoch + 1, ?)", (min_epoch,))
+
+    def exchange_slot_map(self, version: int, body: bytes, shard_count: int) -> bytes:
+        with self.transaction():
+            update = "UPDATE layout SET map_version = ?, slot_map = ? WHERE map_version < ?"
+            if self._execute(update, (version, body, version)).rowcount:
                 self._connection.executemany(
-                    "INSERT INTO shards (shard) VALUES (?)", zip(range(layout.shard_count))
+                    "INSERT OR IGNORE INTO shards (shard) VALUES (?)", zip(range(shard_count))
                 )
-            check_layout(self._execute("SELECT * FROM layout").fetchall()[0], layout)
+            self._force_flush(0)
+            [(stored_body,)] = self._execute("SELECT slot_map FROM layout")
+            return bytes(stored_body)
 
     def write_batches(self, batches: list[Batch]) -> list[CommitStatus]:
         with self.transaction():
@@ -152,11 +149,9 @@ class SqliteDatabase:
     def send_heartbeat(self, scheduler: SchedulerRow) -> Membership:
         with self.transaction():
             self._execute(
-                """INSERT INTO schedulers VALUES (
-                   :name, :incarnation, :address, :is_draining, 1, :gateway_count, :host_count)
-                   ON CONFLICT (name) DO UPDATE SET incarnation = :incarnation, address = :address,
-                   is_draining = :is_draining, heartbeat_count = heartbeat_count + 1,
-                   gateway_count = :gateway_count, host_count = :host_count""",
+                """REPLACE INTO schedulers VALUES (:name, :incarnation, :address, :is_draining,
+                   1 + coalesce((SELECT heartbeat_count FROM schedulers WHERE name = :name), 0),
+                   :gateway_count, :host_count, :round_trip_us)""",
                 msgspec.structs.asdict(scheduler),
             )
             schedulers = [
@@ -170,7 +165,8 @@ class SqliteDatabase:
             for row in shards:
                 if row.owner_incarnation == scheduler.incarnation:
                     self._trim_log(row.shard, _TRIMMED_ROWS_PER_HEARTBEAT)
-            return Membership(schedulers, shards)
+            [(map_version,)] = self._execute("SELECT map_version FROM layout")
+            return Membership(schedulers, shards, map_version)
 
     def remove_scheduler(self, name: str, incarnation: int) -> None:
         with self.transaction():
@@ -208,8 +204,17 @@ class SqliteDatabase:
                 records.append(record)
                 page_bytes += len(record)
         if not records:
-            raise StoreUnavailableError(f"the log of shard {shard} lacks commit {first_number}")
+            raise StorePermanentError(f"the log of shard {shard} lacks commit {first_number}")
         return records
+
+    def read_status(self) -> StoreStatus:
+        with self.transaction():
+            [(path, size_bytes)] = self._execute(
+                """SELECT file, page_count * page_size
+                   FROM pragma_database_list, pragma_page_count, pragma_page_size WHERE seq = 0"""
+            )
+        disk = shutil.disk_usage(Path(path).parent)
+        return StoreStatus(size_bytes, disk.free, disk.total)
 
     def close(self) -> None:
         self._connection.close()
@@ -220,13 +225,17 @@ class SqliteDatabase:
         if not self._execute(query, (shard, epoch)).fetchall():
             raise StoreUnavailableError(f"epoch {epoch} of shard {shard} ended during a read")
 
+    def _force_flush(self, shard: int) -> None:
+        """Write a row, so that the log is flushed before a repeated operation is acknowledged.
+
+        A crash between a write and its fsync leaves that write visible but not durable.
+        """
+        self._execute("UPDATE shards SET write_count = write_count + 1 WHERE shard = ?", (shard,))
+
     def _write_batch(self, batch: Batch) -> CommitStatus:
-        # A crash between a write and its fsync leaves that write visible but not durable. Raising
-        # `write_count` forces an fsync of the log before a repeated batch is acknowledged.
-        shard = (batch.shard,)
-        self._execute("UPDATE shards SET write_count = write_count + 1 WHERE shard = ?", shard)
+        self._force_flush(batch.shard)
         [(epoch, commit_number)] = self._execute(
-            "SELECT epoch, commit_number FROM shards WHERE shard = ?", shard
+            "SELECT epoch, commit_number FROM shards WHERE shard = ?", (batch.shard,)
         ).fetchall()
         if epoch > batch.epoch:
             return CommitStatus.FENCED
@@ -256,14 +265,19 @@ class SqliteDatabase:
             [(key, shard, int(status), now, state) for key, status, state in batch.programs],
         )
         self._execute_many(
-            "INSERT INTO archived_prompts VALUES (?, ?, ?) ON CONFLICT DO NOTHING",
+            "INSERT INTO archived_prompts VALUES (?, ?, ?, ?) ON CONFLICT DO NOTHING",
             [
-                (key, index, self._read_logged_prompt(shard, *location))
+                (shard, key, index, self._read_logged_prompt(shard, *location))
                 for key, index, *location in batch.archived_prompts
             ],
         )
         self._execute_many(
-            "DELETE FROM archived_prompts WHERE key = ?", [(key,) for key in batch.dropped_prompts]
+            "DELETE FROM archived_prompts WHERE shard = ? AND key = ?",
+            [(shard, key) for key in batch.dropped_prompts],
+        )
+        self._execute_many(
+            "DELETE FROM programs WHERE shard = ? AND key = ?",
+            [(shard, key) for key in batch.dropped_programs],
         )
         self._execute_many(
             "DELETE FROM results WHERE shard = ? AND id = ?",
@@ -293,7 +307,10 @@ class SqliteDatabase:
     def _read(self, shard: int, read: Read) -> ReadResult:
         match read:
             case ReadProgram(key):
-                return self._read_programs("key = ?", key)
+                return self._read_programs("shard = ? AND key = ?", shard, key)
+            case ReadProgramKeys(after_key, limit):
+                clause = "shard = ? AND key > ? ORDER BY key LIMIT ?"
+                return self._read_programs(clause, shard, after_key, limit, state_column="x''")
             case ReadExpired(updated_before_unix_s, limit):
                 clause = "shard = ? AND status = 1 AND updated_at < ? ORDER BY updated_at LIMIT ?"
                 return self._read_programs(clause, shard, updated_before_unix_s, limit)
@@ -304,8 +321,10 @@ class SqliteDatabase:
             case ReadPrompts(references):
                 return ReadResult(values=list(self._read_prompts(shard, references)))
 
-    def _read_programs(self, clause: str, *parameters: int | str) -> ReadResult:
-        query = f"SELECT key, status, state FROM programs WHERE {clause}"
+    def _read_programs(
+        self, clause: str, *parameters: int | str, state_column: str = "state"
+    ) -> ReadResult:
+        query = f"SELECT key, status, {state_column} FROM programs WHERE {clause}"
         result, total_bytes = ReadResult(), 0
         with closing(self._execute(query, parameters)) as rows:
             for key, status, state in rows:
@@ -317,10 +336,10 @@ class SqliteDatabase:
 
     def _read_prompts(self, shard: int, references: list[PromptReference]) -> Iterator[bytes]:
         [(log_start,)] = self._execute("SELECT log_start FROM shards WHERE shard = ?", (shard,))
-        query = "SELECT content FROM archived_prompts WHERE key = ? AND call_index = ?"
+        query = "SELECT content FROM archived_prompts WHERE (shard, key, call_index) = (?, ?, ?)"
         for key, index, number, offset, length in references:
             if number < log_start:
-                yield from (row[0] for row in self._execute(query, (key, index)))
+                yield from (row[0] for row in self._execute(query, (shard, key, index)))
             elif (content := self._read_logged_prompt(shard, number, offset, length)) is not None:
                 yield content
 

@@ -3,6 +3,7 @@
 import msgspec
 
 from plas.protocol.base import Message
+from plas.protocol.statistics import StoreStatus
 from plas.protocol.wire import Ping
 from plas.store.interface import Acquisition, Batch, Layout, Membership, Outcome, SchedulerRow
 
@@ -36,12 +37,39 @@ class ReadLog(Message):
     first_number: int
 
 
-Operation = Open | Commit | SendHeartbeat | RemoveScheduler | RaiseEpoch | ReadLog
+class ExchangeSlotMap(Message):
+    version: int
+    body: bytes
+    shard_count: int
+
+
+class SetStopReason(Message):
+    reason: str | None
+    min_epoch: int
+
+
+class ReadStatus(Message):
+    pass
+
+
+Operation = (
+    Open
+    | Commit
+    | SendHeartbeat
+    | RemoveScheduler
+    | RaiseEpoch
+    | ReadLog
+    | ExchangeSlotMap
+    | SetStopReason
+    | ReadStatus
+)
 
 
 class Request(Message):
     request_id: int
     operation: Operation
+    schema_version: int = 6
+    """The default is the version of the schedulers that do not send this field."""
 
 
 class Success(Message):
@@ -52,12 +80,14 @@ class Success(Message):
     membership: Membership | None = None
     acquisition: Acquisition | None = None
     records: list[bytes] = msgspec.field(default_factory=list)
+    slot_map: bytes = b""
+    status: StoreStatus | None = None
 
 
 class Failure(Message):
     request_id: int
     message: str
-    is_refusal: bool
+    is_permanent: bool
 
 
 ToStore = Request | Ping

@@ -10,17 +10,26 @@ from queue import SimpleQueue
 
 from plas.protocol import rpc
 from plas.protocol.wire import Ping
-from plas.store.interface import Layout, ReadProgram, StoreRefusedError, StoreUnavailableError
+from plas.store.interface import (
+    SCHEMA_VERSION,
+    Layout,
+    ReadProgram,
+    StorePermanentError,
+    StoreUnavailableError,
+)
 from plas.store.sqlite.database import SqliteDatabase
 from plas.store.sqlite.messages import (
     Commit,
+    ExchangeSlotMap,
     Failure,
     Open,
     RaiseEpoch,
     ReadLog,
+    ReadStatus,
     RemoveScheduler,
     Request,
     SendHeartbeat,
+    SetStopReason,
     Success,
     ToStore,
 )
@@ -89,9 +98,21 @@ class SqliteServer:
         except StoreUnavailableError as error:
             logger.error("commit of %d requests failed: %s", len(requests), error)
             return [Failure(request.request_id, str(error), False) for request in requests]
+        except StorePermanentError as error:
+            if len(requests) == 1:
+                return [Failure(requests[0].request_id, str(error), True)]
+            # Only the scheduler whose request is at fault must stop.
+            return [self._write_group([request])[0] for request in requests]
 
     def _write(self, request: Request) -> WriteResult:
         request_id, writer = request.request_id, self._writer
+        if request.schema_version != SCHEMA_VERSION:
+            raise StorePermanentError(
+                f"the store has schema version {SCHEMA_VERSION}, but the scheduler has version "
+                f"{request.schema_version}; run the same release of plas on both"
+            )
+        if not isinstance(request.operation, SetStopReason):
+            writer.check_writable()
         match request.operation:
             case Commit(batches):
                 statuses = writer.write_batches(batches)
@@ -110,11 +131,15 @@ class SqliteServer:
                 )
             case RemoveScheduler(name, incarnation):
                 writer.remove_scheduler(name, incarnation)
+            case ExchangeSlotMap(version, body, shard_count):
+                slot_map = writer.exchange_slot_map(version, body, shard_count)
+                return Success(request_id, slot_map=slot_map)
+            case SetStopReason(reason, min_epoch):
+                writer.set_stop_reason(reason, min_epoch)
+            case ReadStatus():
+                return lambda reader: Success(request_id, status=reader.read_status())
             case Open(layout):
-                try:
-                    writer.open(layout)
-                except StoreRefusedError as error:
-                    return Failure(request_id, str(error), True)
+                writer.open(layout)
         return Success(request_id)
 
     async def _send_read(
@@ -123,8 +148,8 @@ class SqliteServer:
         loop = asyncio.get_running_loop()
         try:
             connection.send(await loop.run_in_executor(self._read_executor, self._read, read))
-        except StoreUnavailableError as error:
-            connection.send(Failure(request_id, str(error), False))
+        except (StoreUnavailableError, StorePermanentError) as error:
+            connection.send(Failure(request_id, str(error), isinstance(error, StorePermanentError)))
 
     def _read(self, read: DeferredRead) -> Success:
         reader = self._idle_readers.get()

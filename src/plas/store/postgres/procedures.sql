@@ -1,35 +1,10 @@
--- The schema of one cell. sqlite.py has the same tables, less those that maintain the log.
+-- The routines of one cell's schema. Every migration drops them and runs this file again.
 --
 -- Every write is a procedure that commits before it returns, so the server never waits for a client
 -- while it holds a row lock. Each one that a scheduler acts on writes on every path: its COMMIT
 -- then waits for the standbys, which proves that everything it has read is replicated too.
-
-CREATE TABLE layout (
-    schema_version integer NOT NULL,
-    cell integer NOT NULL,
-    cell_count integer NOT NULL,
-    shard_count integer NOT NULL
-);
-
-CREATE TABLE schedulers (
-    name text COLLATE "C" PRIMARY KEY,
-    incarnation bigint NOT NULL,
-    address text NOT NULL,
-    is_draining boolean NOT NULL,
-    heartbeat_count bigint NOT NULL,
-    gateway_count integer NOT NULL,
-    host_count integer NOT NULL
-) WITH (fillfactor = 20);
-
-CREATE TABLE shards (
-    shard integer PRIMARY KEY,
-    epoch bigint NOT NULL DEFAULT 0,
-    owner_incarnation bigint NOT NULL DEFAULT 0,
-    commit_number bigint NOT NULL DEFAULT 0,
-    log_start bigint NOT NULL DEFAULT 1,
-    replay_start bigint NOT NULL DEFAULT 1,
-    write_count bigint NOT NULL DEFAULT 0
-) WITH (fillfactor = 20);
+--
+-- A plain RAISE is a permanent error, and `object_not_in_prerequisite_state` a transient one.
 
 -- Writers of one table queue for the lock that extends its file. Each group of shards therefore has
 -- its own partitions of `log` and `results`.
@@ -39,110 +14,72 @@ CREATE FUNCTION get_first_segment(shard integer) RETURNS integer IMMUTABLE
 CREATE FUNCTION get_last_segment(shard integer) RETURNS integer IMMUTABLE
     RETURN get_group(shard) * 4 + 3;
 
--- One row per commit. A DELETE would dirty each old page again, and log it whole. A group's
--- segments form a ring instead: commits go to the one that `log_heads` names, and `trim_log`
--- truncates those that no shard needs. They have no dead rows to vacuum.
-CREATE TABLE log (
-    number bigint NOT NULL,
-    shard integer NOT NULL,
-    segment integer NOT NULL,
-    archive_changes jsonb NOT NULL,
-    record bytea NOT NULL,
-    prompts bytea NOT NULL,
-    PRIMARY KEY (shard, number, segment)
-) PARTITION BY LIST (segment);
--- Without compression, a prompt is read without the rest of its commit.
-ALTER TABLE log ALTER record SET STORAGE EXTERNAL, ALTER prompts SET STORAGE EXTERNAL;
-
-CREATE TABLE log_heads (
-    shard_group integer PRIMARY KEY,
-    segment integer NOT NULL,
-    started_at timestamptz NOT NULL
-);
-
--- IDs rise, so the index grows at one end per shard, and the pages in use do not depend on the
--- amount of history.
-CREATE TABLE results (
-    id bigint NOT NULL,
-    shard integer NOT NULL,
-    shard_group integer NOT NULL,
-    body bytea NOT NULL,
-    PRIMARY KEY (shard, id, shard_group)
-) PARTITION BY LIST (shard_group);
-ALTER TABLE results ALTER body SET STORAGE EXTERNAL;
-
--- Values stay in their row up to the page size. A vacuum freezes results at once, so that it
--- rewrites their pages only once. Truncation after a vacuum would take an exclusive lock, to free
--- pages that are about to be reused.
-CREATE PROCEDURE create_partitions() LANGUAGE plpgsql AS $$
-BEGIN
-    FOR i IN 0 .. (SELECT max(get_group(shard)) FROM shards) LOOP
-        INSERT INTO log_heads VALUES (i, get_first_segment(i), now());
-        FOR segment IN get_first_segment(i) .. get_last_segment(i) LOOP
-            EXECUTE format(
-                'CREATE TABLE log_%1$s PARTITION OF log FOR VALUES IN (%1$s)
-                 WITH (toast_tuple_target = 8160, autovacuum_enabled = false)', segment);
-        END LOOP;
-        EXECUTE format(
-            'CREATE TABLE results_%1$s PARTITION OF results FOR VALUES IN (%1$s) WITH (
-                toast_tuple_target = 8160, autovacuum_vacuum_scale_factor = 0.02,
-                autovacuum_freeze_min_age = 0, vacuum_truncate = false)', i);
-    END LOOP;
-END $$;
-
-CREATE TABLE programs (
-    updated_at double precision NOT NULL,
-    shard integer NOT NULL,
-    status smallint NOT NULL,
-    key text COLLATE "C" PRIMARY KEY,
-    state bytea NOT NULL
-) WITH (toast_tuple_target = 8160, autovacuum_vacuum_scale_factor = 0.02, vacuum_truncate = false);
-ALTER TABLE programs ALTER state SET STORAGE EXTERNAL;
-CREATE INDEX dormant_programs ON programs (shard, updated_at) WHERE status = 1;
-
--- The prompts of unfinished programs that are dormant, or older than their shard's log.
-CREATE TABLE archived_prompts (
-    call_index integer NOT NULL,
-    key text COLLATE "C" NOT NULL,
-    content bytea NOT NULL,
-    PRIMARY KEY (key, call_index)
-) WITH (toast_tuple_target = 8160, vacuum_truncate = false);
-ALTER TABLE archived_prompts ALTER content SET STORAGE EXTERNAL;
-
--- Changes of the archive touch old pages, so a commit only logs them. This is the last commit whose
--- `archive_changes` have been applied, and its `log_start`.
-CREATE TABLE archive_positions (
-    shard integer PRIMARY KEY,
-    commit_number bigint NOT NULL DEFAULT 0,
-    log_start bigint NOT NULL DEFAULT 1
-) WITH (fillfactor = 20);
-
--- Called by every write, because a reload can change any of these settings.
-CREATE FUNCTION check_durability(requires_standby boolean) RETURNS void LANGUAGE plpgsql AS $$
+-- Returns the reason why the server could lose an acknowledged commit, or null.
+CREATE FUNCTION find_durability_risk() RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
+    is_asynchronous boolean := current_setting('synchronous_standby_names') = '';
     unsafe_setting text := CASE
         WHEN current_setting('fsync') <> 'on' THEN 'fsync'
         WHEN current_setting('full_page_writes') <> 'on' THEN 'full_page_writes'
         WHEN current_setting('synchronous_commit') NOT IN ('on', 'remote_apply')
             THEN 'synchronous_commit'
-        WHEN requires_standby AND current_setting('synchronous_standby_names') = ''
+        WHEN is_asynchronous AND current_setting('plas.host_count')::integer > 1
             THEN 'synchronous_standby_names'
     END;
 BEGIN
     IF unsafe_setting IS NOT NULL THEN
-        RAISE invalid_parameter_value USING MESSAGE = format(
+        RETURN format(
             '%s is %L, which can lose acknowledged commits',
             unsafe_setting, current_setting(unsafe_setting));
     END IF;
+    IF NOT is_asynchronous THEN
+        RETURN NULL;
+    END IF;
+    -- These columns are visible without privileges. Only logical replication has a `datid`.
+    RETURN (
+        SELECT format(
+            'standby %L is attached, but synchronous_standby_names is empty, so a failover can '
+            'lose acknowledged commits; set it, or list a standby that is never promoted in '
+            'plas.read_replicas', application_name)
+        FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid)
+        WHERE datid IS NULL AND application_name <> ALL (
+            '{pg_basebackup,pg_receivewal}'
+            || regexp_split_to_array(current_setting('plas.read_replicas', true), ' *, *'))
+        LIMIT 1);
 END $$;
 
-CREATE TYPE read_row AS (shard integer, read_index integer, key text, status smallint, value bytea);
+-- Every write calls this first, because a migration, a rollback or a reload can come at any time.
+CREATE FUNCTION check_writable() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    stored record;
+    risk text;
+BEGIN
+    SELECT schema_version, stop_reason INTO STRICT stored FROM layout;
+    IF stored.schema_version::text IS DISTINCT FROM current_setting('plas.schema_version', true)
+    THEN
+        RAISE 'the store has schema version %; upgrade this scheduler', stored.schema_version;
+    ELSIF stored.stop_reason IS NOT NULL THEN
+        RAISE '%', stored.stop_reason;
+    END IF;
+    risk := find_durability_risk();
+    IF risk IS NOT NULL THEN
+        RAISE object_not_in_prerequisite_state USING MESSAGE = risk;
+    END IF;
+END $$;
+
+CREATE FUNCTION create_shards(shard_count integer) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO shards (shard)
+        SELECT generate_series((SELECT count(*) FROM shards), shard_count - 1);
+    INSERT INTO archive_positions (shard)
+        SELECT generate_series((SELECT count(*) FROM archive_positions), shard_count - 1);
+END $$;
 
 -- `batches` is the JSON form of a list of `Batch`, whose binary parts arrive as arrays instead. It
 -- is sorted by shard, so concurrent calls lock in the same order. The numbers in `statuses` are
 -- those of `CommitStatus`.
 CREATE PROCEDURE commit_batches(
-    requires_standby boolean, max_read_bytes bigint,
+    max_read_bytes bigint,
     batches jsonb, records bytea[], prompt_blocks bytea[],
     result_shards integer[], result_ids bigint[], bodies bytea[],
     program_shards integer[], program_keys text[], program_statuses smallint[], states bytea[],
@@ -159,7 +96,7 @@ DECLARE
     read_bytes bigint;
     earlier_read_bytes bigint;
 BEGIN
-    PERFORM check_durability(requires_standby);
+    PERFORM check_writable();
     FOR i IN 1 .. jsonb_array_length(batches) LOOP
         batch := batches[i - 1];
         batch_shard := batch['shard']::integer;
@@ -203,7 +140,7 @@ BEGIN
         INSERT INTO programs VALUES (
             date_part('epoch', now()), program_shards[i], program_statuses[i], program_keys[i],
             states[i])
-        ON CONFLICT (key) DO UPDATE SET
+        ON CONFLICT (shard, key) DO UPDATE SET
             updated_at = excluded.updated_at, status = excluded.status, state = excluded.state;
     END LOOP;
 
@@ -216,6 +153,10 @@ BEGIN
             DELETE FROM results
             WHERE shard_group = get_group(batch_shard) AND shard = batch_shard
             AND id = ANY (ARRAY(SELECT jsonb_array_elements(batch['dropped_results'])::bigint));
+        END IF;
+        IF batch_shard = ANY (applied) AND batch['dropped_programs'] <> '[]' THEN
+            DELETE FROM programs WHERE shard = batch_shard
+            AND key = ANY (ARRAY(SELECT jsonb_array_elements_text(batch['dropped_programs'])));
         END IF;
         read_bytes := 0;
         FOR read_index IN 0 .. jsonb_array_length(batch['reads']) - 1 LOOP
@@ -280,14 +221,15 @@ BEGIN
     LOOP
         new_log_start := changes['log_start']::bigint;
         IF changes['added'] <> '[]' THEN
-            INSERT INTO archived_prompts
-            SELECT item[1]::integer, item ->> 0, read_logged_prompt(archived_shard, item)
+            INSERT INTO archived_prompts (shard, key, call_index, content)
+            SELECT archived_shard, item ->> 0, item[1]::integer,
+                read_logged_prompt(archived_shard, item)
             FROM jsonb_array_elements(changes['added']) AS item
             ON CONFLICT DO NOTHING;
         END IF;
         IF changes['dropped'] <> '[]' THEN
-            DELETE FROM archived_prompts
-            WHERE key = ANY (ARRAY(SELECT jsonb_array_elements_text(changes['dropped'])));
+            DELETE FROM archived_prompts WHERE shard = archived_shard
+            AND key = ANY (ARRAY(SELECT jsonb_array_elements_text(changes['dropped'])));
         END IF;
     END LOOP;
     UPDATE archive_positions SET commit_number = last_number, log_start = new_log_start
@@ -305,6 +247,7 @@ DECLARE
         SELECT commit_number FROM archive_positions WHERE shard = archived_shard);
     added_count integer;
 BEGIN
+    PERFORM check_writable();
     IF prompt_count IS NOT NULL THEN
         FOR last_number, added_count IN
             SELECT number, jsonb_array_length(archive_changes['added']) FROM log
@@ -334,7 +277,11 @@ DECLARE
     item jsonb;
 BEGIN
     IF read ->> 0 = 'program' THEN
-        RETURN QUERY SELECT key, status, state FROM programs WHERE key = read ->> 1;
+        RETURN QUERY SELECT key, status, state FROM programs
+            WHERE shard = read_shard AND key = read ->> 1;
+    ELSIF read ->> 0 = 'keys' THEN
+        RETURN QUERY SELECT key, status, ''::bytea FROM programs
+            WHERE shard = read_shard AND key > read ->> 1 ORDER BY key LIMIT read[2]::bigint;
     ELSIF read ->> 0 = 'expired' THEN
         RETURN QUERY SELECT key, status, state FROM programs
             WHERE shard = read_shard AND status = 1 AND updated_at < read[1]::double precision
@@ -349,8 +296,8 @@ BEGIN
                 -- A prompt is archived before it leaves the log, so this order cannot miss it.
                 value := read_logged_prompt(read_shard, item);
                 value := coalesce(value, (
-                    SELECT content FROM archived_prompts
-                    WHERE key = item ->> 0 AND call_index = item[1]::integer));
+                    SELECT content FROM archived_prompts WHERE shard = read_shard
+                    AND key = item ->> 0 AND call_index = item[1]::integer));
             END IF;
             CONTINUE WHEN value IS NULL;
             RETURN NEXT;
@@ -378,6 +325,7 @@ DECLARE
     last_segment integer := get_last_segment(trimmed_shard);
     next_segment integer;
 BEGIN
+    PERFORM check_writable();
     SELECT * INTO head FROM log_heads WHERE shard_group = get_group(trimmed_shard)
         FOR UPDATE SKIP LOCKED;
     IF FOUND THEN
@@ -408,33 +356,53 @@ BEGIN
     COMMIT;
 END $$;
 
--- `membership` is the JSON form of `Membership`.
-CREATE PROCEDURE send_heartbeat(
-    requires_standby boolean, new_name text, new_incarnation bigint, new_address text,
-    new_is_draining boolean, new_gateway_count integer, new_host_count integer, OUT membership json
-) LANGUAGE plpgsql AS $$
+-- `scheduler` has the fields of `SchedulerRow`, and `membership` is the JSON form of `Membership`.
+CREATE PROCEDURE send_heartbeat(scheduler jsonb, OUT membership json) LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM check_durability(requires_standby);
-    INSERT INTO schedulers VALUES (
-        new_name, new_incarnation, new_address, new_is_draining, 1, new_gateway_count,
-        new_host_count)
+    PERFORM check_writable();
+    INSERT INTO schedulers
+    SELECT * FROM jsonb_populate_record(NULL::schedulers, scheduler || '{"heartbeat_count": 1}')
     ON CONFLICT (name) DO UPDATE SET
-        incarnation = new_incarnation, address = new_address, is_draining = new_is_draining,
-        gateway_count = new_gateway_count, host_count = new_host_count,
-        heartbeat_count = schedulers.heartbeat_count + 1;
+        incarnation = excluded.incarnation, address = excluded.address,
+        is_draining = excluded.is_draining, heartbeat_count = schedulers.heartbeat_count + 1,
+        gateway_count = excluded.gateway_count, host_count = excluded.host_count,
+        round_trip_us = excluded.round_trip_us;
     membership := json_build_array(
         ARRAY(SELECT json_build_array(name, incarnation, address, is_draining, heartbeat_count,
-                                      gateway_count, host_count)
+                                      gateway_count, host_count, round_trip_us)
               FROM schedulers ORDER BY name),
         ARRAY(SELECT json_build_array(shard, epoch, owner_incarnation, commit_number)
-              FROM shards ORDER BY shard));
+              FROM shards ORDER BY shard),
+        (SELECT map_version FROM layout));
     COMMIT;
 END $$;
 
-CREATE PROCEDURE remove_scheduler(requires_standby boolean, old_name text, old_incarnation bigint)
+CREATE PROCEDURE exchange_slot_map(
+    new_version bigint, new_body bytea, new_shard_count integer, OUT stored_body bytea
+) LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM check_writable();
+    UPDATE layout SET map_version = new_version, slot_map = new_body
+        WHERE map_version < new_version;
+    IF FOUND THEN
+        PERFORM create_shards(new_shard_count);
+    END IF;
+    UPDATE layout SET map_version = map_version RETURNING slot_map INTO stored_body;
+    COMMIT;
+END $$;
+
+CREATE PROCEDURE set_stop_reason(reason text, min_epoch bigint) LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE layout SET stop_reason = reason;
+    PERFORM FROM shards ORDER BY shard FOR UPDATE;
+    UPDATE shards SET epoch = greatest(epoch + 1, min_epoch) WHERE reason IS NOT NULL;
+    COMMIT;
+END $$;
+
+CREATE PROCEDURE remove_scheduler(old_name text, old_incarnation bigint)
 LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM check_durability(requires_standby);
+    PERFORM check_writable();
     DELETE FROM schedulers WHERE name = old_name AND incarnation = old_incarnation;
     UPDATE shards SET write_count = write_count + 1 WHERE shard = 0;
     COMMIT;
@@ -442,11 +410,11 @@ END $$;
 
 -- `acquisition` is the JSON form of `Acquisition`, or null if the stored epoch is not `old_epoch`.
 CREATE PROCEDURE raise_epoch(
-    requires_standby boolean, acquired_shard integer, old_epoch bigint, new_owner bigint,
+    acquired_shard integer, old_epoch bigint, new_owner bigint,
     OUT acquisition json
 ) LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM check_durability(requires_standby);
+    PERFORM check_writable();
     UPDATE shards SET write_count = write_count + 1 WHERE shard = acquired_shard;
     UPDATE shards SET epoch = epoch + 1, owner_incarnation = new_owner
         WHERE shard = acquired_shard AND epoch = old_epoch
@@ -472,7 +440,10 @@ BEGIN
         records := array_append(records, stored.record);
         page_bytes := page_bytes - length(stored.record);
     END LOOP;
-    IF cardinality(records) = 0 THEN
+    IF read_epoch <> (SELECT epoch FROM shards WHERE shard = read_shard) THEN
+        RAISE object_not_in_prerequisite_state
+            USING MESSAGE = format('epoch %s of shard %s has ended', read_epoch, read_shard);
+    ELSIF cardinality(records) = 0 THEN
         RAISE 'the log of shard % lacks commit % at epoch %', read_shard, first_number, read_epoch;
     END IF;
     COMMIT;

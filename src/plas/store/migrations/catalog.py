@@ -1,0 +1,40 @@
+"""The list of migrations, and what the migrations of both back ends share."""
+
+from importlib.resources import files
+from typing import Literal
+
+from xxhash import xxh3_64_intdigest
+
+from plas.store.interface import SCHEMA_VERSION, Layout, StorePermanentError
+
+FIRST_SCHEMA_VERSION = 6
+
+
+def list_migrations(
+    back_end: Literal["sqlite", "postgres"], stored_version: int | None
+) -> list[tuple[int, str]]:
+    """Return the version and script of each migration after `stored_version`, in order.
+
+    `stored_version` is None for a new store.
+    """
+    if stored_version is not None and not FIRST_SCHEMA_VERSION <= stored_version <= SCHEMA_VERSION:
+        raise StorePermanentError(
+            f"the store has schema version {stored_version}, but this release of plas supports "
+            f"versions {FIRST_SCHEMA_VERSION} to {SCHEMA_VERSION}"
+        )
+    paths = files("plas.store.migrations").joinpath(back_end).iterdir()
+    migrations = sorted((int(path.name[:4]), path.read_text()) for path in paths)
+    return [migration for migration in migrations if migration[0] > (stored_version or 0)]
+
+
+def check_layout(stored_layout: Layout, expected_layout: Layout) -> None:
+    if stored_layout != expected_layout:
+        raise StorePermanentError(
+            f"the store was created for {stored_layout}, but the configuration has "
+            f"{expected_layout}; the initial cell and shard counts cannot change"
+        )
+
+
+def compute_initial_shard(key: str, shard_count: int) -> int:
+    """Return the shard of the program `key` in schema version 6."""
+    return (xxh3_64_intdigest(key.encode()) & 0xFFFFFFFF) % shard_count

@@ -1,0 +1,82 @@
+"""Creates or upgrades the schema of a cell in PostgreSQL. Several schedulers can try at once."""
+
+from contextlib import suppress
+from importlib.resources import files
+
+import asyncpg
+
+from plas.store.interface import SCHEMA_VERSION, Layout
+from plas.store.migrations.catalog import (
+    FIRST_SCHEMA_VERSION,
+    check_layout,
+    compute_initial_shard,
+    list_migrations,
+)
+
+BACKFILL_KEY_COUNT = 1000
+
+_DROP_ROUTINES = """
+DO $$ BEGIN
+    EXECUTE (
+        SELECT coalesce('DROP ROUTINE ' || string_agg(oid::regprocedure::text, ', '), '')
+        FROM pg_proc WHERE pronamespace = current_schema()::regnamespace);
+END $$;
+"""
+
+
+async def fill_archive_shards(connection: asyncpg.Connection, layout: Layout) -> None:
+    """Set the shard of each archived prompt. PostgreSQL cannot compute the hash of a key."""
+    query = """SELECT ARRAY(
+        SELECT DISTINCT key FROM archived_prompts WHERE key > $1 ORDER BY 1 LIMIT $2)"""
+    keys = [""]
+    while keys := await connection.fetchval(query, keys[-1], BACKFILL_KEY_COUNT):
+        await connection.execute(
+            """UPDATE archived_prompts SET shard = new_shard
+               FROM unnest($1::text[], $2::integer[]) AS u (new_key, new_shard), layout
+               WHERE key = new_key AND shard <> new_shard AND schema_version = 7""",
+            keys,
+            [compute_initial_shard(key, layout.shard_count) for key in keys],
+        )
+
+
+BACKFILLS = {8: fill_archive_shards}
+"""Idempotent steps that need Python. Each runs before the migration with its version."""
+
+
+async def migrate_schema(connection: asyncpg.Connection, schema: str, layout: Layout) -> None:
+    """Run each missing migration of `schema`, which is the connection's `search_path`."""
+    stored_version = None
+    if await connection.fetchval("SELECT to_regclass('layout') IS NOT NULL"):
+        query = "SELECT schema_version, cell, cell_count, shard_count FROM layout"
+        [(stored_version, *stored_layout)] = await connection.fetch(query)
+        check_layout(Layout(*stored_layout), layout)
+    for version, script in list_migrations("postgres", stored_version):
+        if version in BACKFILLS:
+            await BACKFILLS[version](connection, layout)
+        # A script is one message and one transaction, so a paused client holds no lock.
+        with suppress(asyncpg.DuplicateTableError):  # Another scheduler was first.
+            await connection.execute(_build_transaction(schema, layout, version, script))
+
+
+def _build_transaction(schema: str, layout: Layout, version: int, script: str) -> str:
+    if version == FIRST_SCHEMA_VERSION:
+        return f"""
+            SELECT pg_advisory_xact_lock(hashtext('{schema}'));
+            CREATE SCHEMA IF NOT EXISTS {schema};
+            {script}
+            INSERT INTO layout
+                VALUES ({version}, {layout.cell}, {layout.cell_count}, {layout.shard_count});
+            INSERT INTO shards (shard) SELECT generate_series(0, {layout.shard_count - 1});
+            INSERT INTO archive_positions (shard) SELECT shard FROM shards;"""
+    if version == SCHEMA_VERSION:
+        script += files("plas.store.postgres").joinpath("procedures.sql").read_text()
+    return f"""
+        LOCK layout;
+        DO $$ BEGIN
+            IF (SELECT schema_version FROM layout) >= {version} THEN RAISE duplicate_table; END IF;
+        END $$;
+        LOCK schedulers, shards, archive_positions;
+        UPDATE layout SET schema_version = {version};
+        UPDATE shards SET epoch = epoch + 1 WHERE epoch > 0;
+        {_DROP_ROUTINES}
+        {script}"""

@@ -1,0 +1,34 @@
+"""Creates or upgrades the schema of a SQLite store."""
+
+import sqlite3
+
+from plas.store.interface import Layout
+from plas.store.migrations.catalog import (
+    FIRST_SCHEMA_VERSION,
+    check_layout,
+    compute_initial_shard,
+    list_migrations,
+)
+
+
+def migrate_database(connection: sqlite3.Connection, layout: Layout) -> None:
+    """Run each missing migration in its own transaction. None may be open if one is missing."""
+    stored_version = None
+    if connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'layout'").fetchall():
+        query = "SELECT schema_version, cell, cell_count, shard_count FROM layout"
+        [(stored_version, *stored_layout)] = connection.execute(query)
+        check_layout(Layout(*stored_layout), layout)
+    for version, script in list_migrations("sqlite", stored_version):
+        if version == FIRST_SCHEMA_VERSION:
+            script += f"""
+                INSERT INTO layout
+                    VALUES ({version}, {layout.cell}, {layout.cell_count}, {layout.shard_count});
+                INSERT INTO shards (shard)
+                    VALUES {", ".join(f"({shard})" for shard in range(layout.shard_count))};"""
+        connection.create_function("compute_initial_shard", 2, compute_initial_shard)
+        with connection:
+            connection.executescript(
+                f"""BEGIN; {script}
+                UPDATE layout SET schema_version = {version};
+                UPDATE shards SET epoch = epoch + 1 WHERE epoch > 0;"""
+            )
