@@ -79,6 +79,9 @@ class Dispatch(Command):
     hints: tuple[float, ...] = ()
     """Passed from the placement policy to the engine's policy."""
 
+    prompt_parts: bytes = b""
+    """For a real server, `Prompt.parts` as msgpack. If it is empty, the host sends `GetPrompt`."""
+
 
 class Grant(Command):
     attempt_id: int
