@@ -45,6 +45,19 @@ class Limits(Settings, frozen=True):
     concurrent_calls_per_program: PositiveInt = 64
     """Further runnable calls of the program wait for one of these to end."""
     live_programs_per_engine: PositiveInt = 400
+    """Above this many programs in memory, idle ones leave it, least recently used first."""
+    active_programs_per_engine: PositiveInt = 360
+    """The limit on programs with an open call. The proved progress bound is proportional to it."""
+
+
+class TenantSettings(Settings, frozen=True):
+    """A tenant's share and limits. The limits are fleet-wide, and reject new programs only."""
+
+    weight: PositiveFloat = 1.0
+    """In an overload, tenants get service in proportion to their weights."""
+    concurrent_programs: PositiveInt | None = None
+    tokens_per_minute: PositiveInt | None = None
+    """Counts prompt and output tokens."""
 
 
 # Failure detectors, in wall seconds. A host suspends its engines before the owner retries their

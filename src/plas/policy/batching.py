@@ -1,0 +1,137 @@
+"""The rules of `plas` inside an engine: rank, prefill budget and cache reserve.
+
+Every decoding request waits for the whole step, so queue order alone cannot keep a program fast.
+Background prefills therefore get only the step time that leaves every foreground request within its
+slowdown target. Eviction is LRU, except that released contexts go first.
+
+The simulated engine, the adapter and the vLLM plugin all call these functions.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import Generic, TypeVar
+
+import msgspec
+
+from plas.protocol.cost_model import PS_PER_S, CostModel
+from plas.protocol.priority import Priority
+
+PROMOTED_LEVEL = -1
+BACKGROUND_LEVEL = 64
+"""Foreground requests have the levels from 0 to below this, and background requests the rest."""
+PROMOTION_QUANTUM_TOKENS = 64
+"""A promoted request keeps `PROMOTED_LEVEL` for this many output tokens."""
+CONTEXT_UNIT_TOKENS = 8192
+"""A background request's service is divided by the square of its prompt in this unit, because a
+waiting request holds its context or must recompute it."""
+SLACK_HORIZON_STEPS = 80
+"""Slack is spent, and lateness is amortized, over this many steps."""
+MAX_LATENESS_S = 1.0
+"""A request makes up for at most this much delay beyond its target."""
+FOREGROUND_PREFILL_RATIO = 2.0
+"""Foreground prefills get at least this multiple of a token interval per step."""
+PROMOTED_PREFILL_RATIO = 0.15
+"""Promoted prefills get at least this share of the decode time per step."""
+RESERVED_CACHE_SHARE = 0.28
+"""Background requests leave this share of the cache to the contexts of programs between calls."""
+
+HandleT = TypeVar("HandleT")
+
+
+class Request(msgspec.Struct, Generic[HandleT], gc=False, eq=False):
+    """The scheduling state of one attempt. Times are on the caller's clock, in model seconds."""
+
+    handle: HandleT
+    """The caller's own object for the attempt."""
+    prompt_tokens: int
+    first_token_due_at: float
+    token_interval_s: float
+    """Output token n of the attempt is due `n * token_interval_s` after `first_token_due_at`. The
+    interval is infinite for a background request."""
+    overdue_at: float
+    """Infinite unless the request is promoted."""
+    prefill_tokens: int
+    """The tokens that are still to prefill. The caller updates this before `plan_prefill`."""
+    level: int = 0
+    """A lower level runs first and preempts. Requests of one level run in order of arrival."""
+
+
+def create_request(
+    handle: HandleT,
+    priority: Priority,
+    *,
+    attained_service_us: int,
+    prompt_tokens: int,
+    cost_model: CostModel,
+    now: float,
+) -> Request[HandleT]:
+    alone_s = cost_model.step_overhead_s + cost_model.compute_decode_ps(prompt_tokens, 1) / PS_PER_S
+    request = Request(
+        handle,
+        prompt_tokens,
+        first_token_due_at=now + max(priority.slack_s, -MAX_LATENESS_S),
+        token_interval_s=priority.slowdown_target * alone_s,
+        overdue_at=math.inf if priority.overdue_in_s is None else now + priority.overdue_in_s,
+        prefill_tokens=prompt_tokens,
+    )
+    request.level = compute_level(request, attained_service_us, 0)
+    return request
+
+
+def compute_level(request: Request[HandleT], attained_service_us: int, output_tokens: int) -> int:
+    """Return the level of `request` once its attempt has generated `output_tokens`.
+
+    Do not recompute a level during a prefill: large prompts would then demote and evict each other
+    before their first token.
+    """
+    if request.overdue_at < math.inf and output_tokens < PROMOTION_QUANTUM_TOKENS:
+        return PROMOTED_LEVEL
+    if request.token_interval_s < math.inf:
+        return attained_service_us.bit_length()
+    weight = max(request.prompt_tokens / CONTEXT_UNIT_TOKENS, 1.0) ** 2
+    return BACKGROUND_LEVEL + int(4 * math.log2(1 + attained_service_us / weight))
+
+
+def compute_step_limit_s(request: Request[HandleT], output_tokens: int, now: float) -> float:
+    """Return the longest step that keeps the decoding `request` on its slowdown target."""
+    interval_s = request.token_interval_s
+    if interval_s == math.inf:
+        return math.inf
+    slack_s = request.first_token_due_at + output_tokens * interval_s - now
+    return interval_s + max(slack_s, -MAX_LATENESS_S) / SLACK_HORIZON_STEPS
+
+
+def is_overdue(request: Request[HandleT], now: float) -> bool:
+    """Return whether only promoted requests may run until `request` has its first token."""
+    return request.level == PROMOTED_LEVEL and now >= request.overdue_at
+
+
+def plan_prefill(
+    prefilling: Sequence[Request[HandleT]], step_limit_s: float, decode_step_s: float, now: float
+) -> tuple[Sequence[Request[HandleT]], float]:
+    """Return which of `prefilling` to serve, in order, and their total prefill seconds per step.
+
+    `prefilling` is in rank order and not empty. `step_limit_s` is the least `compute_step_limit_s`
+    of the decoding requests, and `decode_step_s` is the duration of a step without any prefill.
+    The seconds can be 0 or infinite.
+    """
+    first = prefilling[0]
+    if is_overdue(first, now):
+        return [request for request in prefilling if request.level == PROMOTED_LEVEL], math.inf
+    spare_s = max(step_limit_s - decode_step_s, 0.0)
+    if foreground := [request for request in prefilling if request.token_interval_s < math.inf]:
+        foreground.sort(key=lambda request: request.prefill_tokens)
+        return foreground, max(spare_s, FOREGROUND_PREFILL_RATIO * foreground[0].token_interval_s)
+    if first.level == PROMOTED_LEVEL:
+        return prefilling, max(spare_s, PROMOTED_PREFILL_RATIO * decode_step_s)
+    return prefilling, spare_s
+
+
+def compute_reserved_tokens(level: int, last_running_level: int, cache_tokens: int) -> int:
+    """Return how many cache tokens must stay unpinned after a request of `level` has started.
+
+    If fewer would, the request preempts the last running one if it ranks before it, or else waits.
+    Without a reserve, deferred background requests pin the whole cache and every follow-up misses.
+    """
+    is_background = level >= BACKGROUND_LEVEL or last_running_level >= BACKGROUND_LEVEL
+    return int(RESERVED_CACHE_SHARE * cache_tokens) if is_background else 0

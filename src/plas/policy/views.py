@@ -1,0 +1,58 @@
+"""The parts of a shard's state that a policy reads. Times are model seconds.
+
+Each view has a `policy_state`, which belongs to the policy and which the shard never reads.
+"""
+
+from collections.abc import Sized
+from typing import Any, Protocol
+
+from plas.protocol.engines import EngineSpec
+
+
+class EngineHandle(Protocol):
+    spec: EngineSpec
+    policy_state: Any
+
+
+class Program(Protocol):
+    tenant: str
+    program_id: str
+    admitted_at: float
+    last_active_at: float
+    attained_service_us: int
+    """The work that engines have reported for the program."""
+    delay_s: float
+    """How much longer the program's final calls took than they would have alone."""
+    last_engine: str
+    """The name of the engine of the latest attempt, which survives a takeover."""
+    scheduled_count: int
+    """The number of calls that the policy has queued or bound."""
+    policy_state: Any
+
+    @property
+    def open_calls(self) -> Sized: ...
+
+
+class CallRecord(Protocol):
+    call_id: str
+    parent: str | None
+    depends_on: tuple[str, ...]
+    output_tokens: int
+    """The checkpointed output, which the next attempt prefills."""
+
+
+class OpenCall(Protocol):
+    prompt: bytes
+    prompt_tokens: int
+    parent_tokens: int
+    """How many of `prompt_tokens` come from an earlier call of the program."""
+    runnable_at: float
+    wait_started_at: float
+    """When the call became runnable or was last known to make progress."""
+    policy_state: Any
+
+    @property
+    def program(self) -> Program: ...
+
+    @property
+    def record(self) -> CallRecord: ...

@@ -1,0 +1,23 @@
+"""What a shard's policy tells an engine about the priority of a call."""
+
+import math
+
+import msgspec
+
+WAIT_TIMEOUT_CAUSE = "wait_timeout"
+"""The `finish_reason` with which an engine aborts an attempt that has had no token for
+`promotion_threshold_s` and is not promoted. The shard then promotes the call."""
+
+
+class Priority(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    slowdown_target: float = math.inf
+    """The slowdown at which engines hold the program. It is infinite for a background call."""
+    slack_s: float = 0.0
+    """The further delay after which the program exceeds `slowdown_target`."""
+    overdue_in_s: float | None = None
+    """None unless the call is promoted. After this long, nothing may delay its first token."""
+    earlier_wait_s: float = 0.0
+    """How long the program's earlier calls have waited. Only the baseline `autellix` uses it."""
+
+
+BACKGROUND_PRIORITY = Priority()
