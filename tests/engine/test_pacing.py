@@ -3,6 +3,7 @@
 import pytest
 
 from plas.protocol.engines import ReleaseContext
+from plas.protocol.priority import Priority
 from plas.protocol.segments import pack_segment
 from tests.engine.driver import EngineDriver, compute_alone_s
 
@@ -11,7 +12,7 @@ OLD_US = 60_000_000
 
 def measure_slowdown(driver, hints):
     """Run one call of 1,000 output tokens beside 20 cold prefills of old programs."""
-    attempt_id = driver.submit(0, 2000, 1000, hints=hints)
+    attempt_id = driver.submit(0, 2000, 1000, priority=Priority(*hints))
     for _ in range(20):
         driver.submit(0.1, 40_000, 50, OLD_US)
     driver.run()
@@ -31,7 +32,7 @@ def test_slack_from_earlier_calls_lets_old_prefills_run_at_full_speed():
 def test_promoted_prefill_keeps_the_bound_when_young_calls_have_no_slack():
     driver = EngineDriver(promotion_threshold_s=10)
     for _ in range(40):
-        driver.submit(0, 100, 4000, hints=(1.0, -1.0))
+        driver.submit(0, 100, 4000, priority=Priority(1.0, -1.0))
     attempt_id = driver.submit(1, 200_000, 10, OLD_US)
     driver.run()
     result = driver.results[attempt_id]
@@ -65,8 +66,8 @@ def test_release_evicts_a_finished_branch_and_keeps_its_parent():
 
 def test_short_young_prompt_overtakes_a_long_cold_one():
     driver = EngineDriver()
-    driver.submit(0, 200_000, 10, hints=(2.5, 0.0))
-    attempt_id = driver.submit(0.5, 300, 10, hints=(2.5, 0.0))
+    driver.submit(0, 200_000, 10, priority=Priority(2.5, 0.0))
+    attempt_id = driver.submit(0.5, 300, 10, priority=Priority(2.5, 0.0))
     driver.run()
     assert driver.finish_times[attempt_id] < 1.5
 
@@ -91,7 +92,7 @@ def test_outputs_of_preempted_calls_do_not_shrink_the_batch_of_promoted_ones():
 def test_engine_counts_the_waiting_calls_that_are_promoted():
     driver = EngineDriver(max_num_seqs=1)
     for waited_s in (130.0, 125.0, 120.0, 0.0):
-        driver.submit(0, 1000, 1000, waited_s=waited_s, hints=(2.0, 0.0))
+        driver.submit(0, 1000, 1000, waited_s=waited_s, priority=Priority(2.0, 0.0))
     driver.run(until_s=0.5)
     assert driver.engine.scheduler.count_promoted_waiting() == 2
 

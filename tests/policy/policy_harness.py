@@ -27,7 +27,7 @@ class Fleet:
         self.policy.add_engine(engine, self.now)
         return engine
 
-    def start_attempt(self, call, engine, now, prefill_us=0, hints=()):
+    def start_attempt(self, call, engine, now, prefill_us=0, priority=None):
         self.bound_engines[call] = engine
         call.program.last_engine = engine.spec.name
 

@@ -5,12 +5,26 @@ it rebuilds from `add_engine`, `add_program`, `adopt_call` and `enqueue_call` af
 Times are model seconds.
 """
 
-from collections.abc import Callable
-from typing import Protocol
+from collections.abc import Callable, Mapping
+from typing import Literal, NamedTuple, Protocol
 
 from plas.protocol.engines import EngineCommand, EngineStatus, Finished
-from plas.protocol.settings import Limits, PolicySettings
+from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
+from plas.protocol.settings import Limits, PolicySettings, TenantSettings
 from plas.scheduler.state import EngineHandle, OpenCall, Program
+
+RejectionReason = Literal[
+    "backlog",  # The queued work takes too long to drain.
+    "active_programs",  # The shard is near or at `Limits.active_programs_per_engine`.
+    "tenant_share",  # The fleet is overloaded, and the tenant is above its weighted share.
+    "tenant_program_limit",
+    "tenant_token_limit",
+]
+
+
+class Rejection(NamedTuple):
+    reason: RejectionReason
+    retry_after_s: float
 
 
 class Dispatcher(Protocol):
@@ -22,7 +36,7 @@ class Dispatcher(Protocol):
         engine: EngineHandle,
         now: float,
         prefill_us: int = 0,
-        hints: tuple[float, ...] = (),
+        priority: Priority = BACKGROUND_PRIORITY,
     ) -> None:
         """Bind a queued call to `engine`. `prefill_us` is its expected cold prefill cost."""
 
@@ -37,8 +51,14 @@ class Policy(Protocol):
 
     def update_engine(self, engine: EngineHandle, status: EngineStatus, now: float) -> None: ...
 
-    def check_admission(self, tenant: str, prompt_tokens: int, now: float) -> float | None:
-        """Return None to admit a new program, or the seconds after which it should retry."""
+    def check_admission(self, tenant: str, prompt_tokens: int, now: float) -> Rejection | None:
+        """Return None to admit a new program."""
+
+    def check_return(self, program: Program, now: float) -> float | None:
+        """Return None to admit a call of a program with no open call, or else the retry delay."""
+
+    def set_tenants(self, tenants: Mapping[str, TenantSettings], shard_share: float) -> None:
+        """Replace all tenants' settings. The shard gets `shard_share` of the fleet's programs."""
 
     def add_program(self, program: Program, now: float) -> None:
         """The program became live: it was admitted, taken over, or has returned from idle."""
@@ -63,8 +83,11 @@ class Policy(Protocol):
     def schedule(self, now: float) -> None:
         """Called after each group of events, and at least once per heartbeat interval."""
 
-    def get_worst_case_bound_s(self) -> float:
-        """Return the progress bound that the limits alone prove."""
+    def get_worst_case_bound_s(self, prompt_tokens: int | None = None) -> float:
+        """Return the proved progress bound for calls of at most `prompt_tokens`, or of any size."""
+
+    def get_desired_engine_count(self) -> float:
+        """Return how many engines like the present ones the recent demand needs."""
 
 
 PolicyFactory = Callable[[PolicySettings, Limits, Dispatcher], Policy]

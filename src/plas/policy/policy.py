@@ -6,6 +6,7 @@ holds calls in its own queue, and refuses new programs when promoting that queue
 """
 
 import math
+from collections.abc import Mapping
 
 from plas.engine.simulated.policies.fcfs import read_parameters
 from plas.engine.simulated.policies.plas import compute_overdue_wait_s
@@ -15,7 +16,7 @@ from plas.policy.call_queue import CallQueue
 from plas.policy.contexts import ContextTracker
 from plas.policy.engines import EngineLoad, EnginePool, get_step_s
 from plas.policy.growth import GrowthForecast
-from plas.policy.interface import Dispatcher
+from plas.policy.interface import Dispatcher, Rejection
 from plas.policy.parameters import PlasParameters
 from plas.policy.placement import Placement, follows_siblings
 from plas.policy.round_robin import RoundRobin
@@ -23,7 +24,8 @@ from plas.policy.slack import compute_slack_s, compute_urgency
 from plas.policy.slowdown_target import SlowdownTarget
 from plas.protocol.cost_model import compute_prefill_us
 from plas.protocol.engines import EngineStatus, Finished, ReleaseContext
-from plas.protocol.settings import Limits, PolicySettings
+from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
+from plas.protocol.settings import Limits, PolicySettings, TenantSettings
 from plas.scheduler.state import EngineHandle, OpenCall, Program
 
 SCHEDULE_INTERVAL_S = 0.4
@@ -74,7 +76,7 @@ class PlasPolicy:
         for owner in status.evicted_programs:
             self._contexts.record_eviction(load, owner)
 
-    def check_admission(self, tenant: str, prompt_tokens: int, now: float) -> float | None:
+    def check_admission(self, tenant: str, prompt_tokens: int, now: float) -> Rejection | None:
         parameters = self._parameters
         program_count, program_limit = len(self._contexts.programs), self._get_program_limit()
         total_speed = (
@@ -95,7 +97,16 @@ class PlasPolicy:
             self._target.add_admission()
             return None
         self._demand.add_refusal(tenant, self._mean_service_us * parameters.young_call_count / 2)
-        return RETRY_AFTER_S
+        return Rejection("backlog", RETRY_AFTER_S)
+
+    def check_return(self, program: Program, now: float) -> float | None:
+        return None
+
+    def set_tenants(self, tenants: Mapping[str, TenantSettings], shard_share: float) -> None:
+        """Admission does not read the tenants' settings yet."""
+
+    def get_desired_engine_count(self) -> float:
+        return len(self._pool.loads)
 
     def add_program(self, program: Program, now: float) -> None:
         self._contexts.add_program(program)
@@ -162,7 +173,7 @@ class PlasPolicy:
         if self._queue or now >= self._next_measure_at:
             self._measure_load(now)
 
-    def get_worst_case_bound_s(self) -> float:
+    def get_worst_case_bound_s(self, prompt_tokens: int | None = None) -> float:
         # Programs that return from idle, or whose engines have failed, can exceed the limit.
         program_count = max(self._get_program_limit(), len(self._contexts.programs))
         return compute_worst_case_bound_s(
@@ -286,13 +297,13 @@ class PlasPolicy:
         is_young: bool,
         now: float,
     ) -> None:
-        hints: tuple[float, ...] = ()
+        priority = BACKGROUND_PRIORITY
         urgency = 0.0
         if is_young:
             slack_s = compute_slack_s(call, self._target.value, now)
-            hints, urgency = (self._target.value, slack_s), compute_urgency(slack_s)
+            priority, urgency = Priority(self._target.value, slack_s), compute_urgency(slack_s)
         self._contexts.bind_call(call, load, is_young, urgency)
         self._placement.record_binding(call, load)
         cached_tokens = call.parent_tokens if load is cached else 0
         prefill_us = compute_prefill_us(cached_tokens, call.prompt_tokens - cached_tokens)
-        self._dispatcher.start_attempt(call, load.handle, now, prefill_us, hints)
+        self._dispatcher.start_attempt(call, load.handle, now, prefill_us, priority)

@@ -13,6 +13,7 @@ import msgspec
 
 from plas.protocol.base import Message
 from plas.protocol.cost_model import DEFAULT_COST_MODEL, MAX_NUM_SEQS, CostModel, HostTier
+from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
 
 SIMULATED_MODEL = "simulated"
 
@@ -76,8 +77,7 @@ class Dispatch(Command):
     resumed_text: str = ""
     """Output of lost attempts, which this attempt prefills and continues."""
     resumed_tokens: int = 0
-    hints: tuple[float, ...] = ()
-    """Passed from the placement policy to the engine's policy."""
+    priority: Priority = BACKGROUND_PRIORITY
 
     prompt_parts: bytes = b""
     """For a real server, `Prompt.parts` as msgpack. If it is empty, the host sends `GetPrompt`."""

@@ -18,6 +18,7 @@ from plas.protocol.engines import (
     Stream,
     Work,
 )
+from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
 from plas.protocol.settings import Limits
 from plas.scheduler.commits import CommitQueue
 from plas.scheduler.hosts import EPOCH_SHIFT, HostLinks
@@ -59,7 +60,7 @@ class Attempts:
         engine: EngineHandle,
         now: float,
         prefill_us: int = 0,
-        hints: tuple[float, ...] = (),
+        priority: Priority = BACKGROUND_PRIORITY,
     ) -> None:
         program, record = call.program, call.record
         link = self._hosts.by_incarnation[engine.incarnation]
@@ -103,7 +104,7 @@ class Attempts:
             call.is_streaming,
             record.text,
             record.output_tokens,
-            hints,
+            priority,
         )
         self._hosts.add_command(link, dispatch)
 

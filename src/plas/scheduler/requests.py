@@ -156,12 +156,12 @@ class RequestHandler:
             self._lifecycle.start_calls([call], now)
 
     def _admit_program(self, program: Program, prompt_tokens: int, now: float) -> None:
-        retry_after_s = self._policy.check_admission(program.tenant, prompt_tokens, now)
-        if retry_after_s is not None:
+        rejection = self._policy.check_admission(program.tenant, prompt_tokens, now)
+        if rejection is not None:
             self._counters.programs_rejected += 1
-            self._statistics.record_rejection(program, "overload", now)
+            self._statistics.record_rejection(program, rejection.reason, now)
             message = f"the fleet is overloaded, so program {program.program_id!r} was not admitted"
-            raise RequestError("program_rejected", message, retry_after_s)
+            raise RequestError("program_rejected", message, rejection.retry_after_s)
         self._counters.programs_admitted += 1
         self._statistics.record_admission(program, now)
 

@@ -68,7 +68,7 @@ def build_stats(
         waiting_call_count=max(0, open_count - running_count),
         running_call_count=running_count,
         waiter_count=shard.waiters.count,
-        worst_case_bound_s=shard.policy.get_worst_case_bound_s(),
+        worst_case_bound_s=shard.policy.get_worst_case_bound_s(request.prompt_tokens),
         counters=msgspec.structs.asdict(shard.counters),
         engines=engines if request.include_engines else [],
         load=load,

@@ -6,6 +6,7 @@ from plas.bench.baselines.base import BaselinePolicy
 from plas.engine.simulated.policies.fcfs import read_parameters
 from plas.policy.interface import Dispatcher
 from plas.protocol.engines import Finished
+from plas.protocol.priority import Priority
 from plas.protocol.settings import Limits, PolicySettings
 from plas.scheduler.state import EngineHandle, OpenCall, Program
 
@@ -44,4 +45,4 @@ class PinnedRoutingPolicy(BaselinePolicy):
         else:
             load = self._loads_by_name.get(state.engine_name) or self._find_least_loaded()
             state.engine_name = load.handle.spec.name
-        self._bind_call(call, load.handle, now, (state.wait_s,))
+        self._bind_call(call, load.handle, now, Priority(earlier_wait_s=state.wait_s))

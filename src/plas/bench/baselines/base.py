@@ -2,16 +2,18 @@
 
 import math
 from abc import ABC, abstractmethod
+from collections.abc import Mapping
 from operator import attrgetter
 
 import msgspec
 
-from plas.policy.interface import Dispatcher
+from plas.policy.interface import Dispatcher, Rejection
 from plas.protocol.engines import EngineStatus, Finished
-from plas.protocol.settings import Limits, PolicySettings
+from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
+from plas.protocol.settings import Limits, PolicySettings, TenantSettings
 from plas.scheduler.state import EngineHandle, OpenCall, Program
 
-PROGRAM_LIMIT_RETRY_AFTER_S = 10.0
+PROGRAM_LIMIT_REJECTION = Rejection("active_programs", 10.0)
 
 
 class EngineLoad(msgspec.Struct, gc=False, eq=False):
@@ -49,9 +51,9 @@ class BaselinePolicy(ABC):
         """No baseline reads the engines' own figures."""
         return
 
-    def check_admission(self, tenant: str, prompt_tokens: int, now: float) -> float | None:
+    def check_admission(self, tenant: str, prompt_tokens: int, now: float) -> Rejection | None:
         program_limit = self._limits.live_programs_per_engine * max(len(self._loads), 1)
-        return PROGRAM_LIMIT_RETRY_AFTER_S if self._program_count >= program_limit else None
+        return PROGRAM_LIMIT_REJECTION if self._program_count >= program_limit else None
 
     def add_program(self, program: Program, now: float) -> None:
         self._program_count += 1
@@ -84,7 +86,18 @@ class BaselinePolicy(ABC):
             for call in calls:
                 self._route_call(call, now)
 
-    def get_worst_case_bound_s(self) -> float:
+    def check_return(self, program: Program, now: float) -> float | None:
+        return None
+
+    def set_tenants(self, tenants: Mapping[str, TenantSettings], shard_share: float) -> None:
+        """No baseline distinguishes between tenants."""
+        return
+
+    def get_desired_engine_count(self) -> float:
+        """No baseline measures its demand, so the present count stands."""
+        return len(self._loads)
+
+    def get_worst_case_bound_s(self, prompt_tokens: int | None = None) -> float:
         """No baseline comes with a proof of a progress bound."""
         return math.inf
 
@@ -92,11 +105,15 @@ class BaselinePolicy(ABC):
         return min(self._loads.values(), key=get_call_count)
 
     def _bind_call(
-        self, call: OpenCall, engine: EngineHandle, now: float, hints: tuple[float, ...] = ()
+        self,
+        call: OpenCall,
+        engine: EngineHandle,
+        now: float,
+        priority: Priority = BACKGROUND_PRIORITY,
     ) -> None:
         self._loads[engine].call_count += 1
         cached_tokens = call.parent_tokens if call.program.last_engine == engine.spec.name else 0
         prefill_us = engine.spec.cost_model.compute_prefill_us(
             cached_tokens, call.prompt_tokens - cached_tokens
         )
-        self._dispatcher.start_attempt(call, engine, now, prefill_us, hints)
+        self._dispatcher.start_attempt(call, engine, now, prefill_us, priority)

@@ -8,7 +8,7 @@ from plas.bench.baselines.working_set import (
     resize_context,
 )
 from plas.engine.simulated.policies.fcfs import read_parameters
-from plas.policy.interface import Dispatcher
+from plas.policy.interface import Dispatcher, Rejection
 from plas.protocol.settings import Limits, PolicySettings, PositiveFloat
 from plas.scheduler.state import OpenCall
 
@@ -26,9 +26,9 @@ class StickyAdmissionPolicy(WorkingSetPolicy):
         self._parameters = read_parameters(settings, AdmissionParameters)
         super().__init__(settings, limits, dispatcher, self._parameters.cache_share)
 
-    def check_admission(self, tenant: str, prompt_tokens: int, now: float) -> float | None:
+    def check_admission(self, tenant: str, prompt_tokens: int, now: float) -> Rejection | None:
         if self._working_sets and self._find_most_room().room_tokens < 0:
-            return self._parameters.retry_after_s
+            return Rejection("backlog", self._parameters.retry_after_s)
         return super().check_admission(tenant, prompt_tokens, now)
 
     def _route_call(self, call: OpenCall, now: float) -> None:

@@ -31,7 +31,7 @@ class AutellixParameters(BatchParameters, frozen=True):
     """Of consecutive boundaries. A level's quantum is its width."""
     promotion: Literal["ratio", "fixed", "none"] = "fixed"
     promotion_ratio: PositiveFloat = 200.0
-    """Of wait to service, for `ratio`. `Dispatch.hints[0]` is the program's earlier wait."""
+    """Of wait to service, for `ratio`. The wait includes `Priority.earlier_wait_s`."""
 
 
 class AutellixPolicy(FcfsPolicy):
@@ -65,7 +65,7 @@ class AutellixPolicy(FcfsPolicy):
         if parameters.promotion == "fixed":
             return sequence.wait_started_at + self._promotion_threshold_s
         service_s = (sequence.attained_service_us * PS_PER_US + sequence.service_ps) / PS_PER_S
-        earlier_wait_s = sequence.dispatch.hints[0] if sequence.dispatch.hints else 0.0
+        earlier_wait_s = sequence.dispatch.priority.earlier_wait_s
         return sequence.wait_started_at + parameters.promotion_ratio * service_s - earlier_wait_s
 
     def promote_sequence(self, sequence: Sequence, now: float) -> None:

@@ -1,7 +1,7 @@
 """The engine side of `plas`: least attained service, with steps paced by young programs' slack.
 
 Every decoding sequence waits for the whole step, so queue order alone cannot keep a short program
-fast. The shard marks the call of a young program with `Dispatch.hints`: a slowdown target, and the
+fast. The shard marks the call of a young program with its `Priority`: a slowdown target, and the
 program's slack, which is how much more delay it can take before it exceeds that target. Old
 programs' prefills get only the step time that leaves every young program within its target. As
 each call starts with a prefill, that also limits how many old calls decode.
@@ -57,6 +57,10 @@ def compute_overdue_wait_s(settings: PolicySettings) -> float:
     return settings.promotion_threshold_s + PACED_DRAIN_SHARE * settings.get_drain_time_s()
 
 
+def _is_young(sequence: Sequence) -> bool:
+    return sequence.dispatch.priority.slowdown_target < math.inf
+
+
 class PlasEngineParameters(BatchParameters, frozen=True):
     max_debt_s: Annotated[float, msgspec.Meta(ge=0)] = 1.0
     """A young call makes up for at most this much delay beyond its target."""
@@ -86,8 +90,8 @@ class PlasEnginePolicy(FcfsPolicy):
 
     def add_sequence(self, sequence: Sequence, now: float) -> None:
         dispatch, parameters = sequence.dispatch, self._parameters
-        if dispatch.hints:
-            target, slack_s = dispatch.hints
+        if _is_young(sequence):
+            target, slack_s = dispatch.priority.slowdown_target, dispatch.priority.slack_s
             alone_s = STEP_OVERHEAD_S + compute_decode_ps(dispatch.prompt_tokens, 1) / PS_PER_S
             self._token_interval_s = interval_s = target * alone_s
             slack_s = max(slack_s, -parameters.max_debt_s)
@@ -98,7 +102,7 @@ class PlasEnginePolicy(FcfsPolicy):
 
     def review_sequence(self, sequence: Sequence, now: float) -> None:
         attained_us = sequence.attained_service_us + sequence.service_ps // PS_PER_US
-        if sequence.dispatch.hints:
+        if _is_young(sequence):
             sequence.level = (attained_us // FIRST_LEVEL_US).bit_length()
         else:
             weight = max(sequence.dispatch.prompt_tokens / WEIGHT_TOKENS, 1.0) ** 2
@@ -129,7 +133,7 @@ class PlasEnginePolicy(FcfsPolicy):
         sequence.review_output_tokens = sequence.output_tokens + PROMOTION_QUANTUM_TOKENS
 
     def get_eviction_key(self, sequence: Sequence, is_final: bool, now: float) -> float:
-        return now + self._parameters.young_retention_s if sequence.dispatch.hints else now
+        return now + self._parameters.young_retention_s if _is_young(sequence) else now
 
     def get_reserved_tokens(self, sequence: Sequence, last_running: Sequence) -> int:
         """Without a reserve, deferred old calls pin the whole cache, and every follow-up misses."""
@@ -143,7 +147,7 @@ class PlasEnginePolicy(FcfsPolicy):
         is_promoted = first.level == PROMOTED_LEVEL
         if is_promoted and now - first.wait_started_at > self._overdue_wait_s:
             return [first], self.token_budget, sys.maxsize
-        if young := [sequence for sequence in prefilling if sequence.dispatch.hints]:
+        if young := [sequence for sequence in prefilling if _is_young(sequence)]:
             return self._plan_young_prefill(young, batch)
         slack_s = self._find_min_slack_s(batch.step_index, now)
         if slack_s == math.inf:
