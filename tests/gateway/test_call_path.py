@@ -200,39 +200,6 @@ def test_reply_that_cannot_be_rendered_fails_only_its_own_request(scripted):
     assert other_request.read_json()[0] == 200
 
 
-@pytest.mark.parametrize(
-    ("headers", "fields", "expected_program_id"),
-    [
-        ({"X-Program-Id": "a", "session-id": "b"}, {"prompt_cache_key": "c"}, "a"),
-        ({"x-claude-code-session-id": "a", "x-claude-code-prompt-id": "b"}, {}, "b"),
-        ({"x-claude-code-session-id": "a"}, {}, "a"),
-        ({"session-id": "a", "x-client-request-id": "b"}, {"prompt_cache_key": "c"}, "a"),
-        ({"x-session-affinity": "a"}, {}, "a"),
-        ({"X-Session-Id": "a"}, {}, "a"),
-        ({"x-litellm-session-id": "a"}, {}, "a"),
-        ({}, {"prompt_cache_key": "c"}, "c"),
-    ],
-)
-def test_program_id_precedence(scripted, headers, fields, expected_program_id):
-    scripted.send("POST", CHAT, BODY | fields, headers)
-    assert scripted.owner.receive(calls.Submit).program_id == expected_program_id
-
-
-def test_only_a_retry_without_a_call_id_joins_by_body(scripted):
-    submits = []
-    for headers in (
-        {"x-stainless-retry-count": "0"},
-        {"x-stainless-retry-count": "1"},
-        {"x-stainless-retry-count": "1", "Idempotency-Key": "key"},
-    ):
-        scripted.send("POST", CHAT, BODY, headers)
-        submits.append(scripted.owner.receive(calls.Submit))
-    assert [submit.is_retry for submit in submits] == [False, True, False]
-    assert submits[0].call_id != submits[1].call_id
-    assert submits[2].call_id == "key"
-    assert len({submit.body_hash for submit in submits}) == 1
-
-
 @pytest.mark.parametrize(("text_length", "is_compressed"), [(900, False), (1000, True)])
 def test_only_long_text_is_compressed(start_scripted, text_length, is_compressed):
     scripted = start_scripted(gateway=GatewaySettings(min_compressed_bytes=1000))

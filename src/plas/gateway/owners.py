@@ -219,7 +219,7 @@ class Owners:
                 request.request_id,
                 request.shard,
                 request.tenant,
-                request.program_id,
+                reply.program_id or request.program_id,
                 reply.call_id,
                 request.wait,
             )
