@@ -1,4 +1,4 @@
-"""Run sglang-router or vllm-router in front of simulated engines, to compare them with plas.
+"""Run other routers, or vLLM, on simulated engines, to compare them with plas.
 
 The routers are not dependencies of plas. Install them in an environment of their own, and name
 its interpreter with --python.

@@ -35,6 +35,13 @@ class Child:
     def read_log(self) -> str:
         return self._log_path.read_text(errors="replace")
 
+    def read_ready_urls(self) -> list[str]:
+        """Return the URLs of the child's line `ready URL...`, or none until it has printed one."""
+        for line in self.read_log().splitlines(keepends=True):
+            if line.startswith("ready ") and line.endswith("\n"):
+                return line.split()[1:]
+        return []
+
     def wait_until_ready(self, probe: Callable[[], Result | None]) -> Result:
         """Return the first true result of `probe`. Raises `ConfigError` if the child ends."""
         deadline = time.monotonic() + START_TIMEOUT_S

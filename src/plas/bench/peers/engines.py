@@ -53,15 +53,8 @@ def _start_standalone(stack: PortReservations, fleet: Fleet, log_directory: Path
         command += [f"--engines={engine_count}", f"--engine-preset={fleet.engine_preset}"]
         command += [f"--time-scale={fleet.time_scale}"]
         hosts.append(Child(stack, command, log_directory / f"engine-{index}.log"))
-    urls = [url for host in hosts for url in host.wait_until_ready(partial(_read_urls, host))]
+    urls = [url for host in hosts for url in host.wait_until_ready(host.read_ready_urls)]
     return Engines(urls, hosts)
-
-
-def _read_urls(host: Child) -> list[str] | None:
-    for line in host.read_log().splitlines(keepends=True):
-        if line.startswith("ready ") and line.endswith("\n"):
-            return line.split()[1:]
-    return None
 
 
 def _start_vllm(

@@ -8,7 +8,8 @@ import msgspec
 from plas.deploy.topology import LOOPBACK
 from plas.protocol.cost_model import DEFAULT_COST_MODEL, PS_PER_S
 
-ROUTER_NAMES = ("sglang-router", "vllm-router")
+DYNAMO_ROUTER_NAMES = ("dynamo-kv", "thunderagent")
+ROUTER_NAMES = ("sglang-router", "vllm-router", *DYNAMO_ROUTER_NAMES)
 
 # The share of the cache that vllm-router's tuning guide tells an operator to configure.
 CAPACITY_RATIO = 0.95

@@ -6,10 +6,10 @@ from pathlib import Path
 
 import msgspec
 
-import plas
 from plas.bench.simulated_vllm.settings import WorkerSettings
-from plas.bench.simulated_vllm.vocabulary import write_model
+from plas.bench.simulated_vllm.vocabulary import MODEL_DIRECTORY, export_model
 from plas.protocol.cost_model import MAX_NUM_SEQS, MAX_STEP_TOKENS
+from plas.protocol.engines import SIMULATED_MODEL
 
 ENTRY_POINTS = f"""\
 [vllm.platform_plugins]
@@ -27,8 +27,7 @@ def write_server_files(directory: Path) -> None:
     The entry points are not in plas's own metadata, or a vLLM that has plas installed for the
     scheduler plugin would select the simulated platform instead of its GPU.
     """
-    write_model(directory / "model")
-    (directory / "plas").symlink_to(Path(plas.__file__).parent)
+    export_model(directory, "{{ message.content or '' }}")
     metadata_directory = directory / "plas_simulated_vllm-0.dist-info"
     metadata_directory.mkdir()
     (metadata_directory / "METADATA").write_text("Name: plas-simulated-vllm\nVersion: 0\n")
@@ -55,8 +54,8 @@ def build_server_command(
     }
     return [
         *("env", *(f"{name}={value}" for name, value in environment.items())),
-        *(program, "serve", str(directory / "model"), f"--host={host}", f"--port={port}"),
-        "--served-model-name=simulated",
+        *(program, "serve", str(directory / MODEL_DIRECTORY), f"--host={host}", f"--port={port}"),
+        f"--served-model-name={SIMULATED_MODEL}",
         f"--max-num-seqs={MAX_NUM_SEQS}",
         f"--max-num-batched-tokens={MAX_STEP_TOKENS}",
         "--enforce-eager",

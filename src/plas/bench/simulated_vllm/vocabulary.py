@@ -1,8 +1,8 @@
 """A model without weights that counts tokens as the simulated engine does.
 
-A token is four bytes, and its ID consists of the low four bits of each byte. Generated text
-therefore maps back to its own tokens, and the next turn finds it in the prefix cache. The chat
-template adds no tokens.
+The vocabulary has every string of four hexadecimal digits, and other characters count as one of the
+digits. Generated text therefore maps back to its own tokens, and the next turn finds it in the
+prefix cache.
 
 A prompt that ends with `<reply>TEXT` is answered with the ASCII `TEXT`, one character per token, so
 that tests can exercise vLLM's tool call and reasoning parsers.
@@ -13,29 +13,38 @@ import json
 from pathlib import Path
 
 import numpy as np
+from numpy.typing import ArrayLike
 
+import plas
 from plas.protocol.segments import BYTES_PER_TOKEN
 from plas.protocol.settings import Limits
 
-LETTERS = "pabcdefghijklmno"
-"""The index of each letter equals its low four bits."""
-WORD_COUNT: int = len(LETTERS) ** BYTES_PER_TOKEN
+MODEL_DIRECTORY = "model"
+WORD_COUNT = 1 << 16
 FIRST_CHARACTER_ID = WORD_COUNT
 CHARACTER_COUNT = 128
 EOS_ID = FIRST_CHARACTER_ID + CHARACTER_COUNT
-EOS_TOKEN = "<eos>"
+SPECIAL_NAMES = dict(enumerate(("eos", "system", "user", "assistant"), EOS_ID))
+"""By token ID. The text of the token is `<NAME>`."""
 REPLY_MARKER = "<reply>"
+
+_DIGITS = b"0123456789abcdef"
+_DIGIT_BY_BYTE = bytes(byte if byte in _DIGITS else _DIGITS[byte % 16] for byte in range(256))
 
 
 def encode_text(text: str) -> list[int]:
-    """Return the token IDs of the prompt `text`."""
+    """Return the token IDs of `text`, whose last word is padded."""
     text, _, reply = text.partition(REPLY_MARKER)
-    data = text.encode()
-    words = np.frombuffer(data + bytes(-len(data) % BYTES_PER_TOKEN), ">u4") & 0x0F0F0F0F
-    words = (words | words >> 4) & 0x00FF00FF
-    token_ids: list[int] = ((words | words >> 8) & 0xFFFF).tolist()
+    digits = text.encode().translate(_DIGIT_BY_BYTE).decode()
+    digits += "0" * (-len(digits) % BYTES_PER_TOKEN)
+    token_ids: list[int] = np.frombuffer(bytes.fromhex(digits), ">u2").tolist()
     token_ids += [FIRST_CHARACTER_ID + byte for byte in reply.encode("ascii")]
     return token_ids
+
+
+def decode_words(token_ids: ArrayLike) -> str:
+    """Return the text of token IDs that are below `WORD_COUNT`."""
+    return np.asarray(token_ids, ">u2").tobytes().hex()
 
 
 def find_scripted_reply(prompt_ids: list[int]) -> list[int]:
@@ -44,11 +53,16 @@ def find_scripted_reply(prompt_ids: list[int]) -> list[int]:
     return list(reply_ids)[::-1]
 
 
-def write_model(directory: Path) -> None:
-    """Write the model's configuration and tokenizer in the format of Hugging Face."""
-    tokens = ["".join(word) for word in itertools.product(LETTERS, repeat=BYTES_PER_TOKEN)]
-    tokens += [*map(chr, range(CHARACTER_COUNT)), EOS_TOKEN]
+def export_model(directory: Path, message_template: str) -> None:
+    """Put the model and the `plas` package in `directory`, for another Python environment.
+
+    `message_template` is the Jinja template of one `message` of a conversation.
+    """
+    tokens = [f"{index:04x}" for index in range(WORD_COUNT)]
+    tokens += map(chr, range(CHARACTER_COUNT))
+    tokens += [f"<{name}>" for name in SPECIAL_NAMES.values()]
     token_ids = {token: index for index, token in enumerate(tokens)}
+    flags = dict.fromkeys(("single_word", "lstrip", "rstrip", "normalized"), False)
     files = {
         "config.json": {
             "model_type": "llama",
@@ -59,16 +73,21 @@ def write_model(directory: Path) -> None:
             "eos_token_id": EOS_ID,
         },
         "tokenizer.json": {
-            "added_tokens": [],
-            "model": {"type": "WordLevel", "vocab": token_ids, "unk_token": "?"},
+            "added_tokens": [
+                {"id": index, "content": tokens[index], "special": True, **flags}
+                for index in SPECIAL_NAMES
+            ],
+            "pre_tokenizer": {"type": "FixedLength", "length": BYTES_PER_TOKEN},
+            "model": {"type": "WordLevel", "vocab": token_ids, "unk_token": tokens[0]},
             "decoder": {"type": "Fuse"},
         },
         "tokenizer_config.json": {
             "tokenizer_class": "PreTrainedTokenizerFast",
-            "eos_token": EOS_TOKEN,
-            "chat_template": "{% for message in messages %}{{ message.content or '' }}{% endfor %}",
+            "eos_token": tokens[EOS_ID],
+            "chat_template": "{% for message in messages %}" + message_template + "{% endfor %}",
         },
     }
-    directory.mkdir()
+    (directory / "plas").symlink_to(Path(plas.__file__).parent)
+    (directory / MODEL_DIRECTORY).mkdir()
     for name, content in files.items():
-        (directory / name).write_text(json.dumps(content))
+        (directory / MODEL_DIRECTORY / name).write_text(json.dumps(content))
