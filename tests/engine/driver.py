@@ -7,7 +7,7 @@ import random
 from collections.abc import Callable
 
 from plas.engine.simulated.engine import SimulatedEngine
-from plas.protocol.cost_model import compute_overhead_s, compute_service_s
+from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.engines import Dispatch, EngineSpec, Finished, Grant, Progress, Sampling
 from plas.protocol.segments import count_tokens, pack_segment
 from plas.protocol.settings import PolicySettings
@@ -15,7 +15,8 @@ from plas.protocol.settings import PolicySettings
 
 def compute_alone_s(prompt_tokens, cached_tokens, output_tokens):
     token_counts = (prompt_tokens, cached_tokens, output_tokens)
-    return compute_service_s(*token_counts) + compute_overhead_s(*token_counts)
+    service_s = DEFAULT_COST_MODEL.compute_service_s(*token_counts)
+    return service_s + DEFAULT_COST_MODEL.compute_overhead_s(*token_counts)
 
 
 class EngineDriver:
@@ -27,6 +28,7 @@ class EngineDriver:
         grant_us=10**9,
         grant_delay_s=0.0,
         promotion_threshold_s=120.0,
+        host_tier=None,
         **parameters,
     ):
         settings = PolicySettings(
@@ -35,10 +37,11 @@ class EngineDriver:
             promotion_threshold_s=promotion_threshold_s,
             parameters=parameters,
         )
-        spec = EngineSpec(0, "engine", cache_tokens, speed)
+        spec = EngineSpec(0, "engine", cache_tokens, speed, host_tier=host_tier)
         self.engine = SimulatedEngine(spec, settings, random.Random(1))
         self.now = 0.0
         self.results: dict[int, Finished] = {}
+        self.other_reports = []
         self.finish_times: dict[int, float] = {}
         self.ceilings_us: dict[int, int] = {}
         self.texts: dict[int, str] = {}
@@ -97,6 +100,7 @@ class EngineDriver:
 
     def _handle_report(self, report):
         if not isinstance(report, Progress | Finished):
+            self.other_reports.append(report)
             return
         attempt_id = report.attempt_id
         assert report.service_us <= self.ceilings_us[attempt_id]

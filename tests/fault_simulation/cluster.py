@@ -30,7 +30,8 @@ OTHER_FAULTS = (
 
 
 class Cluster:
-    def __init__(self, seed, policy="plas"):
+    def __init__(self, seed, policy="plas", host_tier=None):
+        self.host_tier = host_tier
         self.rng = rng = random.Random(seed)
         self.network = Network(rng)
         self.settings = PolicySettings(

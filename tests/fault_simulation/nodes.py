@@ -187,6 +187,7 @@ class HostNode(PeerNode):
 
     def add_engine(self, index):
         spec = EngineSpec(index, f"{self.name}/{index}", self.cluster.cache_tokens)
+        spec.host_tier = self.cluster.host_tier
         rng = random.Random(self.network.rng.getrandbits(64))
         self.group.add_engine(SimulatedEngine(spec, self.cluster.settings, rng), self.read_clock())
         self.flush()

@@ -27,7 +27,7 @@ from plas.engine.clock import ModelClock
 from plas.engine.host.process import run_until_stopped
 from plas.engine.host.server import EngineHost
 from plas.engine.simulated.engine import SimulatedEngine
-from plas.protocol.cost_model import ENGINE_PRESETS
+from plas.protocol.cost_model import ENGINE_PRESETS, HOST_TIER_PRESETS
 from plas.protocol.engines import EngineSpec
 from plas.protocol.rpc import split_address
 from plas.runtime.config import ClusterConfig, ConfigError
@@ -123,7 +123,9 @@ def _build_spec(
     index_in_shard, shard = divmod(arguments.first_engine_index + index, shard_count)
     cache_tokens = arguments.server_cache_tokens or ENGINE_PRESETS[arguments.engine_preset]
     speed = arguments.engine_speeds[index_in_shard % len(arguments.engine_speeds)]
-    return EngineSpec(index, f"{arguments.name}/{index}", cache_tokens, speed), shard
+    host_tier = HOST_TIER_PRESETS.get(arguments.engine_preset)
+    name = f"{arguments.name}/{index}"
+    return EngineSpec(index, name, cache_tokens, speed, host_tier=host_tier), shard
 
 
 async def _run_host(config: ClusterConfig, arguments: argparse.Namespace) -> None:

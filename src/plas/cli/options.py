@@ -80,7 +80,7 @@ def add_preset_argument(parser: argparse.ArgumentParser, default: str = "small-c
         "--engine-preset",
         choices=list(ENGINE_PRESETS),
         default=default,
-        help="size of each engine's cache (default: %(default)s)",
+        help="caches of each engine (default: %(default)s)",
     )
 
 

@@ -106,8 +106,19 @@ class HostTier(msgspec.Struct, frozen=True, gc=False):
         return self.latency_s + token_count * self.token_bytes / bytes_per_s
 
 
-ENGINE_PRESETS: dict[str, int] = {"small-cache": 1_200_000, "large-cache": 3_200_000}
-"""Cache tokens by preset name."""
+HOST_TIER_PRESETS: dict[str, HostTier] = {
+    "tiered-cache": HostTier(),
+    "tiered-cache-slow": HostTier(
+        local_bytes_per_s=25e9, remote_bytes_per_s=25e9, loading_step_ratio=1.1
+    ),
+}
+"""The host tier of each engine preset that has one."""
+ENGINE_PRESETS: dict[str, int] = {
+    "small-cache": 1_200_000,
+    "large-cache": 3_200_000,
+    **dict.fromkeys(HOST_TIER_PRESETS, 1_200_000),
+}
+"""Device cache tokens by preset name."""
 
 # Callers that do not read `EngineSpec.cost_model` yet use these names.
 STEP_OVERHEAD_S = DEFAULT_COST_MODEL.step_overhead_s

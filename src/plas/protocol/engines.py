@@ -81,6 +81,8 @@ class Dispatch(Command):
 
     prompt_parts: bytes = b""
     """For a real server, `Prompt.parts` as msgpack. If it is empty, the host sends `GetPrompt`."""
+    transfer_tokens: int = 0
+    """The leading prompt tokens for which a `LoadContext` is expected to follow."""
 
 
 class Grant(Command):
@@ -120,6 +122,26 @@ class ReleaseContext(Command):
     program_id: str
     kept_prompt: bytes = b""
     """It still needs the contexts with which this prompt begins."""
+    frees_host: bool = False
+    """Whether the copies in host memory are released too."""
+
+
+TRANSFER_TIMEOUT_S = 2.0
+"""An attempt that has no `LoadContext` this long after its `Dispatch` recomputes its context."""
+
+
+class OfferContext(Command):
+    """Answer with `ContextOffered`: another engine runs `attempt_id`, which needs `prompt`."""
+
+    attempt_id: int
+    prompt: bytes
+
+
+class LoadContext(Command):
+    """Another engine offers the first `token_count` prompt tokens. 0 withdraws its offer."""
+
+    attempt_id: int
+    token_count: int
 
 
 class Report(Message):
@@ -233,6 +255,13 @@ class EngineStatus(Report):
     """Programs that have lost their last context in host memory since the previous status."""
 
 
+class ContextOffered(Report):
+    """The engine holds the first `token_count` tokens of the prompt of an `OfferContext`."""
+
+    attempt_id: int
+    token_count: int
+
+
 class EngineJoined(Message):
     spec: EngineSpec
 
@@ -266,8 +295,10 @@ class Snapshot(Message):
     """Every attempt that the host has received and the owner has not acknowledged."""
 
 
-EngineCommand = Dispatch | Grant | SetService | Stream | Abort | ReleaseContext
-EngineReport = Progress | Finished | EngineStatus
+EngineCommand = (
+    Dispatch | Grant | SetService | Stream | Abort | ReleaseContext | OfferContext | LoadContext
+)
+EngineReport = Progress | Finished | EngineStatus | ContextOffered
 HostCommand = EngineCommand | Acknowledge | Drained | Poll
 HostReport = EngineReport | EngineJoined | EngineDraining | EngineFailed | Snapshot | Polled
 

@@ -24,6 +24,7 @@ from plas.scheduler.commits import CommitQueue
 from plas.scheduler.hosts import EPOCH_SHIFT, HostLinks
 from plas.scheduler.records import AttemptRecord
 from plas.scheduler.state import Attempt, EngineHandle, OpenCall, Program
+from plas.scheduler.transfers import ContextTransfers
 
 # Siblings hear of the program's total once it has grown by this factor. An update per report would
 # cost a fan-out of n calls n * n messages.
@@ -53,6 +54,7 @@ class Attempts:
         self._commits = commits
         self._hosts = hosts
         self._counters = counters
+        self.transfers = ContextTransfers(self.send_command)
 
     def start_attempt(
         self,
@@ -106,6 +108,8 @@ class Attempts:
             record.output_tokens,
             priority,
         )
+        if engine.spec.host_tier is not None and not engine.spec.is_server:
+            dispatch.transfer_tokens = self.transfers.request_context(call, engine, attempt_id)
         self._hosts.add_command(link, dispatch)
 
     def send_command(self, engine: EngineHandle, command: EngineCommand) -> None:

@@ -7,6 +7,7 @@ from plas.protocol.calls import Counters
 from plas.protocol.engines import (
     Abort,
     Acknowledge,
+    ContextOffered,
     Drained,
     EngineDraining,
     EngineFailed,
@@ -62,6 +63,8 @@ class ReportHandler:
             attempt = link.attempts.get(report.attempt_id)
             if attempt is not None and attempt.call is not None:
                 self._waiters.answer_polls(attempt.call)
+        elif isinstance(report, ContextOffered):
+            self._attempts.transfers.relay_offer(report)
         elif isinstance(report, Snapshot):
             self._reconcile(link, report, now)
         elif isinstance(report, EngineJoined):
@@ -178,6 +181,7 @@ class ReportHandler:
         if not engine.is_draining:
             engine.is_draining = True
             self._policy.remove_engine(engine, now)
+            self._attempts.transfers.remove_engine(engine)
 
     def _release_if_drained(self, link: HostLink, engine: EngineHandle) -> None:
         index = engine.spec.engine

@@ -15,7 +15,7 @@ from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample
 from plas.engine.host.group import EngineGroup
 from plas.engine.simulated.engine import SimulatedEngine
 from plas.protocol.calls import CallState, Error
-from plas.protocol.cost_model import ENGINE_PRESETS
+from plas.protocol.cost_model import ENGINE_PRESETS, HOST_TIER_PRESETS
 from plas.protocol.engines import CommandFrame, EngineSpec, Hello, ReportFrame
 from plas.protocol.routing import build_program_key
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
@@ -58,6 +58,7 @@ class ShardSimulation:
                 cache_tokens,
                 speed,
                 settings.policy_cost_model or settings.cost_model,
+                HOST_TIER_PRESETS.get(settings.engine_preset),
             )
             simulated = SimulatedEngine(
                 spec, settings.policy, random.Random(engine), settings.cost_model

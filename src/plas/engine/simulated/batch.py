@@ -16,6 +16,8 @@ class Batch:
     def __init__(self, cost_model: CostModel, speed: float) -> None:
         self._cost_model = cost_model
         self.speed = speed
+        self.step_ratio = 1.0
+        """The factor by which a load from a host cache lengthens the steps."""
         self.step_index = 0
         self.decode_count = 0
         self.context_tokens = 0
@@ -64,7 +66,8 @@ class Batch:
             if new_tokens > chunk_tokens * step_count:
                 new_tokens = chunk_tokens * step_count
             work_ps += self._cost_model.compute_prefill_ps(position, new_tokens)
-        return (step_count * self._cost_model.step_overhead_s + work_ps / PS_PER_S) / self.speed
+        duration_s = step_count * self._cost_model.step_overhead_s + work_ps / PS_PER_S
+        return duration_s * self.step_ratio / self.speed
 
     def find_current_step(
         self, elapsed_s: float, step_count: int, duration_s: float

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from operator import attrgetter
 
 from plas.engine.simulated.batch import Batch
+from plas.engine.simulated.host_tier import ContextLoader
 from plas.engine.simulated.policies.fcfs import FcfsPolicy
 from plas.engine.simulated.prefix_cache import Node, Owner, PrefixCache
 from plas.engine.simulated.sequence import Sequence
@@ -18,7 +19,7 @@ _get_rank = attrgetter("rank")
 
 
 class BatchScheduler:
-    """A running sequence pins its whole prompt, and is prefilling, decoding or out of grant.
+    """A running sequence pins its prompt, and is loading, prefilling, decoding or out of grant.
 
     Only a sequence of lower rank preempts another, so the first in rank always finishes.
     """
@@ -33,6 +34,9 @@ class BatchScheduler:
         self.capacity_tokens = spec.cache_tokens
         self.policy = policy
         self.cache = PrefixCache()
+        self.loader = (
+            ContextLoader(spec.host_tier, spec.cost_model, self.cache) if spec.host_tier else None
+        )
         self.batch = Batch(spec.cost_model, spec.speed)
         self.waiting: list[Sequence] = []
         self.running: list[Sequence] = []
@@ -81,6 +85,10 @@ class BatchScheduler:
         free_tokens = self.capacity_tokens - self.cache.used_tokens - self.held_output_tokens
         if free_tokens < len(self.running):
             free_tokens = self._free_cache(now)
+        if (loader := self.loader) is not None:
+            for sequence in loader.advance(now):
+                self.continue_sequence(sequence, now)
+            batch.step_ratio = loader.get_step_ratio()
         step_count = 0
         if self.prefilling:
             candidates, budget_tokens, max_steps = self.policy.plan_prefill(
@@ -200,7 +208,10 @@ class BatchScheduler:
         self.held_output_tokens += sequence.output_tokens - sequence.held_output_tokens
         sequence.held_output_tokens = sequence.output_tokens
         insort(self.running, sequence, key=_get_rank)
-        self.continue_sequence(sequence, now)
+        if self.loader is None or sequence.is_context_complete:
+            self.continue_sequence(sequence, now)
+        else:
+            self.loader.add_sequence(sequence, now)
 
     def _stop_running(self, sequence: Sequence, is_final: bool, now: float) -> None:
         assert sequence.node is not None
@@ -209,6 +220,10 @@ class BatchScheduler:
             sequence.wait_started_at = now
         elif not sequence.is_context_complete and sequence in self.prefilling:
             self.prefilling.remove(sequence)
+        if self.loader is not None:
+            if sequence.is_loading:
+                self.loader.remove_sequence(sequence)
+            self.loader.host_cache.store_context(sequence.node, sequence.owner, now)
         self.running.remove(sequence)
         self.running_prompt_tokens -= sequence.dispatch.prompt_tokens
         self.cache.unpin(sequence.node, self.policy.get_eviction_key(sequence, is_final, now))

@@ -17,12 +17,15 @@ from plas.engine.simulated.sequence import Sequence, create_sequence
 from plas.protocol.cost_model import PS_PER_US, CostModel
 from plas.protocol.engines import (
     Abort,
+    ContextOffered,
     Dispatch,
     EngineCommand,
     EngineReport,
     EngineSpec,
     EngineStatus,
     Grant,
+    LoadContext,
+    OfferContext,
     Progress,
     ReleaseContext,
     SetService,
@@ -76,6 +79,10 @@ class SimulatedEngine:
         elif isinstance(command, ReleaseContext):
             owner = (command.tenant, command.program_id)
             self.scheduler.cache.set_eviction_key(owner, EVICT_FIRST, command.kept_prompt)
+            if command.frees_host and (loader := self.scheduler.loader) is not None:
+                loader.host_cache.set_eviction_key(owner, EVICT_FIRST, command.kept_prompt)
+        elif isinstance(command, OfferContext):
+            self._offer_context(command)
         elif (sequence := self.sequences.get(command.attempt_id)) is None:
             return
         elif isinstance(command, Grant):
@@ -84,6 +91,11 @@ class SimulatedEngine:
             self._set_service(sequence, command.attained_service_us, now)
         elif isinstance(command, Abort):
             self._abort(sequence, now)
+        elif isinstance(command, LoadContext):
+            sequence.offered_tokens = command.token_count
+            if sequence.is_loading and (loader := self.scheduler.loader) is not None:
+                loader.add_sequence(sequence, now)
+                self._replan(now)
         elif not sequence.is_streaming:
             sequence.is_streaming = True
             self._streaming_count += 1
@@ -168,6 +180,16 @@ class SimulatedEngine:
         else:
             self._replan(now)
 
+    def _offer_context(self, command: OfferContext) -> None:
+        """Report the cached part of `command.prompt`. Its copies here become redundant."""
+        caches = [self.scheduler.cache]
+        if self.scheduler.loader is not None:
+            caches.append(self.scheduler.loader.host_cache)
+        token_count = max(cache.match_prefix(command.prompt)[0] for cache in caches)
+        for cache in caches:
+            cache.release_path(command.prompt)
+        self.reports.append(ContextOffered(self.spec.engine, command.attempt_id, token_count))
+
     def _raise_ceiling(self, sequence: Sequence, ceiling_ps: int, now: float) -> None:
         sequence.ceiling_ps = max(sequence.ceiling_ps, ceiling_ps)
         sequence.is_grant_requested = False
@@ -181,6 +203,7 @@ class SimulatedEngine:
         return (
             sequence.node is not None
             and not sequence.decode_event
+            and not sequence.is_loading
             and sequence not in self.scheduler.prefilling
         )
 
@@ -265,6 +288,11 @@ class SimulatedEngine:
             self.next_event_at = now + batch.compute_duration_s(step_count)
             if scheduler.next_promotion_at < self.next_event_at:
                 self._cut_steps(scheduler.next_promotion_at)
+        if scheduler.loader is not None and scheduler.loader.next_event_at < self.next_event_at:
+            if step_count:
+                self._cut_steps(scheduler.loader.next_event_at)
+            else:
+                self.next_event_at = scheduler.loader.next_event_at
         if now >= self._next_status_at or scheduler.evicted_owners or not self.sequences:
             self._report_status(now)
 
@@ -306,15 +334,18 @@ class SimulatedEngine:
         scheduler = self.scheduler
         self._next_status_at = now + STATUS_INTERVAL_S
         running_tokens = scheduler.running_prompt_tokens
-        self.reports.append(
-            EngineStatus(
-                self.spec.engine,
-                scheduler.cache.used_tokens + scheduler.held_output_tokens,
-                len(scheduler.running),
-                len(scheduler.waiting),
-                scheduler.cache.pinned_tokens / running_tokens if running_tokens else 1.0,
-                scheduler.evicted_owners,
-                scheduler.count_promoted_waiting() if scheduler.waiting else 0,
-            )
+        status = EngineStatus(
+            self.spec.engine,
+            scheduler.cache.used_tokens + scheduler.held_output_tokens,
+            len(scheduler.running),
+            len(scheduler.waiting),
+            scheduler.cache.pinned_tokens / running_tokens if running_tokens else 1.0,
+            scheduler.evicted_owners,
+            scheduler.count_promoted_waiting() if scheduler.waiting else 0,
         )
+        if scheduler.loader is not None:
+            host_cache = scheduler.loader.host_cache
+            status.offloaded_programs = list(filter(host_cache.has_owner, scheduler.evicted_owners))
+            status.host_evicted_programs, host_cache.evicted_owners = host_cache.evicted_owners, []
         scheduler.evicted_owners = []
+        self.reports.append(status)

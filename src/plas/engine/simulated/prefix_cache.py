@@ -184,12 +184,31 @@ class PrefixCache:
 
     def set_eviction_key(self, owner: Owner, eviction_key: float, kept_prompt: bytes = b"") -> None:
         """Replace the key of every node that only `owner` has used, outside `kept_prompt`."""
-        for node in self._nodes_by_owner.get(owner, ()):
+        for node in tuple(self._nodes_by_owner.get(owner, ())):
             if kept_prompt.startswith(node.prefix):
                 continue
-            node.eviction_key = eviction_key
-            if node.heap_entry_id:
-                self._push(node)
+            assert node.parent is not None
+            if kept_prompt.startswith(node.prefix[: len(node.parent.prefix) + SEGMENT_BYTES]):
+                kept = self._split(node, _count_common_bytes(kept_prompt, node.prefix))
+                if not kept.ref_count and not kept.children:
+                    self._add_leaf(kept)
+            self._update_key(node, eviction_key)
+
+    def release_path(self, prompt: bytes) -> None:
+        """Evict the nodes with which `prompt` begins first, once no other context extends them."""
+        node = self.root
+        while (child := node.children.get(_get_child_key(node, prompt))) is not None:
+            if not prompt.startswith(child.prefix):
+                return
+            self._update_key(node := child, EVICT_FIRST)
+
+    def has_owner(self, owner: Owner) -> bool:
+        return owner in self._nodes_by_owner
+
+    def _update_key(self, node: Node, eviction_key: float) -> None:
+        node.eviction_key = eviction_key
+        if node.heap_entry_id:
+            self._push(node)
 
     def _extend(self, node: Node, prompt: bytes, prompt_tokens: int, owner: Owner) -> Node:
         """Continue the path that the caller has pinned up to `node`."""
@@ -207,7 +226,7 @@ class PrefixCache:
         return child
 
     def _split(self, node: Node, offset: int) -> Node:
-        """Insert a parent that ends after `offset` bytes. The caller pins it."""
+        """Insert a parent that ends after `offset` bytes. The caller pins it or queues it."""
         parent = node.parent
         assert parent is not None
         prefix = node.prefix[:offset]

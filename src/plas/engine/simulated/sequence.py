@@ -55,6 +55,10 @@ class Sequence(msgspec.Struct, gc=False, eq=False):
     """Computed context tokens, while prefilling. It can lag behind a shared prefix's progress."""
     is_context_complete: bool = False
     """Whether it has prefilled, so that it can decode for as long as its prompt stays cached."""
+    is_loading: bool = False
+    """Whether it is running, and waits for its context from a host cache."""
+    offered_tokens: int | None = None
+    """The `token_count` of its last `LoadContext`."""
     decode_event: int = 0
     settled_step: int = 0
     is_grant_requested: bool = False
