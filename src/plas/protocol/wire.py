@@ -3,7 +3,7 @@
 from typing import Literal
 
 from plas.protocol.base import Message
-from plas.protocol.calls import AnyReply, GetStats, ProgramRequest
+from plas.protocol.calls import AnyReply, GetStats, GetUsage, MergeUsage, ProgramRequest
 from plas.protocol.engines import CommandFrame, Hello, ReportFrame
 from plas.protocol.slots import SlotMap
 
@@ -31,5 +31,7 @@ class Announcement(Message):
     map_version: int = 0
 
 
-ToScheduler = ProgramRequest | GetStats | Hello | ReportFrame | Ping | SlotMap
+ToScheduler = (
+    ProgramRequest | GetStats | GetUsage | MergeUsage | Hello | ReportFrame | Ping | SlotMap
+)
 FromScheduler = AnyReply | CommandFrame | Announcement | SlotMap
