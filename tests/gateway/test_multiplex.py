@@ -6,6 +6,7 @@ import socket
 import msgspec
 import pytest
 
+from plas.gateway.multiplex import MAX_UNSENT_BYTES
 from plas.protocol import calls
 from plas.protocol.multiplex import Request, Response, encode_frame
 from tests.http.background import TIMEOUT_S, wait_until
@@ -72,3 +73,15 @@ def test_invalid_frame_closes_the_connection_and_releases_its_requests(scripted,
     wait_until(lambda: scripted.gateway.owners.pending_count == 0)
     assert scripted.gateway.server.buffered_bytes == 0
     assert scripted.send("GET", "/v1/multiplex").read_error() == (400, "upgrade_required")
+
+
+def test_large_responses_become_503_while_the_client_does_not_read(scripted, channel):
+    send_bytes(channel, encode_frame([Request(i, "GET", CALL, "", b"") for i in range(100)]))
+    for _ in range(100):
+        scripted.owner.send_call(scripted.owner.receive(calls.GetCall), text="x" * (1 << 20))
+    wait_until(lambda: scripted.gateway.owners.pending_count == 0)
+    assert scripted.gateway.server.unsent_bytes < MAX_UNSENT_BYTES + (2 << 20)
+    responses = []
+    while len(responses) < 100:
+        responses += read_frame(channel)
+    assert {(item.status, item.retry_after_ms) for item in responses} == {(200, 0), (503, 500)}

@@ -9,6 +9,7 @@ import httpx
 import pytest
 
 from plas.deploy.local import LocalCluster
+from plas.runtime.config import AuthSettings
 
 BODY = {"messages": [{"role": "user", "content": "x" * 4000}], "simulation": {"output_tokens": 1}}
 CONFIG = """
@@ -92,7 +93,7 @@ def test_cached_prompts_are_shared_only_within_a_tenant(https):
 @pytest.mark.parametrize(
     ("host", "cause"), [("0.0.0.0", "requires `secret`"), ("127.0.0.1", "already in use")]
 )
-def test_unusable_address_is_refused_in_one_line(tmp_path, host, cause):
+def test_unusable_address_is_rejected_in_one_line(tmp_path, host, cause):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
         config_path = tmp_path / "config.toml"
@@ -104,3 +105,32 @@ def test_unusable_address_is_refused_in_one_line(tmp_path, host, cause):
     assert result.returncode == 2
     assert cause in result.stderr
     assert result.stderr.count("\n") == 1
+
+
+@pytest.mark.parametrize(
+    ("headers", "code"),
+    [
+        ({"Origin": "https://site.example"}, "origin_not_allowed"),
+        ({"Origin": "null"}, "origin_not_allowed"),
+        ({"Origin": "http://127.0.0.1:1"}, "origin_not_allowed"),
+        ({"Host": "site.example:8000"}, "host_not_allowed"),
+        ({"Host": "127.0.0.1.site.example"}, "host_not_allowed"),
+        ({"Host": "site.example", "Origin": "http://site.example"}, "host_not_allowed"),
+    ],
+)
+def test_without_keys_a_foreign_origin_or_host_is_rejected(scripted, headers, code):
+    for method, path in (
+        ("POST", "/v1/chat/completions"),
+        ("GET", "/v1/programs/p/results"),
+        ("DELETE", "/v1/programs/p"),
+        ("GET", "/v1/multiplex"),
+        ("GET", "/dashboard/overview"),
+    ):
+        assert scripted.send(method, path, BODY, headers).read_error() == (403, code)
+
+
+@pytest.mark.parametrize("host", ["localhost:8000", "[::1]:8000", "127.0.0.2", "PROXY.example"])
+def test_without_keys_loopback_and_listed_hosts_are_served(start_scripted, host):
+    scripted = start_scripted(auth=AuthSettings(allowed_hosts=["proxy.example"]))
+    headers = {"Host": host, "Origin": f"http://{host}"}
+    assert scripted.send("GET", "/openapi.json", headers=headers).read_json()[0] == 200

@@ -15,6 +15,8 @@ from plas.gateway.http.socket_exchange import SocketExchange
 from plas.runtime.config import ConfigError
 from tests.http.background import TIMEOUT_S, BackgroundLoop, wait_until
 
+PAGE_BYTES = 100_000
+
 
 class EchoServer:
     def __init__(self, stack, **limits):
@@ -29,6 +31,8 @@ class EchoServer:
         router.add("GET", "/hold", self._hold)
         router.add("GET", "/stream", self._stream)
         router.add("GET", "/large", lambda exchange: exchange.respond(200, bytes(32 << 20)))
+        router.add("GET", "/page", lambda exchange: exchange.respond(200, bytes(PAGE_BYTES)))
+        router.add("GET", "/page-later", self._send_page_later)
         router.add("GET", "/fail", lambda exchange: 1 / 0)
         self.server = HttpServer(router.dispatch, HttpLimits(**limits))
         self.port = self.loop.run(self.server.listen("127.0.0.1:0"))
@@ -46,6 +50,9 @@ class EchoServer:
     async def _echo_later(self, exchange):
         await asyncio.sleep(0.001)
         exchange.respond(200, exchange.body)
+
+    async def _send_page_later(self, exchange):
+        exchange.respond(200, bytes(PAGE_BYTES))
 
     def _hold(self, exchange):
         self.held_exchanges.append(exchange)
@@ -224,3 +231,68 @@ def test_taken_port_is_named_in_the_error(server):
     other_server = HttpServer(print, HttpLimits())
     with pytest.raises(ConfigError, match=rf"127\.0\.0\.1:{server.port}.*already in use"):
         server.loop.run(other_server.listen(f"127.0.0.1:{server.port}"))
+
+
+def test_unsupported_content_encoding_is_named(server):
+    headers = b"Content-Encoding: zstd\r\nConnection: close\r\n"
+    response = server.request(build_request(b"/echo", b"\x28\xb5\x2f\xfd", headers))
+    assert parse_error(response) == (415, "unsupported_content_encoding")
+    assert b"zstd" in response
+
+
+@pytest.mark.parametrize("path", [b"/page", b"/page-later"])
+def test_pipelined_requests_wait_while_their_client_does_not_read(server, path):
+    request = b"GET %b HTTP/1.1\r\n\r\n" % path
+    client = server.connect()
+    client.setblocking(False)
+    client.send(request * 100_000)
+    wait_until(lambda: server.server.unsent_bytes)
+    assert server.request(build_request(b"/echo", b"other client")).endswith(b"other client")
+    assert server.server.unsent_bytes < 2 * PAGE_BYTES
+    connections = server.loop.call(list, server.server.connections)
+    assert sum(len(connection.queued_exchanges) for connection in connections) < 1000
+
+
+def test_pipelined_requests_continue_once_their_client_reads(server):
+    client = server.connect()
+    client.sendall(b"GET /page HTTP/1.1\r\n\r\n" * 1000 + build_request(b"/echo", b"last"))
+    wait_until(lambda: server.server.unsent_bytes)
+    response = read_until_closed(client)
+    assert (response.count(b"HTTP/1.1 200"), response[-4:]) == (1001, b"last")
+
+
+def test_body_behind_a_waiting_request_counts_toward_the_memory_limit(server):
+    client = server.connect()
+    client.sendall(b"GET /hold HTTP/1.1\r\n\r\n" + build_request(b"/echo", bytes(200_000)))
+    wait_until(lambda: server.server.buffered_bytes == 200_000)
+    server.loop.call(server.held_exchanges[0].respond, 200, b"")
+    assert read_until_closed(client).endswith(bytes(200_000))
+    assert server.server.buffered_bytes == 0
+
+
+def test_unread_responses_and_streams_share_a_memory_limit(start_server):
+    server = start_server(unsent_bytes=40 << 20)
+    server.connect().sendall(b"GET /hold HTTP/1.1\r\n\r\n")
+    wait_until(lambda: server.held_exchanges)
+    server.loop.call(server.held_exchanges[0].start_stream)
+    server.loop.call(server.held_exchanges[0].write, bytes(32 << 20))
+    for _ in range(5):
+        server.connect().sendall(b"GET /large HTTP/1.1\r\n\r\n")
+    wait_until(lambda: server.server.response_counts["/large", 200] == 5)
+    wait_until(lambda: server.server.connection_count == 1)
+    assert not server.held_exchanges
+    assert server.request(build_request(b"/large", method=b"GET")).endswith(bytes(32 << 20))
+    assert server.server.unsent_bytes == 0
+
+
+@pytest.mark.parametrize("version", [b"1.0", b"1.1"])
+def test_error_after_an_early_start_resets_the_connection(start_server, version):
+    server = start_server(response_start_timeout_s=0.1)
+    client = server.connect()
+    client.sendall(b"GET /hold HTTP/%b\r\n\r\n" % version)
+    wait_until(lambda: server.held_exchanges)
+    server.held_exchanges[0].early_start_headers = b""
+    assert client.recv(1000).startswith(b"HTTP/1.1 200")
+    server.loop.call(server.held_exchanges[0].respond, 502, b"{}")
+    with pytest.raises(ConnectionResetError):
+        read_until_closed(client)

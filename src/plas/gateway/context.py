@@ -1,34 +1,66 @@
 """What the handlers of one gateway share."""
 
 import operator
+import ssl
 from collections.abc import Callable
 
 from plas.gateway.authentication import Authenticator
+from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.http.router import ErrorSender, Router
 from plas.gateway.http.server import HttpLimits, HttpServer, compute_connection_limit
 from plas.gateway.owners import Owners
 from plas.gateway.prompts import PromptEncoder
 from plas.gateway.timers import TimerWheel
+from plas.gateway.tracing import assign_request_ids, log_access
 from plas.runtime.config import ClusterConfig
+from plas.runtime.security import renew_server_context
+
+HEALTH_PATH = "/health"
 
 
 class Gateway:
+    """Handlers read `config`, `authenticator` and `prompts` per request: a reload replaces them."""
+
     def __init__(self, config: ClusterConfig, cell: int, send_error: ErrorSender) -> None:
-        self.config = config
         self.cell = cell
         self.send_error = send_error
+        self.owners = Owners(config, cell)
+        self.timers: TimerWheel[Callable[[], None]] = TimerWheel(operator.call)
+        self.router = Router(send_error)
+        self.server = HttpServer(self._handle_request, HttpLimits(), self._reject_request)
+        self.tls_context: ssl.SSLContext | None = None
+        self.apply_config(config)
+
+    def apply_config(self, config: ClusterConfig) -> None:
+        """Use the keys, limits and certificate of `config`. Open requests continue."""
+        if config.tls is not None:
+            self.tls_context = renew_server_context(config.tls, self.tls_context)
+        self.config = config
         self.authenticator = Authenticator(config.auth)
         self.prompts = PromptEncoder(
             config.limits, self.authenticator.is_enabled, config.gateway.min_compressed_bytes
         )
-        self.owners = Owners(config, cell)
-        self.timers: TimerWheel[Callable[[], None]] = TimerWheel(operator.call)
-        self.router = Router(send_error)
-        limits = HttpLimits(
+        self.server.log_access = log_access if config.gateway.access_log else None
+        self.server.limits = HttpLimits(
             body_bytes=config.limits.body_bytes,
             buffered_bytes=config.gateway.buffered_bytes,
+            unsent_bytes=config.gateway.unsent_bytes,
             connection_count=config.gateway.connection_count or compute_connection_limit(),
             transfer_timeout_s=config.gateway.transfer_timeout_s,
             idle_timeout_s=config.gateway.idle_timeout_s,
+            response_start_timeout_s=config.gateway.response_start_timeout_s,
         )
-        self.server = HttpServer(self.router.dispatch, limits, send_error)
+
+    def _handle_request(self, exchange: Exchange) -> None:
+        if not self.authenticator.is_enabled and exchange.path != HEALTH_PATH:
+            try:
+                self.authenticator.check_origin(exchange)
+            except HttpError as error:
+                self._reject_request(exchange, error)
+                return
+        assign_request_ids(exchange)
+        self.router.dispatch(exchange)
+
+    def _reject_request(self, exchange: Exchange, error: HttpError) -> None:
+        assign_request_ids(exchange)
+        self.send_error(exchange, error)

@@ -7,8 +7,10 @@ from typing import Annotated, NoReturn, cast
 import msgspec
 
 from plas.gateway.context import Gateway
+from plas.gateway.http.connection import HttpConnection
 from plas.gateway.http.exchange import JSON, Exchange, HttpError, build_body_size_error, send_error
 from plas.gateway.http.router import Router
+from plas.gateway.http.socket_exchange import SocketExchange
 from plas.protocol.multiplex import (
     MAX_FRAME_MESSAGE_COUNT,
     MULTIPLEX_PROTOCOL,
@@ -19,6 +21,9 @@ from plas.protocol.multiplex import (
 
 MAX_EXCESS_BYTES = 64 * 1024 * 1024
 """A frame that exceeds the limit on bodies by less gets 413; by more, its connection is closed."""
+MAX_UNSENT_BYTES = 32 * 1024 * 1024
+MAX_SMALL_BODY_BYTES = 1024
+"""While a channel has `MAX_UNSENT_BYTES` of unread responses, a larger body is replaced by 503."""
 
 logger = logging.getLogger(__name__)
 _decoder = msgspec.msgpack.Decoder(
@@ -27,38 +32,42 @@ _decoder = msgspec.msgpack.Decoder(
 
 
 class MultiplexedExchange(Exchange):
-    __slots__ = ("channel", "request_id")
+    __slots__ = ("channel", "message_id")
 
     channel: "Channel"
-    request_id: int
+    message_id: int
 
     def respond(
         self, status: int, body: bytes, content_type: bytes = JSON, headers: bytes = b""
     ) -> None:
-        self.channel.send_response(self, Response(self.request_id, status, body))
+        self.channel.send_response(self, Response(self.message_id, status, body))
 
     def respond_with_error(self, error: HttpError, body: bytes) -> None:
-        response = Response(self.request_id, error.status, body, error.retry_after_ms)
+        self.error_code = error.code
+        response = Response(self.message_id, error.status, body, error.retry_after_ms)
         self.channel.send_response(self, response)
 
-    def _refuse_stream(self, *_arguments: object, **_keywords: object) -> NoReturn:
+    def _reject_stream(self, *_arguments: object, **_keywords: object) -> NoReturn:
         raise HttpError(400, "invalid_request", "a multiplexed request cannot stream or upgrade")
 
-    start_stream = write = end_stream = upgrade = _refuse_stream
+    start_stream = write = end_stream = upgrade = _reject_stream
 
 
 class Channel(asyncio.Protocol):
     """Responses that are ready in one iteration of the event loop share a frame."""
 
-    def __init__(self, gateway: Gateway, router: Router, headers: dict[bytes, bytes]) -> None:
+    def __init__(
+        self, router: Router, headers: dict[bytes, bytes], connection: HttpConnection
+    ) -> None:
+        self._connection = connection
         self._router = router
         self._headers = headers
-        self._server = gateway.server
-        self._max_body_bytes = gateway.config.limits.body_bytes
+        self._server = connection.server
         self._loop = asyncio.get_running_loop()
         self._buffer = bytearray()
         self._exchanges: set[MultiplexedExchange] = set()
         self._responses: list[Response] = []
+        self._response_bytes = 0
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -66,7 +75,7 @@ class Channel(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._server.buffered_bytes -= len(self._buffer)
         while self._exchanges:
-            self._exchanges.pop().notify_disconnect()
+            self._server.abandon_exchange(self._exchanges.pop())
 
     def data_received(self, data: bytes) -> None:
         buffer = self._buffer
@@ -74,7 +83,7 @@ class Channel(asyncio.Protocol):
         self._server.buffered_bytes += len(data)
         while len(buffer) >= 4:
             end = 4 + int.from_bytes(buffer[:4])
-            if end > MAX_EXCESS_BYTES + self._max_body_bytes:
+            if end > MAX_EXCESS_BYTES + self._server.limits.body_bytes:
                 self._abort(f"a frame of {end} bytes is over the limit")
                 return
             if len(buffer) < end:
@@ -96,9 +105,19 @@ class Channel(asyncio.Protocol):
     def send_response(self, exchange: MultiplexedExchange, response: Response) -> None:
         if exchange not in self._exchanges:
             return
+        if len(response.body) > MAX_SMALL_BODY_BYTES and (
+            self._response_bytes + self._transport.get_write_buffer_size() > MAX_UNSENT_BYTES
+        ):
+            message = f"the client has not read {MAX_UNSENT_BYTES} bytes of responses; resubmit"
+            send_error(exchange, HttpError(503, "responses_unread", message, 0.5))
+            return
         self._exchanges.remove(exchange)
         exchange.on_disconnect = None
         self._server.response_counts[exchange.route, response.status] += 1
+        if self._server.log_access is not None:
+            exchange.status = response.status
+            self._server.log_access(exchange)
+        self._response_bytes += len(response.body)
         if not self._responses:
             self._loop.call_soon(self._flush)
         self._responses.append(response)
@@ -109,17 +128,16 @@ class Channel(asyncio.Protocol):
             headers = headers | {b"x-tenant-id": request.tenant.encode()}
         exchange = MultiplexedExchange(request.method, request.target, headers, request.body)
         exchange.channel = self
-        exchange.request_id = request.request_id
+        exchange.message_id = request.request_id
         self._exchanges.add(exchange)
-        if len(request.body) > self._max_body_bytes:
-            send_error(exchange, build_body_size_error(self._max_body_bytes))
+        if len(request.body) > self._server.limits.body_bytes:
+            send_error(exchange, build_body_size_error(self._server.limits.body_bytes))
         else:
             self._router.dispatch(exchange)
 
     def _flush(self) -> None:
-        responses, self._responses = self._responses, []
-        if not self._transport.is_closing():
-            self._transport.write(encode_frame(responses))
+        responses, self._responses, self._response_bytes = self._responses, [], 0
+        self._connection.write(encode_frame(responses))
 
     def _abort(self, reason: str) -> None:
         logger.warning("closing a multiplexed connection: %s", reason)
@@ -129,4 +147,6 @@ class Channel(asyncio.Protocol):
 def open_channel(gateway: Gateway, router: Router, exchange: Exchange) -> None:
     """Upgrade the connection to a channel for the routes of `router`."""
     gateway.authenticator.get_tenant(exchange)
-    exchange.upgrade(MULTIPLEX_PROTOCOL, Channel(gateway, router, exchange.headers))
+    assert isinstance(exchange, SocketExchange)
+    assert exchange.connection is not None
+    exchange.upgrade(MULTIPLEX_PROTOCOL, Channel(router, exchange.headers, exchange.connection))

@@ -9,7 +9,7 @@ import msgspec
 
 from plas.gateway.compatible import chat, messages, models, responses
 from plas.gateway.compatible.errors import send_api_error
-from plas.gateway.context import Gateway
+from plas.gateway.context import HEALTH_PATH, Gateway
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.http.router import Router
 from plas.gateway.multiplex import open_channel
@@ -19,7 +19,7 @@ from plas.gateway.operations.routes import add_operations_routes
 from plas.protocol.multiplex import MULTIPLEX_PATH
 from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
-from plas.runtime.security import build_tls_contexts, check_listen_address
+from plas.runtime.security import check_listen_address
 
 FLUSH_TIMEOUT_S = 1.0
 
@@ -39,8 +39,8 @@ def build_gateway(config: ClusterConfig, cell: int) -> Gateway:
         ("POST", "/v1/messages", messages.create_message),
         ("POST", "/v1/messages/count_tokens", messages.count_message_tokens),
         ("GET", "/v1/models", models.list_models),
-        ("GET", "/health", check_health),
-        ("HEAD", "/health", check_health),
+        ("GET", HEALTH_PATH, check_health),
+        ("HEAD", HEALTH_PATH, check_health),
     ):
         gateway.router.add(method, path, partial(handler, gateway))
     add_operations_routes(gateway, multiplexed_router)
@@ -50,20 +50,24 @@ def build_gateway(config: ClusterConfig, cell: int) -> Gateway:
 
 
 def check_health(gateway: Gateway, exchange: Exchange) -> None:
+    """Tell a load balancer whether this gateway reaches any shard owner of its cell.
+
+    All gateways share a shard's failure, and removing them all would stop the other shards too.
+    """
     owners = gateway.owners.cells.own_link.directory.owners
-    if shards := [shard for shard, owner in enumerate(owners) if owner.connection is None]:
-        message = f"shards {shards} of cell {gateway.cell} have no owner"
+    if all(owner.connection is None for owner in owners):
+        message = f"this gateway reaches no shard owner of cell {gateway.cell}"
         raise HttpError(503, "shards_unavailable", message, retry_after_s=1.0)
     exchange.respond(200, b'{"status":"ok"}')
 
 
 async def listen(gateway: Gateway, addresses: Sequence[str], reuse_port: bool = False) -> list[int]:
     """Return the port of each address."""
-    config = gateway.config
     for address in addresses:
-        check_listen_address(config, address)
-    tls = build_tls_contexts(config.tls)[0] if config.tls else None
-    return [await gateway.server.listen(address, tls, reuse_port) for address in addresses]
+        check_listen_address(gateway.config, address)
+    return [
+        await gateway.server.listen(item, gateway.tls_context, reuse_port) for item in addresses
+    ]
 
 
 async def serve(gateway: Gateway, drain_requested: asyncio.Event) -> None:

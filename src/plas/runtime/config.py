@@ -1,5 +1,6 @@
 """The configuration file that every node of a fleet shares."""
 
+import re
 from pathlib import Path
 from typing import Annotated, TypeVar
 
@@ -9,6 +10,7 @@ from plas.protocol.settings import Limits, PolicySettings, PositiveFloat, Positi
 from plas.protocol.slots import CellEntry, SlotMap, build_initial_map
 
 BatchPause = Annotated[float, msgspec.Meta(ge=0, le=0.05)]
+_TENANT_PATTERN = re.compile(r"[^\x00-\x1f\x7f-\x9f]{1,256}")
 
 
 class ConfigError(Exception):
@@ -30,6 +32,18 @@ class AuthSettings(Settings, frozen=True):
     api_keys: dict[str, str] = {}
     """Maps each API key to its tenant. Authentication is off if this is empty."""
     operator_keys: list[str] = []
+    allowed_hosts: list[str] = []
+    """Host names, beside loopback, that a request can name while authentication is off."""
+
+    def __post_init__(self) -> None:
+        if "" in self.api_keys or "" in self.operator_keys:
+            raise ValueError("`auth` contains an empty key")
+        for tenant in self.api_keys.values():
+            if not _TENANT_PATTERN.fullmatch(tenant):
+                raise ValueError(
+                    "a tenant in `auth.api_keys` must be 1 to 256 characters without control "
+                    f"characters, not {tenant[:50]!r}"
+                )
 
 
 class GatewaySettings(Settings, frozen=True):
@@ -47,6 +61,15 @@ class GatewaySettings(Settings, frozen=True):
     pending_request_count: PositiveInt = 200_000
     buffered_bytes: PositiveInt = 1024 * 1024 * 1024
     """Applies to incomplete uploads, and separately to requests that are kept for a resend."""
+    unsent_bytes: PositiveInt = 256 * 1024 * 1024
+    """Of responses that clients do not read. Beyond it, the longest blocked connections close."""
+    response_start_timeout_s: PositiveFloat = 50.0
+    """An admitted call of a compatible API that has no result after this long gets status 200 and
+    whitespace until its result, because proxies time out after 60 s of silence by default."""
+    access_log: bool = False
+    """Logs one line per request, without text. It is off because each line costs about as much CPU
+    time as the HTTP handling of its request. Turn it on to audit or trace requests. See
+    journal/gateway-limits.md."""
     min_compressed_bytes: Annotated[int, msgspec.Meta(ge=0)] = 8192
     """A call's new text is stored uncompressed if it is shorter. See journal/gateway-prompts.md."""
 

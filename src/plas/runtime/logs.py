@@ -1,4 +1,4 @@
-"""Structured logs: one JSON object per line on standard error.
+"""Structured logs: one JSON object per line on standard error, or plain text on a terminal.
 
 Callers log IDs and counts, never prompt or output text. Keys of `extra` become fields.
 """
@@ -28,7 +28,8 @@ class JsonFormatter(logging.Formatter):
 def configure_logging(level: str) -> None:
     """Apply `level` to this package. Libraries log only warnings, since they log each request."""
     handler = logging.StreamHandler()
-    handler.setFormatter(JsonFormatter())
+    text_formatter = logging.Formatter("%(asctime)s %(levelname)s %(message)s", "%H:%M:%S")
+    handler.setFormatter(text_formatter if handler.stream.isatty() else JsonFormatter())
     logging.basicConfig(handlers=[handler], level=logging.WARNING)
     logging.getLogger("plas").setLevel(level.upper())
     logging.captureWarnings(True)

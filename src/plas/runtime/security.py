@@ -23,7 +23,7 @@ def is_wildcard(host: str) -> bool:
 
 
 def check_listen_address(config: ClusterConfig, address: str) -> None:
-    """Refuse an address beyond loopback unless the fleet has API keys and a cluster secret."""
+    """Reject an address beyond loopback unless the fleet has API keys and a cluster secret."""
     try:
         host, _ = split_address(address)
     except ValueError as error:
@@ -42,6 +42,14 @@ def build_tls_contexts(tls: TlsSettings) -> tuple[ssl.SSLContext, ssl.SSLContext
         return server_context, ssl.create_default_context(cafile=tls.ca_file)
     except OSError as error:
         raise ConfigError(f"cannot load the TLS files of {tls}: {error}") from error
+
+
+def renew_server_context(tls: TlsSettings, context: ssl.SSLContext | None) -> ssl.SSLContext:
+    """Return `context`, or a new one, with the certificate that the files of `tls` now hold."""
+    new_context, _ = build_tls_contexts(tls)  # A failed load would leave `context` without a key.
+    if context is not None:
+        context.load_cert_chain(tls.certificate_file, tls.key_file)
+    return context or new_context
 
 
 def build_credentials(config: ClusterConfig, cell: int) -> Credentials:

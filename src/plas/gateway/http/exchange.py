@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from urllib.parse import unquote_plus
@@ -56,18 +57,46 @@ class HttpError(Exception):
 class Exchange(ABC):
     """After the response has ended or the client has left, every output method does nothing."""
 
-    __slots__ = ("body", "headers", "method", "on_disconnect", "path", "query", "route")
+    __slots__ = (
+        "body",
+        "early_start_headers",
+        "error_code",
+        "headers",
+        "method",
+        "on_disconnect",
+        "path",
+        "query",
+        "request_id",
+        "response_headers",
+        "route",
+        "started_at",
+        "status",
+        "tenant",
+        "traceparent",
+    )
 
     def __init__(self, method: str, target: str, headers: dict[bytes, bytes], body: bytes) -> None:
         self.method = method
         self.path, _, self.query = target.partition("?")
         self.headers = headers
-        """Names are in lowercase. Emptied, like `body`, when a synchronous handler returns."""
+        """Names are in lowercase. Emptied, like `body` and `query`, once a handler returns."""
         self.body = body
         self.route = "unmatched"
         """The template of the route that matched, a label of bounded cardinality."""
         self.on_disconnect: Callable[[], object] | None = None
         """Called if the client leaves before the response has ended."""
+        self.response_headers = b""
+        """Header lines that the response gets beside those of its handler."""
+        self.early_start_headers: bytes | None = None
+        """A handler sets this once it expects to respond with status 200 and a JSON body.
+
+        If the response then takes long, the server sends that status with these header lines, and
+        whitespace until the body is ready, so that no proxy times out.
+        """
+        self.request_id = self.traceparent = self.tenant = self.error_code = ""
+        self.status = 0
+        """Set when the response starts."""
+        self.started_at = time.monotonic()
 
     def get_query(self, name: str) -> str | None:
         for parameter in self.query.split("&"):
@@ -83,7 +112,7 @@ class Exchange(ABC):
         """`headers` is zero or more lines, each ending in CRLF."""
 
     def respond_with_error(self, error: HttpError, body: bytes) -> None:
-        headers = error.headers
+        self.error_code, headers = error.code, error.headers
         if error.retry_after_ms:
             retry_after = (math.ceil(error.retry_after_ms / 1000), error.retry_after_ms)
             headers += b"Retry-After: %d\r\nretry-after-ms: %d\r\n" % retry_after

@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+from collections import defaultdict
 from collections.abc import Callable, Coroutine
 from typing import Any
 from urllib.parse import unquote
@@ -11,6 +12,8 @@ from plas.gateway.http.exchange import Exchange, HttpError, convert_exception, s
 Handler = Callable[..., Coroutine[Any, Any, None] | None]
 ErrorSender = Callable[[Exchange, HttpError], None]
 
+MAX_TASKS_PER_ROUTE = 2048
+
 
 class Router:
     def __init__(self, send_error: ErrorSender = send_error) -> None:
@@ -18,7 +21,8 @@ class Router:
         self._routes: dict[str, list[tuple[re.Pattern[str], str, Handler]]] = {}
         self._static_routes: dict[tuple[str, str], tuple[str, Handler]] = {}
         """By method and path: the routes without a parameter, which need no pattern match."""
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks: defaultdict[str, set[asyncio.Task[None]]] = defaultdict(set)
+        """The running coroutines of each route."""
 
     def add(self, method: str, template: str, handler: Handler) -> None:
         """`handler` gets the exchange, then the value of each `{parameter}` in `template`.
@@ -32,21 +36,26 @@ class Router:
 
     def dispatch(self, exchange: Exchange) -> None:
         try:
+            if b"content-encoding" in exchange.headers:
+                _check_content_encoding(exchange)
             if route := self._static_routes.get((exchange.method, exchange.path)):
                 exchange.route, handler = route
                 coroutine = handler(exchange)
             else:
                 coroutine = self._call_matching_handler(exchange)
         except Exception as error:
-            self._send_error(exchange, convert_exception(error, exchange.route))
+            self._send_error(exchange, convert_exception(error, _describe_request(exchange)))
             return
         if coroutine is None:
             # A response can wait for minutes, and the request is most of its memory.
-            exchange.body = b""
-            exchange.headers = {}
+            exchange.body, exchange.headers, exchange.query = b"", {}, ""
+        elif len(self._tasks[exchange.route]) >= MAX_TASKS_PER_ROUTE:
+            coroutine.close()
+            message = f"the gateway is at its limit of {MAX_TASKS_PER_ROUTE} requests to this route"
+            self._send_error(exchange, HttpError(503, "gateway_overloaded", message, 1.0))
         else:
             task = asyncio.create_task(coroutine)
-            self._tasks.add(task)
+            self._tasks[exchange.route].add(task)
             task.add_done_callback(lambda _: self._finish_task(exchange, task))
             exchange.on_disconnect = task.cancel
 
@@ -73,9 +82,24 @@ class Router:
         )
 
     def _finish_task(self, exchange: Exchange, task: asyncio.Task[None]) -> None:
-        self._tasks.discard(task)
+        self._tasks[exchange.route].discard(task)
         if not task.cancelled() and (error := task.exception()) is not None:
-            self._send_error(exchange, convert_exception(error, exchange.route))
+            self._send_error(exchange, convert_exception(error, _describe_request(exchange)))
+
+
+def _describe_request(exchange: Exchange) -> str:
+    return f"{exchange.route} (request ID {exchange.request_id or 'unknown'})"
+
+
+def _check_content_encoding(exchange: Exchange) -> None:
+    encoding = exchange.headers[b"content-encoding"].strip().lower()[:50].decode("latin-1")
+    if exchange.body and encoding not in ("", "identity"):
+        raise HttpError(
+            415,
+            "unsupported_content_encoding",
+            f"the Content-Encoding {encoding!r} is not supported; send the body uncompressed",
+            headers=b"Accept-Encoding: identity\r\n",
+        )
 
 
 def _decode_parameter(value: str) -> str:

@@ -1,6 +1,7 @@
 """Listening sockets, and the limits that span connections."""
 
 import asyncio
+import logging
 import resource
 import ssl
 from collections import defaultdict
@@ -8,29 +9,38 @@ from collections.abc import Callable
 
 import msgspec
 
-from plas.gateway.http.connection import MAX_HEAD_BYTES, HttpConnection
+from plas.gateway.http.connection import HttpConnection
 from plas.gateway.http.exchange import Exchange, send_error
+from plas.gateway.http.request_parser import MAX_HEAD_BYTES
 from plas.gateway.http.router import ErrorSender
 from plas.protocol.rpc import split_address
 from plas.runtime.config import ConfigError
 
 BACKLOG = 4096
 TLS_HANDSHAKE_TIMEOUT_S = 10.0
+CLIENT_CLOSED_STATUS = 499
+"""As in nginx, the logged status of a request whose client left before the response ended."""
+
+logger = logging.getLogger(__name__)
 
 
 def compute_connection_limit() -> int:
-    """Leave a tenth of the file descriptors for refusals and for connections to other nodes."""
+    """Leave a tenth of the file descriptors for rejections and for connections to nodes."""
     return resource.getrlimit(resource.RLIMIT_NOFILE)[0] * 9 // 10
 
 
 class HttpLimits(msgspec.Struct, frozen=True):
     body_bytes: int = 8 * 1024 * 1024
     buffered_bytes: int = 1024 * 1024 * 1024
-    """Of all bodies that have not arrived completely."""
+    """Of all bodies that are incomplete or wait behind another request of their connection."""
+    unsent_bytes: int = 256 * 1024 * 1024
+    """Of all responses that wait for their clients to read."""
     connection_count: int = msgspec.field(default_factory=compute_connection_limit)
     transfer_timeout_s: int = 60
     """For a client to send one request, or to resume reading a response."""
     idle_timeout_s: int = 300
+    response_start_timeout_s: float = 50.0
+    """See `Exchange.early_start_headers`."""
 
 
 class HttpServer:
@@ -46,11 +56,16 @@ class HttpServer:
         self.connections: set[HttpConnection] = set()
         self.response_counts: defaultdict[tuple[str, int], int] = defaultdict(int)
         """By route and status."""
+        self.log_access: Callable[[Exchange], None] | None = None
+        """Called when a response has ended or its client has left."""
         self.buffered_bytes = 0
+        self.unsent_bytes = 0
         self.event_count = 0
         """Counts accepted connections and reads."""
         self.tick = 0
         """Counts seconds in which this process ran, so that its own pause times out no client."""
+        self._blocked_connections: dict[HttpConnection, int] = {}
+        """The unsent bytes of each connection whose client does not read, oldest first."""
         self._listeners: list[asyncio.Server] = []
         self._timer: asyncio.TimerHandle | None = None
 
@@ -61,6 +76,26 @@ class HttpServer:
     def is_over_buffer_limit(self, request_bytes: int) -> bool:
         """Small requests are always served, so that stalled uploads cannot block everybody."""
         return self.buffered_bytes > self.limits.buffered_bytes and request_bytes > MAX_HEAD_BYTES
+
+    def record_unsent_bytes(self, connection: HttpConnection, unsent_bytes: int) -> None:
+        """Above `limits.unsent_bytes`, close the connections that have been blocked longest."""
+        self.unsent_bytes += unsent_bytes - self._blocked_connections.get(connection, 0)
+        self._blocked_connections[connection] = unsent_bytes
+        while self.unsent_bytes > self.limits.unsent_bytes:
+            logger.warning("closing a connection: unread responses exceed `gateway.unsent_bytes`")
+            oldest_connection = next(iter(self._blocked_connections))
+            self.release_unsent_bytes(oldest_connection)
+            oldest_connection.reset()
+
+    def release_unsent_bytes(self, connection: HttpConnection) -> None:
+        self.unsent_bytes -= self._blocked_connections.pop(connection, 0)
+
+    def abandon_exchange(self, exchange: Exchange) -> None:
+        """End an exchange whose client has left."""
+        exchange.notify_disconnect()
+        if self.log_access is not None:
+            exchange.status = CLIENT_CLOSED_STATUS
+            self.log_access(exchange)
 
     async def listen(
         self, address: str, tls: ssl.SSLContext | None = None, reuse_port: bool = False

@@ -1,6 +1,7 @@
 """Responses in HTTP/1.1 format."""
 
 import asyncio
+import time
 from http import HTTPStatus
 from typing import TYPE_CHECKING
 
@@ -10,10 +11,7 @@ if TYPE_CHECKING:
     from plas.gateway.http.connection import HttpConnection
 
 STATUS_LINES = {int(code): f"HTTP/1.1 {code} {code.phrase}\r\n".encode() for code in HTTPStatus}
-_STREAM_HEAD = (
-    b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nCache-Control: no-cache\r\n"
-    b"X-Accel-Buffering: no\r\n"
-)
+_STREAM_HEADERS = b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\n"
 
 
 class SocketExchange(Exchange):
@@ -30,7 +28,12 @@ class SocketExchange(Exchange):
     ) -> None:
         if (connection := self.connection) is None:
             return
+        if self.status:
+            self._end_started_response(connection, status, body)
+            return
+        self.status = status
         connection.server.response_counts[self.route, status] += 1
+        self.response_headers = headers = self.response_headers + headers
         if not self.is_keep_alive:
             headers += b"Connection: close\r\n"
         connection.write(
@@ -46,15 +49,9 @@ class SocketExchange(Exchange):
         connection.end_exchange(self)
 
     def start_stream(self, headers: bytes = b"", data: bytes = b"") -> None:
-        if (connection := self.connection) is None:
-            return
-        connection.server.response_counts[self.route, 200] += 1
-        if self.is_chunked:
-            headers += b"Transfer-Encoding: chunked\r\n"
-        if not self.is_keep_alive:
-            headers += b"Connection: close\r\n"
-        self._unsent_start = b"%b%b\r\n" % (_STREAM_HEAD, headers)
-        self._unsent_start = self._take_output(data)
+        if (connection := self.connection) is not None:
+            self._start_unbuffered_response(connection, _STREAM_HEADERS + headers)
+            self._unsent_start = self._take_output(data)
 
     def write(self, data: bytes) -> None:
         if self.connection is not None:
@@ -74,6 +71,35 @@ class SocketExchange(Exchange):
                 STATUS_LINES[101] + f"Connection: Upgrade\r\nUpgrade: {name}\r\n\r\n".encode()
             )
             connection.switch_protocol(protocol)
+
+    def keep_response_alive(self, start_timeout_s: float) -> None:
+        """Send whitespace as `early_start_headers` describes. The server calls this each second."""
+        headers, connection = self.early_start_headers, self.connection
+        if headers is None or connection is None:
+            return
+        if not self.status and time.monotonic() - self.started_at >= start_timeout_s:
+            self._start_unbuffered_response(connection, b"Content-Type: %b\r\n%b" % (JSON, headers))
+        if self.status:
+            self.write(b" ")
+
+    def _start_unbuffered_response(self, connection: "HttpConnection", headers: bytes) -> None:
+        self.status = 200
+        connection.server.response_counts[self.route, 200] += 1
+        self.response_headers = headers = self.response_headers + headers
+        if self.is_chunked:
+            headers += b"Transfer-Encoding: chunked\r\n"
+        if not self.is_keep_alive:
+            headers += b"Connection: close\r\n"
+        self._unsent_start = b"%bX-Accel-Buffering: no\r\n%b\r\n" % (STATUS_LINES[200], headers)
+
+    def _end_started_response(self, connection: "HttpConnection", status: int, body: bytes) -> None:
+        if status == 200:
+            self.end_stream(body)
+        else:
+            # Status 200 has been sent, so only a broken connection makes the client retry.
+            self.status = status
+            connection.reset()
+            connection.end_exchange(self)
 
     def _take_output(self, data: bytes) -> bytes:
         """Return `data` as a chunk, after the start of the stream if that has not been sent."""

@@ -11,16 +11,14 @@ from plas.gateway.operations.metrics import CONTENT_TYPE, encode_metrics
 
 
 def add_operations_routes(gateway: Gateway, multiplexed_router: Router) -> None:
-    authenticator = gateway.authenticator
-
     def identify_caller(exchange: Exchange) -> tuple[str, bool]:
         """Return the tenant, empty for a key that has none, and whether it is an operator."""
         try:
-            authenticator.check_operator(exchange)
+            gateway.authenticator.check_operator(exchange)
         except HttpError:
-            return authenticator.get_tenant(exchange), False
+            return gateway.authenticator.get_tenant(exchange), False
         try:
-            return authenticator.get_tenant(exchange), True
+            return gateway.authenticator.get_tenant(exchange), True
         except HttpError:
             return "", True
 
@@ -33,7 +31,7 @@ def add_operations_routes(gateway: Gateway, multiplexed_router: Router) -> None:
         exchange.respond(200, msgspec.json.encode(status))
 
     async def get_metrics(exchange: Exchange) -> None:
-        authenticator.check_operator(exchange)
+        gateway.authenticator.check_operator(exchange)
         stats_by_shard = await collect_stats(gateway, [gateway.cell], include_engines=True)
         exchange.respond(200, encode_metrics(gateway, stats_by_shard), CONTENT_TYPE)
 
