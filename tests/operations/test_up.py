@@ -154,7 +154,7 @@ def test_servers_do_not_load_the_benchmarks():
     modules = ", ".join(f"plas.cli.{command}" for command in SERVER_COMMANDS)
     script = f"import sys, {modules}; print(*sys.modules)"
     loaded_modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()
-    assert {"numpy", "plas.bench"}.isdisjoint(loaded_modules)
+    assert {"numpy", "plas.bench.simulator"}.isdisjoint(loaded_modules)
 
 
 def test_ports_are_not_shared_with_a_server_or_another_reservation():

@@ -1,6 +1,7 @@
 """Run a gateway: the HTTP APIs in front of the schedulers.
 
 SIGTERM stops accepting requests and exits once the open ones are answered. SIGINT exits at once.
+SIGHUP reloads the keys, the limits and the certificate.
 """
 
 import argparse
@@ -15,6 +16,7 @@ from plas.cli.node_config import load_node_config
 from plas.gateway.server import build_gateway, listen, serve
 from plas.runtime.config import ClusterConfig
 from plas.runtime.garbage_collection import configure_garbage_collector, retain_free_heap
+from plas.runtime.reload import reload_on_hangup
 
 DEFAULT_ADDRESS = "127.0.0.1:8000"
 
@@ -45,6 +47,9 @@ async def _run_gateway(config: ClusterConfig, arguments: argparse.Namespace) -> 
     drain_requested = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, drain_requested.set)
     gateway = build_gateway(config, arguments.cell)
+    reload_on_hangup(
+        config, lambda: load_node_config(arguments.config, arguments.cell), gateway.apply_config
+    )
     addresses = arguments.listen or [DEFAULT_ADDRESS]
     await listen(gateway, addresses, arguments.reuse_port)
     logger.info("listening on %s", ", ".join(addresses))

@@ -17,6 +17,7 @@ COMMANDS = (
     "demo",
     *SERVER_COMMANDS,
     "status",
+    "reload",
     "workload",
     "replay",
     "simulate",
@@ -55,6 +56,8 @@ def main(argv: list[str] | None = None) -> int:
     arguments = build_parser(argv).parse_args(argv)
     if arguments.command in SERVER_COMMANDS:
         os.umask(0o077)  # Data files hold prompts, results and credentials.
+        # SIGHUP requests a reload. A handler, unlike SIG_IGN, is not inherited by child programs.
+        signal.signal(signal.SIGHUP, lambda _number, _frame: None)
     configure_logging(getattr(arguments, "log_level", "warning"))
     # Each waiting call can hold a socket, and the usual soft limit is 1,024.
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)

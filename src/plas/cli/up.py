@@ -1,7 +1,8 @@
 """Run a local cluster in the foreground.
 
 Prints `ready URL` once all engines serve, restarts processes that die, and stops them all on
-SIGINT or SIGTERM. A later run on the same data directory continues where this one ended.
+SIGINT or SIGTERM. SIGHUP or `plas reload` applies a changed --config file. A later run on the same
+data directory continues where this one ended.
 """
 
 import argparse
@@ -123,15 +124,21 @@ def run(arguments: argparse.Namespace) -> int:
         if (arguments.engine_hosts or 1) > 1 or (arguments.cells or 1) > 1:
             raise ConfigError("--server-url allows only one engine host and one cell")
         arguments.engines, arguments.engine_hosts = len(arguments.server_url), 1
-    settings = load_settings(arguments.config, LocalSettings) if arguments.config else None
     data_dir = arguments.data_dir.absolute()
     with lock_cluster(data_dir) as lock_fd:
-        identity = resolve_identity(arguments, data_dir)
-        config = build_config(arguments, settings or LocalSettings(), identity)
-        check_policy_settings(config.policy)
-        topology = build_topology(arguments, data_dir, identity, config)
-        run_cluster(topology, identity, config, lock_fd, arguments.parent_pid)
+        run_cluster(lambda: load_cluster(arguments, data_dir), lock_fd, arguments.parent_pid)
     return 0
+
+
+def load_cluster(
+    arguments: argparse.Namespace, data_dir: Path
+) -> tuple[Topology, Identity, ClusterConfig]:
+    """Read the settings file and the data directory, at the start and at each reload."""
+    settings = load_settings(arguments.config, LocalSettings) if arguments.config else None
+    identity = resolve_identity(arguments, data_dir)
+    config = build_config(arguments, settings or LocalSettings(), identity)
+    check_policy_settings(config.policy)
+    return build_topology(arguments, data_dir, identity, config), identity, config
 
 
 def parse_store_kind(store: str | None) -> StoreKind | None:
@@ -229,4 +236,5 @@ def build_topology(
         engine_arguments=engine_arguments,
         log_level=arguments.log_level,
         first_group_id=arguments.first_group_id,
+        has_servers=bool(arguments.server_url),
     )

@@ -1,9 +1,13 @@
-"""Runs a local cluster: writes its files, supervises it, and reports when it is ready."""
+"""Runs a local cluster: writes its files, supervises and reloads it, and reports readiness."""
 
+import logging
+import math
 import os
 import signal
+import sys
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 import httpx
@@ -17,14 +21,25 @@ from plas.deploy.data_directory import (
     write_atomically,
     write_json,
 )
+from plas.deploy.reload_status import write_reload_status
 from plas.deploy.status_client import create_status_client, fetch_cluster_status
 from plas.deploy.supervisor import Supervisor
 from plas.deploy.topology import ClusterPlan, Topology
-from plas.runtime.config import ClusterConfig
+from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.ports import PortReservations, join_address
+from plas.runtime.reload import merge_reloaded_config
 from plas.runtime.security import build_credentials, check_listen_address
 
 POLL_INTERVAL_S = 0.05
+SERVER_ENROLMENT_TIMEOUT_S = 5.0
+"""How long after its first real server serves a cluster is ready without the other servers."""
+NEW_PROCESS_TIMEOUT_S = 30.0
+"""How long a reload waits for the processes that it has added before it stops the removed ones."""
+
+ClusterLoader = Callable[[], tuple[Topology, Identity, ClusterConfig]]
+"""Reads the settings and the data directory. The planned cells replace the configuration's."""
+
+logger = logging.getLogger(__name__)
 
 
 def encode_config(config: ClusterConfig) -> bytes:
@@ -54,40 +69,112 @@ def watch_for_stop(parent_pid: int | None) -> Callable[[], bool]:
     return lambda: bool(received_signals) or parent_pid not in (None, os.getppid())
 
 
-def run_cluster(
-    topology: Topology,
-    identity: Identity,
-    config: ClusterConfig,
-    lock_fd: int,
-    parent_pid: int | None,
-) -> None:
-    """Return once stopped. `config.cells` is replaced by the planned cells."""
-    check_listen_address(config, join_address(topology.host, 0))
-    build_credentials(config, 0)  # Fails here, not in every child, if a TLS file is unusable.
-    operator_key = config.auth.operator_keys[0] if config.auth.operator_keys else None
-    with (
-        PortReservations() as ports,
-        create_status_client(operator_key, config.tls.ca_file if config.tls else None) as client,
-    ):
-        plan = ClusterPlan(topology, identity, ports)
-        config = msgspec.structs.replace(config, cells=plan.cells)
-        write_json(topology.data_dir / IDENTITY_FILE, identity, sync=True)
-        write_atomically(topology.data_dir / CONFIG_FILE, encode_config(config))
-        should_stop = watch_for_stop(parent_pid)
-        supervisor = Supervisor(topology.data_dir, plan.url, lock_fd)
-        pending_urls = list(plan.gateway_urls)
+class Launcher:
+    """Starts the cluster that `load_cluster` describes, and calls it again at each SIGHUP."""
+
+    def __init__(self, load_cluster: ClusterLoader, ports: PortReservations, lock_fd: int) -> None:
+        topology, identity, config = load_cluster()
+        check_listen_address(config, join_address(topology.host, 0))
+        build_credentials(config, 0)  # Fails here, not in every child, if a TLS file is unusable.
+        self._load_cluster = load_cluster
+        self._ports = ports
+        self._data_dir = topology.data_dir
+        self._is_reload_requested = False
+        self._adopt_plan(ClusterPlan(topology, identity, ports), identity, config)
+        self._supervisor = Supervisor(topology.data_dir, self._plan.url, lock_fd)
+
+    def run(self, should_stop: Callable[[], bool]) -> None:
+        had_terminal = sys.stderr.isatty()
+        signal.signal(signal.SIGHUP, self._request_reload)
+        write_reload_status(self._data_dir, 0.0)
         try:
-            supervisor.start_children(plan.processes)
-            while not should_stop():
-                if pending_urls:
-                    supervisor.check_startup()
-                    while pending_urls and is_serving(
-                        client, pending_urls[-1], topology.engine_count
-                    ):
-                        pending_urls.pop()
-                    if not pending_urls:
-                        print(f"ready {plan.url}", flush=True)
-                supervisor.restart_dead_children()
+            self._supervisor.start_children(self._plan.processes)
+            self._wait_until_ready(should_stop)
+            # Closing the terminal sends SIGHUP too, and must not leave the cluster running.
+            while not should_stop() and sys.stderr.isatty() == had_terminal:
+                if self._is_reload_requested:
+                    self._reload(should_stop)
+                self._supervisor.restart_dead_children()
+                self._supervisor.drain_removed_children()
                 time.sleep(POLL_INTERVAL_S)
         finally:
-            supervisor.stop_children()
+            self._supervisor.stop_children()
+
+    def _request_reload(self, _signal_number: int, _frame: object) -> None:
+        self._is_reload_requested = True
+
+    def _adopt_plan(self, plan: ClusterPlan, identity: Identity, config: ClusterConfig) -> None:
+        config = msgspec.structs.replace(config, cells=plan.cells)
+        write_json(self._data_dir / IDENTITY_FILE, identity, sync=True)
+        write_atomically(self._data_dir / CONFIG_FILE, encode_config(config))
+        self._plan, self._config = plan, config
+
+    def _create_client(self) -> httpx.Client:
+        auth, tls = self._config.auth, self._config.tls
+        return create_status_client(
+            next(iter(auth.operator_keys), None), tls.ca_file if tls else None
+        )
+
+    def _supervise_until(self, condition: Callable[[], bool], timeout_s: float = math.inf) -> None:
+        deadline = time.monotonic() + timeout_s
+        while not condition() and time.monotonic() < deadline:
+            self._supervisor.restart_dead_children()
+            time.sleep(POLL_INTERVAL_S)
+
+    def _wait_until_ready(self, should_stop: Callable[[], bool]) -> None:
+        topology, urls = self._plan.topology, self._plan.gateway_urls
+
+        def has_engines(engine_count: int) -> bool:
+            self._supervisor.check_startup()
+            return should_stop() or all(is_serving(client, url, engine_count) for url in urls)
+
+        with self._create_client() as client:
+            self._supervise_until(lambda: has_engines(1))
+            timeout_s = SERVER_ENROLMENT_TIMEOUT_S if topology.has_servers else math.inf
+            self._supervise_until(lambda: has_engines(topology.engine_count), timeout_s)
+        if not should_stop():
+            print(f"ready {self._plan.url}", flush=True)
+
+    def _reload(self, should_stop: Callable[[], bool]) -> None:
+        self._is_reload_requested = False
+        started_at, previous_plan, message = time.monotonic(), self._plan, None
+        try:
+            topology, identity, config = self._load_cluster()
+            config = merge_reloaded_config(self._config, config)
+            plan = ClusterPlan(topology, identity, self._ports, previous_plan)
+            self._adopt_plan(plan, identity, config)
+            self._supervisor.start_children(plan.processes)
+            with self._create_client() as client:
+                self._supervise_until(
+                    lambda: should_stop() or have_replacements_started(client, previous_plan, plan),
+                    NEW_PROCESS_TIMEOUT_S,
+                )
+            logger.info("reloaded the configuration")
+        except (ConfigError, OSError) as error:
+            message = str(error)
+            logger.error("cannot reload the configuration: %s", error)
+        with suppress(OSError):  # A full disk must not end supervision.
+            write_reload_status(self._data_dir, started_at, message)
+
+
+def have_replacements_started(
+    client: httpx.Client, previous: ClusterPlan, plan: ClusterPlan
+) -> bool:
+    """Return whether the new engine hosts serve in every cell from which `plan` removes a host."""
+    removed = [previous.placements[name] for name in previous.placements.keys() - plan.placements]
+    added = [plan.placements[name] for name in plan.placements.keys() - previous.placements]
+    for cell in {p.cell for p in removed if p.engine_count} & {p.cell for p in added}:
+        hosts = (*previous.placements.values(), *added)
+        try:
+            status = fetch_cluster_status(client, plan.url, cell)
+        except httpx.HTTPError:
+            return False
+        if status["engine_count"] < sum(host.engine_count for host in hosts if host.cell == cell):
+            return False
+    return True
+
+
+def run_cluster(load_cluster: ClusterLoader, lock_fd: int, parent_pid: int | None) -> None:
+    """Return once a stop signal has arrived or the process `parent_pid` has ended."""
+    with PortReservations() as ports:
+        Launcher(load_cluster, ports, lock_fd).run(watch_for_stop(parent_pid))

@@ -15,11 +15,16 @@ from plas.deploy.data_directory import (
     Role,
     write_json,
 )
+from plas.deploy.log_forwarding import LogForwarder
 from plas.runtime.children import PLAS_COMMAND, spawn_child
 from plas.runtime.config import ConfigError
 from plas.runtime.huge_pages import build_huge_page_environment
 
 STOP_TIMEOUT_S = 10.0
+DRAIN_TIMEOUT_S = 150.0
+"""A removed process is killed this long after SIGTERM. An engine host drains for up to 120 s."""
+DRAIN_ORDER: dict[Role, int] = {"gateway": 0, "engine": 0, "scheduler": 1, "store": 2}
+"""A removed process gets SIGTERM after the removed processes that depend on its role have ended."""
 MIN_RESTART_DELAY_S = 0.1
 MAX_RESTART_DELAY_S = 5.0
 STABLE_UPTIME_S = 10.0
@@ -46,8 +51,11 @@ class Child:
     spec: ProcessSpec
     process: subprocess.Popen[bytes]
     started_at: float
+    log: LogForwarder
     restart_delay_s: float = 0.0
     restart_at: float | None = None
+    kill_at: float | None = None
+    """Set when a removed process gets SIGTERM."""
 
 
 class Supervisor:
@@ -56,12 +64,39 @@ class Supervisor:
         self._url = url
         self._lock_fd = lock_fd
         self._children: list[Child] = []
+        self._removed_children: list[Child] = []
         self._is_process_list_stale = True
 
     def start_children(self, specs: list[ProcessSpec]) -> None:
+        """Make `specs` the supervised processes, and send SIGHUP to those that already run.
+
+        The other running processes continue until `drain_removed_children` stops them.
+        """
+        previous_children = {child.spec.name: child for child in self._children}
         for spec in specs:
-            self._children.append(Child(spec, self._spawn(spec), time.monotonic()))
+            if child := previous_children.pop(spec.name, None):
+                child.spec = spec
+                child.process.send_signal(signal.SIGHUP)
+            else:
+                log = LogForwarder(spec.name, self._get_log_path(spec))
+                self._children.append(Child(spec, self._spawn(spec), time.monotonic(), log))
+        for child in previous_children.values():
+            self._children.remove(child)
+            self._removed_children.append(child)
+        self._is_process_list_stale = True
         self._write_process_list()
+
+    def drain_removed_children(self) -> None:
+        """Advance the graceful stop of the processes that `start_children` has removed."""
+        children = [child for child in self._removed_children if child.process.poll() is None]
+        self._removed_children = children
+        first_stage = min((DRAIN_ORDER[child.spec.role] for child in children), default=0)
+        for child in children:
+            if child.kill_at is None and DRAIN_ORDER[child.spec.role] == first_stage:
+                child.kill_at = time.monotonic() + DRAIN_TIMEOUT_S
+                child.process.terminate()
+            elif child.kill_at is not None and time.monotonic() > child.kill_at:
+                child.process.kill()
 
     def check_startup(self) -> None:
         """Raise `ConfigError` if a process has failed, which a restart would only repeat."""
@@ -76,16 +111,17 @@ class Supervisor:
                 )
 
     def restart_dead_children(self) -> None:
+        """Restart the processes that have exited, and forward all processes' new warnings."""
         now = time.monotonic()
         for child in self._children:
-            if child.process.poll() is None:
+            exit_code = child.process.poll()
+            child.log.forward_new_problems()
+            if exit_code is None:
                 continue
             if child.restart_at is None:
                 child.restart_at = now + self._update_restart_delay(child, now)
-                logger.warning(
-                    "process exited; restarting it",
-                    extra={"child": child.spec.name, "exit_code": child.process.returncode},
-                )
+                message = f"exited with code {exit_code}; restarting it"
+                child.log.report_problem(logging.WARNING, message)
             if now >= child.restart_at:
                 try:
                     child.process = self._spawn(child.spec)
@@ -99,6 +135,7 @@ class Supervisor:
 
     def stop_children(self) -> None:
         """Stop the stores last, so that the other roles see no outage while they exit."""
+        self._children += self._removed_children
         for is_store in (False, True):
             processes = [c.process for c in self._children if (c.spec.role == "store") == is_store]
             for process in processes:

@@ -1,5 +1,6 @@
 """Lays out a local cluster: its addresses, and the command line of each process."""
 
+import itertools
 import math
 import os
 from dataclasses import dataclass
@@ -35,6 +36,18 @@ class Topology:
     engine_arguments: list[str]
     log_level: str
     first_group_id: int | None = None
+    has_servers: bool = False
+    """Whether the engines are real servers, some of which can be down at the start."""
+
+
+@dataclass(frozen=True)
+class Placement:
+    """The cell of a gateway, a scheduler or an engine host, and a host's engines."""
+
+    role: Role
+    cell: int
+    engine_count: int = 0
+    first_engine_index: int = 0
 
 
 def count_usable_cores() -> int:
@@ -60,27 +73,80 @@ def get_connect_host(host: str) -> str:
 
 
 class ClusterPlan:
-    """Reserves ports, records them in `identity.ports`, and fills `cells` and `processes`."""
+    """Reserves ports, records them in `identity.ports`, and fills `cells` and `processes`.
 
-    def __init__(self, topology: Topology, identity: Identity, ports: PortReservations) -> None:
-        self._topology = topology
+    A plan keeps as many processes of the `previous` plan as `topology` allows, with their names,
+    ports and arguments, so that a reload restarts none of them.
+    """
+
+    def __init__(
+        self,
+        topology: Topology,
+        identity: Identity,
+        ports: PortReservations,
+        previous: "ClusterPlan | None" = None,
+    ) -> None:
+        self.topology = topology
         self._identity = identity
         self._ports = ports
+        self._reserved_ports: dict[str, int] = previous._reserved_ports if previous else {}
+        self._process_indexes: dict[str, int] = previous._process_indexes if previous else {}
+        """Numbers every process of this plan and of the earlier ones, by name."""
+        self.placements: dict[str, Placement] = {}
         self.processes: list[ProcessSpec] = []
         self.gateway_urls: list[str] = []
-        if topology.port:
+        if topology.port and previous is None:
             ports.reserve_port(topology.host, topology.port)
         self._public_port = topology.port or self._allocate_port("public", topology.host)
         self.url = self._build_url(self._public_port)
+        previous_placements = previous.placements if previous else {}
+        self._place_processes("scheduler", topology.scheduler_count, previous_placements)
+        self._place_processes("gateway", topology.gateway_count, previous_placements)
+        self._place_engine_hosts(previous_placements)
         self.cells = [self._add_cell(cell) for cell in range(identity.cell_count)]
 
+    def _place_processes(self, role: Role, total: int, previous: dict[str, Placement]) -> None:
+        for index in range(total):
+            placement = Placement(role, index % self._identity.cell_count)
+            names = (n for n in previous if previous[n] == placement and n not in self.placements)
+            self.placements[next(names, None) or self._choose_name(role)] = placement
+
+    def _place_engine_hosts(self, previous: dict[str, Placement]) -> None:
+        """Keep the hosts whose engines fit each cell's share, and add hosts for the remainder."""
+        topology, cell_count = self.topology, self._identity.cell_count
+        new_hosts: list[list[Placement]] = [[] for _ in range(cell_count)]
+        for cell, hosts in enumerate(new_hosts):
+            engine_count = split_evenly(topology.engine_count, cell_count, cell)
+            host_count = split_evenly(topology.engine_host_count, cell_count, cell)
+            placed_count = 0
+            for name, host in previous.items():
+                if host.cell == cell and 0 < host.engine_count <= engine_count - placed_count:
+                    self.placements[name] = host
+                    placed_count += host.engine_count
+                    host_count -= 1
+            missing_count = engine_count - placed_count
+            host_count = min(missing_count, max(1, host_count))
+            for index in range(host_count):
+                count = split_evenly(missing_count, host_count, index)
+                hosts.append(Placement("engine", cell, count, placed_count))
+                placed_count += count
+        for placement in filter(None, itertools.chain(*itertools.zip_longest(*new_hosts))):
+            self.placements[self._choose_name("engine")] = placement
+
+    def _choose_name(self, role: Role) -> str:
+        """Return a name that no process has had, because a removed one can still be draining."""
+        names = (f"{role}-{index}" for index in itertools.count())
+        return next(n for n in names if n not in self.placements and n not in self._process_indexes)
+
     def _build_url(self, port: int) -> str:
-        address = join_address(get_connect_host(self._topology.host), port)
-        return f"{self._topology.scheme}://{address}"
+        address = join_address(get_connect_host(self.topology.host), port)
+        return f"{self.topology.scheme}://{address}"
 
     def _allocate_port(self, name: str, host: str = LOOPBACK) -> int:
-        port = self._ports.allocate_port(host, self._identity.ports.get(name))
-        self._identity.ports[name] = port
+        if name not in self._reserved_ports:
+            preferred_port = self._identity.ports.get(name)
+            self._reserved_ports[name] = self._ports.allocate_port(host, preferred_port)
+        port = self._identity.ports[name] = self._reserved_ports[name]
         return port
 
     def _add_process(
@@ -92,15 +158,16 @@ class ClusterPlan:
         address: str | None = None,
         data_dir: Path | None = None,
     ) -> None:
-        common = ["--config", str(self._topology.data_dir / CONFIG_FILE), "--cell", str(cell)]
-        common += ["--log-level", self._topology.log_level]
-        first_group_id = self._topology.first_group_id
-        group_id = first_group_id + len(self.processes) if first_group_id else None
+        common = ["--config", str(self.topology.data_dir / CONFIG_FILE), "--cell", str(cell)]
+        common += ["--log-level", self.topology.log_level]
+        first_group_id = self.topology.first_group_id
+        process_index = self._process_indexes.setdefault(name, len(self._process_indexes))
+        group_id = first_group_id + process_index if first_group_id else None
         spec = ProcessSpec(role, name, cell, common + arguments, address, data_dir, group_id)
         self.processes.append(spec)
 
-    def _list_names(self, role: Role, total: int, cell: int) -> list[str]:
-        return [f"{role}-{index}" for index in range(cell, total, self._identity.cell_count)]
+    def _list_names(self, role: Role, cell: int) -> list[str]:
+        return [name for name, p in self.placements.items() if (p.role, p.cell) == (role, cell)]
 
     def _add_cell(self, cell: int) -> CellSettings:
         members = []
@@ -110,23 +177,19 @@ class ClusterPlan:
         elif self._identity.store_kind == "sqlite":
             store = self._add_sqlite_store(cell)
         else:
-            store = self._topology.store_url.replace("{cell}", str(cell))
+            store = self.topology.store_url.replace("{cell}", str(cell))
         schedulers = [
-            self._add_scheduler(name, cell)
-            for name in self._list_names("scheduler", self._topology.scheduler_count, cell)
+            self._add_scheduler(name, cell) for name in self._list_names("scheduler", cell)
         ]
         self._add_engine_hosts(cell)
-        gateways = [
-            self._add_gateway(name, cell)
-            for name in self._list_names("gateway", self._topology.gateway_count, cell)
-        ]
+        gateways = [self._add_gateway(name, cell) for name in self._list_names("gateway", cell)]
         self.gateway_urls += gateways
         # A wildcard names no address that a remote SDK could use; it then keeps its base URL.
         return CellSettings(
             store=store,
             store_members=members,
             schedulers=schedulers,
-            gateways=[] if is_wildcard(self._topology.host) else gateways,
+            gateways=[] if is_wildcard(self.topology.host) else gateways,
         )
 
     def _add_store_member(self, cell: int, index: int) -> StoreMemberSettings:
@@ -137,7 +200,7 @@ class ClusterPlan:
             if field.endswith("_port")
         }
         member = StoreMemberSettings(name=name, host=LOOPBACK, **ports)
-        data_dir = self._topology.data_dir / name
+        data_dir = self.topology.data_dir / name
         arguments = ["--data-dir", str(data_dir), "--member", name]
         address = join_address(LOOPBACK, member.postgres_port)
         self._add_process("store", name, cell, arguments, address, data_dir)
@@ -146,7 +209,7 @@ class ClusterPlan:
     def _add_sqlite_store(self, cell: int) -> str:
         name = f"store-{cell}"
         address = join_address(LOOPBACK, self._allocate_port(name))
-        data_dir = self._topology.data_dir / name
+        data_dir = self.topology.data_dir / name
         arguments = ["--data-dir", str(data_dir), "--listen", address]
         self._add_process("store", name, cell, arguments, address, data_dir)
         return f"sqlite://{address}"
@@ -157,19 +220,14 @@ class ClusterPlan:
         return address
 
     def _add_engine_hosts(self, cell: int) -> None:
-        topology = self._topology
-        cell_engine_count = split_evenly(topology.engine_count, self._identity.cell_count, cell)
-        names = self._list_names("engine", topology.engine_host_count, cell)
-        first_engine_index = 0
-        for index, name in enumerate(names):
-            engine_count = split_evenly(cell_engine_count, len(names), index)
-            arguments = ["--name", name, "--engines", str(engine_count)]
-            arguments += ["--first-engine-index", str(first_engine_index)]
-            self._add_process("engine", name, cell, arguments + topology.engine_arguments)
-            first_engine_index += engine_count
+        for name in self._list_names("engine", cell):
+            host = self.placements[name]
+            arguments = ["--name", name, "--engines", str(host.engine_count)]
+            arguments += ["--first-engine-index", str(host.first_engine_index)]
+            self._add_process("engine", name, cell, arguments + self.topology.engine_arguments)
 
     def _add_gateway(self, name: str, cell: int) -> str:
-        host = self._topology.host
+        host = self.topology.host
         port = self._allocate_port(name, host)
         arguments = ["--reuse-port", "--listen", join_address(host, self._public_port)]
         arguments += ["--listen", join_address(host, port)]

@@ -1,0 +1,26 @@
+"""Make a running `plas up` read its settings file again.
+
+It applies new keys, tenants and limits without a restart, as SIGHUP does. An invalid file changes
+nothing, and its error is printed.
+"""
+
+import argparse
+from pathlib import Path
+
+from plas.deploy.reload_status import request_reload
+from plas.deploy.topology import DEFAULT_DATA_DIR
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--data-dir",
+        type=Path,
+        default=DEFAULT_DATA_DIR,
+        metavar="DIR",
+        help="directory of the `plas up` (default: %(default)s)",
+    )
+
+
+def run(arguments: argparse.Namespace) -> int:
+    request_reload(arguments.data_dir)
+    return 0
