@@ -30,7 +30,7 @@ from plas.deploy.topology import (
     choose_process_count,
 )
 from plas.protocol.routing import choose_shard_count
-from plas.protocol.settings import Limits, PolicySettings, Settings
+from plas.protocol.settings import Limits, PolicySettings, Settings, TenantSettings
 from plas.runtime.config import (
     AuthSettings,
     BatchPause,
@@ -47,6 +47,7 @@ class LocalSettings(Settings, frozen=True):
 
     batch_pause_s: BatchPause = 0.0
     auth: AuthSettings = AuthSettings()
+    tenants: dict[str, TenantSettings] = {}
     gateway: GatewaySettings = GatewaySettings()
     limits: Limits = Limits()
     policy: PolicySettings = PolicySettings()
@@ -106,7 +107,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=Path,
         metavar="FILE",
         help="TOML file with batch_pause_s, [auth], [gateway], [limits], [policy], "
-        "[postgres_parameters] or [tls]",
+        "[postgres_parameters], [tenants] or [tls]",
     )
     add(
         "--first-group-id",

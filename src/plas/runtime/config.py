@@ -6,7 +6,14 @@ from typing import Annotated, TypeVar
 
 import msgspec
 
-from plas.protocol.settings import Limits, PolicySettings, PositiveFloat, PositiveInt, Settings
+from plas.protocol.settings import (
+    Limits,
+    PolicySettings,
+    PositiveFloat,
+    PositiveInt,
+    Settings,
+    TenantSettings,
+)
 from plas.protocol.slots import CellEntry, SlotMap, build_initial_map
 
 BatchPause = Annotated[float, msgspec.Meta(ge=0, le=0.05)]
@@ -123,6 +130,7 @@ class ClusterConfig(Settings, frozen=True):
     policy: PolicySettings = PolicySettings()
     limits: Limits = Limits()
     auth: AuthSettings = AuthSettings()
+    tenants: dict[str, TenantSettings] = {}
     tls: TlsSettings | None = None
     postgres_parameters: dict[str, str | int] = {}
     """PostgreSQL settings of the replicated store, such as `shared_buffers`."""
