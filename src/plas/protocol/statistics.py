@@ -72,7 +72,7 @@ class StoreStatus(msgspec.Struct, gc=False):
 class EngineStats(msgspec.Struct, array_like=True, gc=False):
     spec: EngineSpec
     status: EngineStatus | None
-    state: Literal["serving", "draining", "unresponsive", "lost"] = "serving"
+    state: Literal["serving", "draining", "unresponsive", "lost", "wrong_model"] = "serving"
     attempt_count: int = 0
 
 

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from itertools import islice
+from typing import Literal
 
 import msgspec
 
@@ -22,6 +23,7 @@ from plas.protocol.statistics import (
 )
 from plas.scheduler.hosts import HostLink, is_responsive
 from plas.scheduler.shard import Shard
+from plas.scheduler.state import EngineHandle
 from plas.scheduler.statistics import Interval, estimate_slowdown, get_size_group
 
 RECENT_PROGRAM_COUNT = 20
@@ -73,9 +75,17 @@ def build_stats(
         engines=engines if request.include_engines else [],
         load=load,
         histograms=statistics.histograms,
+        model=shard.hosts.model,
+        context_tokens=shard.hosts.find_max_context_tokens(shard.limits.context_tokens),
         activity=_collect_activity(shard, now) if request.include_activity else None,
         recorded_calls=None if offset is None else statistics.recorder.read_calls(offset, now),
     )
+
+
+def _get_engine_state(engine: EngineHandle) -> Literal["serving", "draining", "wrong_model"]:
+    if not engine.is_enrolled:
+        return "wrong_model"
+    return "draining" if engine.is_draining else "serving"
 
 
 def _list_engines(link: HostLink) -> list[EngineStats]:
@@ -83,9 +93,7 @@ def _list_engines(link: HostLink) -> list[EngineStats]:
         EngineStats(
             engine.spec,
             engine.status,
-            ("draining" if engine.is_draining else "serving")
-            if is_responsive(link)
-            else "unresponsive",
+            _get_engine_state(engine) if is_responsive(link) else "unresponsive",
             engine.attempt_count,
         )
         for engine in link.engines.values()
