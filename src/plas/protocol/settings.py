@@ -38,7 +38,8 @@ class PolicySettings(Settings, frozen=True):
 
 class Limits(Settings, frozen=True):
     context_tokens: PositiveInt = 262_144
-    default_max_tokens: PositiveInt = 4096
+    default_max_tokens: PositiveInt | None = None
+    """The output limit of a request that sets none. If None, only the context limits it."""
     body_bytes: PositiveInt = 8 * 1024 * 1024
     dependencies_per_call: PositiveInt = 256
     pending_calls_per_program: PositiveInt = 1024
