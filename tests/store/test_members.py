@@ -25,7 +25,13 @@ from plas.store.interface import CommitStatus
 from plas.store.postgres.replication import CLIENT_ROLE, derive_credential
 from tests.store.members import read_status, wait_for_redundancy
 from tests.store.servers import HOST, StoreProcess, StoreServers, wait_until, write_config
-from tests.store.writer import build_batch, open_and_acquire, retry_until_available, run_writer
+from tests.store.writer import (
+    EMPTY_RECORD,
+    build_batch,
+    open_and_acquire,
+    retry_until_available,
+    run_writer,
+)
 
 pytestmark = pytest.mark.anyio
 
@@ -195,7 +201,7 @@ async def test_disk_that_is_older_than_the_retained_wal_is_replaced(tmp_path: Pa
 async def test_backup_restores_into_empty_members(servers: StoreServers, tmp_path: Path) -> None:
     store = create_store(servers.config, 0)
     await open_and_acquire(store)
-    await store.commit([build_batch(1, record=b"saved")])
+    await store.commit([build_batch(1, record=EMPTY_RECORD)])
     members = await wait_for_redundancy(servers)
     backup = tmp_path / "backup"
     result = subprocess.run(
@@ -208,7 +214,7 @@ async def test_backup_restores_into_empty_members(servers: StoreServers, tmp_pat
     for member in members:
         member.start()
     acquisition = await retry_until_available(lambda: store.acquire_shard(0, 1, 2))
-    assert acquisition.records == [b"saved"]
+    assert acquisition.records == [EMPTY_RECORD]
     await store.close()
 
 

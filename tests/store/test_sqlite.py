@@ -29,7 +29,13 @@ from plas.store.sqlite.database import CHUNK_BYTES, SqliteDatabase
 from plas.store.sqlite.server import DATABASE_FILE_NAME, serve_sqlite
 from tests.store.memory_store import MemoryStore
 from tests.store.servers import HOST, LAYOUT, StoreProcess, StoreServers, write_config
-from tests.store.writer import build_batch, open_and_acquire, retry_until_available, run_writer
+from tests.store.writer import (
+    EMPTY_RECORD,
+    build_batch,
+    open_and_acquire,
+    retry_until_available,
+    run_writer,
+)
 
 pytestmark = pytest.mark.anyio
 
@@ -97,7 +103,7 @@ async def test_empty_disk_and_restored_backup_report_missing_commits(
 ) -> None:
     store = create_back_end(servers.config, 0)
     await open_and_acquire(store)
-    await store.commit([build_batch(1, record=b"saved")])
+    await store.commit([build_batch(1, record=EMPTY_RECORD)])
     backup_directory = tmp_path / "backup"
     if has_backup:
         subprocess.run([*server.command, "--backup-to", backup_directory], check=True)
@@ -108,7 +114,7 @@ async def test_empty_disk_and_restored_backup_report_missing_commits(
     [outcome] = await retry_until_available(lambda: store.commit([build_batch(3)]))
     assert outcome.status is CommitStatus.COMMIT_MISSING
     acquisition = await store.acquire_shard(0, int(has_backup), 2)
-    assert acquisition.records == [b"saved"] * has_backup
+    assert acquisition.records == [EMPTY_RECORD] * has_backup
     await store.close()
 
 

@@ -6,6 +6,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from typing import TypeVar
 
+import msgspec
+
 from plas.store.interface import (
     Batch,
     CommitStatus,
@@ -16,6 +18,8 @@ from plas.store.interface import (
 from tests.store.servers import LAYOUT, WAIT_TIMEOUT_S, wait_until
 
 T = TypeVar("T")
+EMPTY_RECORD = msgspec.msgpack.encode([[], []])
+"""A commit record that a backup can decode."""
 
 
 def build_batch(number: int, shard: int = 0, epoch: int = 1, **parts: object) -> Batch:

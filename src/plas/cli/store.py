@@ -5,24 +5,21 @@ import asyncio
 import logging
 import signal
 from contextlib import suppress
-from importlib.util import find_spec
 from pathlib import Path
 
 import uvloop
 
 from plas.cli.node_config import load_node_config
-from plas.deploy.backup import back_up_member, back_up_sqlite
-from plas.deploy.data_directory import lock_cluster, sync_directory
+from plas.deploy.backup import back_up_store
+from plas.deploy.data_directory import IDENTITY_FILE, lock_cluster, sync_path
 from plas.deploy.member.context import MemberContext
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.ports import join_address
 from plas.runtime.security import build_credentials, check_listen_address
-from plas.store.connect import get_sqlite_address
+from plas.store.connect import clear_rollback, get_sqlite_address
 from plas.store.interface import Layout, StorePermanentError, StoreUnavailableError
 from plas.store.postgres.replication import REPLICATED_STORE
 from plas.store.sqlite.server import serve_sqlite
-
-MEMBER_PACKAGES = ("cryptography", "patroni", "psycopg")
 
 logger = logging.getLogger(__name__)
 
@@ -30,8 +27,14 @@ logger = logging.getLogger(__name__)
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--config", type=Path, required=True, help="the fleet's TOML file")
     parser.add_argument("--cell", type=int, default=0, help="index of the cell (default: 0)")
-    parser.add_argument("--data-dir", type=Path, required=True, help="directory for the data")
-    parser.add_argument(
+    parser.add_argument("--data-dir", type=Path, help="directory for the data")
+    action = parser.add_mutually_exclusive_group()
+    action.add_argument(
+        "--clear-rollback",
+        action="store_true",
+        help="let schedulers use the running store although it has lost commits, and exit",
+    )
+    action.add_argument(
         "--backup-to",
         type=Path,
         metavar="DIR",
@@ -50,30 +53,35 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     config = load_node_config(arguments.config, arguments.cell)
-    if config.cells[arguments.cell].store == REPLICATED_STORE and not arguments.member:
-        raise ConfigError(f"cell {arguments.cell} has a replicated store, so --member is required")
+    is_replicated = config.cells[arguments.cell].store == REPLICATED_STORE
     try:
-        if arguments.backup_to:
-            _back_up(config, arguments)
+        if arguments.clear_rollback:
+            uvloop.run(clear_rollback(config, arguments.cell))
+        elif arguments.data_dir is None:
+            raise ConfigError("--data-dir is required")
+        elif is_replicated and not arguments.member:
+            raise ConfigError(
+                f"cell {arguments.cell} has a replicated store, so --member is required"
+            )
+        elif (arguments.data_dir / IDENTITY_FILE).exists():
+            raise ConfigError(
+                f"{arguments.data_dir} holds a cluster, so use `plas up` or `plas backup`"
+            )
+        elif arguments.backup_to:
+            back_up_store(
+                config, arguments.cell, arguments.member, arguments.data_dir, arguments.backup_to
+            )
         else:
             _serve(config, arguments)
     except (OSError, StorePermanentError, StoreUnavailableError) as error:
-        raise ConfigError(f"store in {arguments.data_dir}: {error}") from error
+        raise ConfigError(f"store of cell {arguments.cell}: {error}") from error
     return 0
-
-
-def _back_up(config: ClusterConfig, arguments: argparse.Namespace) -> None:
-    if arguments.member:
-        context = MemberContext(config, arguments.cell, arguments.member, arguments.data_dir)
-        back_up_member(context, arguments.backup_to)
-    else:
-        back_up_sqlite(arguments.data_dir, arguments.backup_to)
 
 
 def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     with lock_cluster(arguments.data_dir) as lock_fd:
         arguments.data_dir.chmod(0o700)
-        sync_directory(arguments.data_dir.resolve().parent)
+        sync_path(arguments.data_dir.resolve().parent)
         if arguments.member:
             uvloop.run(_run_member(config, arguments, lock_fd))
         else:
@@ -94,8 +102,6 @@ async def _run_sqlite(config: ClusterConfig, arguments: argparse.Namespace) -> N
 
 
 async def _run_member(config: ClusterConfig, arguments: argparse.Namespace, lock_fd: int) -> None:
-    if missing := [name for name in MEMBER_PACKAGES if find_spec(name) is None]:
-        raise ConfigError(f"--member requires {missing}; install plas with the extra [postgres]")
     from plas.deploy.member.supervisor import MemberSupervisor
 
     context = MemberContext(config, arguments.cell, arguments.member, arguments.data_dir)

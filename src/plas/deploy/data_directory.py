@@ -11,11 +11,13 @@ from typing import Literal, TypeVar
 import msgspec
 
 from plas.runtime.config import ConfigError
+from plas.store.sqlite.server import DATABASE_FILE_NAME
 
 CONFIG_FILE = "cluster.toml"
 IDENTITY_FILE = "identity.json"
 PROCESSES_FILE = "cluster.json"
 VERSION_FILE = "version.json"
+POSTGRES_SUBDIRECTORY = Path("member", "postgres")
 LOCK_TIMEOUT_S = 3.0
 
 DIRECTORY_MIGRATIONS: list[Callable[[Path], None]] = []
@@ -52,9 +54,9 @@ class Identity(msgspec.Struct):
     ports: dict[str, int] = {}
 
 
-def sync_directory(directory: Path) -> None:
-    """Make the creation, renaming and removal of the directory's entries durable."""
-    descriptor = os.open(directory, os.O_RDONLY)
+def sync_path(path: Path) -> None:
+    """Make the content of a file, or the list of entries of a directory, durable."""
+    descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:
@@ -70,7 +72,7 @@ def write_atomically(path: Path, content: bytes, *, sync: bool = False) -> None:
             os.fsync(file.fileno())
     temporary_path.replace(path)
     if sync:
-        sync_directory(path.parent)
+        sync_path(path.parent)
 
 
 def write_json(path: Path, value: object, *, sync: bool = False) -> None:
@@ -85,8 +87,15 @@ def read_json(path: Path, value_type: type[T]) -> T:
 
 
 def read_identity(data_dir: Path) -> Identity | None:
-    path = data_dir / IDENTITY_FILE
-    return read_json(path, Identity) if path.exists() else None
+    """Return None only if `data_dir` holds no data, which a new cluster would ignore."""
+    if (data_dir / IDENTITY_FILE).exists():
+        return read_json(data_dir / IDENTITY_FILE, Identity)
+    if (data_dir / DATABASE_FILE_NAME).exists() or (data_dir / POSTGRES_SUBDIRECTORY).exists():
+        raise ConfigError(
+            f"{data_dir} holds one store, not a cluster; run `plas store` on it, or copy it over "
+            "the store's subdirectory of the stopped cluster, such as store-0"
+        )
+    return None
 
 
 def read_process_list(data_dir: Path) -> ProcessList:

@@ -1,9 +1,12 @@
 """Chooses a cell's back end by the scheme of its store URL."""
 
+import asyncio
+import time
+
 from plas.protocol.rpc import split_address
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.security import build_credentials
-from plas.store.interface import Store
+from plas.store.interface import Store, StoreUnavailableError
 from plas.store.postgres.client import PostgresStore
 from plas.store.postgres.replication import (
     CLIENT_ROLE,
@@ -11,11 +14,12 @@ from plas.store.postgres.replication import (
     build_client_url,
     derive_credential,
 )
-from plas.store.rollback import RollbackDetector
+from plas.store.rollback import RETRY_INTERVAL_S, RollbackDetector
 from plas.store.sqlite.client import SqliteClient
 
 SQLITE_SCHEME = "sqlite://"
 POSTGRES_SCHEMES = ("postgresql://", "postgres://")
+CLEAR_TIMEOUT_S = 60.0
 
 
 def get_sqlite_address(config: ClusterConfig, cell: int) -> str:
@@ -47,3 +51,19 @@ def create_back_end(config: ClusterConfig, cell: int) -> Store:
     if url.startswith(POSTGRES_SCHEMES):
         return PostgresStore(url, cell)
     return SqliteClient(get_sqlite_address(config, cell), build_credentials(config, cell))
+
+
+async def clear_rollback(config: ClusterConfig, cell: int) -> None:
+    """End the stop that `RollbackDetector` has recorded. The cell's store can still be starting."""
+    store = create_store(config, cell)
+    deadline = time.monotonic() + CLEAR_TIMEOUT_S
+    try:
+        while True:
+            try:
+                return await store.set_stop_reason(None)
+            except StoreUnavailableError as error:
+                if time.monotonic() > deadline:
+                    raise ConfigError(f"cannot reach the store of cell {cell}: {error}") from error
+            await asyncio.sleep(RETRY_INTERVAL_S)
+    finally:
+        await store.close()

@@ -5,8 +5,10 @@ import os
 import shutil
 import socket
 from collections.abc import Callable
+from importlib.util import find_spec
 from pathlib import Path
 
+from plas.deploy.data_directory import POSTGRES_SUBDIRECTORY
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.store.postgres.replication import derive_credential, get_members, get_tls_parameters
 
@@ -15,7 +17,7 @@ MIN_FREE_BYTES = 32 * 1024 * 1024
 """Two WAL segments."""
 LOOPBACK = "127.0.0.1"
 SUPERUSER = "postgres"
-POSTGRES_SUBDIRECTORY = Path("member", "postgres")
+MEMBER_PACKAGES = ("cryptography", "patroni", "psycopg")
 IS_ROOT = os.geteuid() == 0
 UNPRIVILEGED_ID = 65534
 """The user and group `nobody`, under which the servers of a supervisor that is root run."""
@@ -38,6 +40,10 @@ def find_program(name: str) -> Path:
 
 class MemberContext:
     def __init__(self, config: ClusterConfig, cell: int, name: str, data_directory: Path) -> None:
+        if missing := [package for package in MEMBER_PACKAGES if find_spec(package) is None]:
+            raise ConfigError(
+                f"the replicated store requires {missing}; install plas with the extra [postgres]"
+            )
         self.config = config
         self.cell = cell
         self.members = {member.name: member for member in get_members(config, cell)}

@@ -16,7 +16,7 @@ import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from psycopg.rows import namedtuple_row
 
-from plas.deploy.data_directory import sync_directory, write_json
+from plas.deploy.data_directory import sync_path, write_json
 from plas.deploy.member.context import SUPERUSER, TICK_S, MemberContext, wait_until
 from plas.deploy.member.patroni import format_standby_names
 from plas.deploy.member.processes import MemberError, run_to_completion
@@ -85,14 +85,14 @@ class Database:
         options += ["-c", "wal_log_hints=on", "postgres"]
         await run_to_completion(context, "initdb", [*postgres, *options], script_path)
         directory.rename(self._directory)
-        sync_directory(context.state_directory)
+        sync_path(context.state_directory)
 
     async def discard(self) -> None:
         # The rename is atomic, so a crash cannot leave a part of the files that looks intact.
         discarded_directory = self._context.run_directory / "discarded"
         with suppress(FileNotFoundError):
             self._directory.rename(discarded_directory)
-        sync_directory(self._context.state_directory)
+        sync_path(self._context.state_directory)
         self._context.rewind_marker_path.unlink(missing_ok=True)
         self._context.replay_marker_path.unlink(missing_ok=True)
         self.confirm_promotion()
@@ -142,7 +142,7 @@ class Database:
 
     def confirm_promotion(self) -> None:
         self._promotion_path.unlink(missing_ok=True)
-        sync_directory(self._context.state_directory)
+        sync_path(self._context.state_directory)
         self._promoted_at = None
 
     def is_rewinding(self) -> bool:
@@ -237,7 +237,7 @@ class Database:
             return self.read_file_status()
         if was_replaying:  # PostgreSQL accepts connections only on consistent data.
             self._context.replay_marker_path.unlink(missing_ok=True)
-            sync_directory(self._context.state_directory)
+            sync_path(self._context.state_directory)
         upstream = self._find_member_name(row.configured_source) if row.is_standby else None
         if row.current_source and self._find_member_name(row.current_source) != upstream:
             upstream = None
@@ -268,4 +268,4 @@ def _start_writeback(directory: Path) -> None:
     for path in directory.rglob("*"):
         with suppress(OSError), path.open("rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-    sync_directory(directory)  # Flushes the device's cache, which is large on a virtual disk.
+    sync_path(directory)  # Flushes the device's cache, which is large on a virtual disk.

@@ -57,11 +57,15 @@ FROM pg_stat_replication WHERE application_name <> 'pg_basebackup'
 logger = logging.getLogger(__name__)
 
 
+def get_schema_name(cell: int) -> str:
+    return f"plas_cell_{cell}"
+
+
 class PostgresStore:
     """Keeps each cell in a schema of its own, so several cells can share a database."""
 
     def __init__(self, url: str, cell: int, password: str | None = None) -> None:
-        self._schema = f"plas_cell_{cell}"
+        self._schema = get_schema_name(cell)
         self._pool = PrimaryPool(url, self._schema, password)
         self._layout: Layout | None = None
         self._maintenance: asyncio.Task[None] | None = None

@@ -52,7 +52,7 @@ PRAGMA journal_size_limit = 67108864;
 # into chunks, so that reading one costs the same in a commit of any size. The record precedes them,
 # in a row of its own.
 CHUNK_BYTES = 64 << 10
-_RECORD_CHUNK = -1
+RECORD_CHUNK = -1
 
 # Log rows before `log_start` are deleted a few at a time, so that no transaction is long. A commit
 # deletes more than it adds, and heartbeats cover the shards that rarely commit.
@@ -193,7 +193,7 @@ class SqliteDatabase:
     def read_log(self, shard: int, epoch: int, first_number: int) -> list[bytes]:
         """Return a page of the records of a shard whose `epoch` has been committed."""
         query = f"""SELECT number, record FROM log
-                    WHERE shard = ? AND number >= ? AND chunk = {_RECORD_CHUNK} ORDER BY number"""
+                    WHERE shard = ? AND number >= ? AND chunk = {RECORD_CHUNK} ORDER BY number"""
         records: list[bytes] = []
         page_bytes = 0
         with self.transaction(), closing(self._execute(query, (shard, first_number))) as rows:
@@ -247,7 +247,7 @@ class SqliteDatabase:
 
     def _apply_batch(self, batch: Batch) -> None:
         shard, now = batch.shard, self._clock()
-        log_rows = [(shard, batch.number, _RECORD_CHUNK, batch.record, b"")] + [
+        log_rows = [(shard, batch.number, RECORD_CHUNK, batch.record, b"")] + [
             (shard, batch.number, chunk, b"", batch.prompts[offset : offset + CHUNK_BYTES])
             for chunk, offset in enumerate(range(0, len(batch.prompts), CHUNK_BYTES))
         ]

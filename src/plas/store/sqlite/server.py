@@ -165,7 +165,16 @@ async def serve_sqlite(
 ) -> AsyncIterator[asyncio.Server]:
     """Serve the database in `data_directory`, which the caller has locked."""
     path = data_directory / DATABASE_FILE_NAME
-    path.touch(mode=0o600)  # SQLite gives its -wal and -shm files the same mode.
+    if not path.exists():
+        new_path = path.with_suffix(".new")
+        new_path.touch(mode=0o600)  # SQLite gives its -wal and -shm files the same mode.
+        SqliteDatabase(new_path).close()
+        new_path.rename(path)
+    elif path.stat().st_size == 0 or Path(f"{path}-journal").exists():
+        raise StorePermanentError(
+            f"{path} is empty or incomplete, as after a failed copy; replace it, or empty the "
+            "directory to start a new store"
+        )
     async with AsyncExitStack() as stack:
         writer = stack.enter_context(closing(SqliteDatabase(path)))
         writer.open(layout)

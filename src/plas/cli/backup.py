@@ -1,0 +1,24 @@
+"""Back up the data directory of `plas up`, also while the cluster runs."""
+
+import argparse
+from pathlib import Path
+
+from plas.deploy.backup import back_up_cluster
+from plas.deploy.topology import DEFAULT_DATA_DIR
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("backup", type=Path, metavar="BACKUP", help="directory of the backup")
+    parser.add_argument(
+        "--data-dir",
+        type=Path,
+        default=DEFAULT_DATA_DIR,
+        metavar="DIR",
+        help="data directory of the cluster (default: %(default)s)",
+    )
+
+
+def run(arguments: argparse.Namespace) -> int:
+    back_up_cluster(arguments.data_dir, arguments.backup)
+    print(f"backed up {arguments.data_dir} to {arguments.backup}")
+    return 0
