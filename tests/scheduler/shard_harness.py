@@ -20,15 +20,17 @@ from plas.protocol.segments import build_segment, pack_segment
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S, Limits, PolicySettings
 from plas.scheduler.shard import Shard
 from plas.scheduler.stats_reply import build_stats
-from plas.store.interface import CommitStatus, Layout
+from plas.scheduler.validation import validate_state
+from plas.store.interface import CommitStatus, Layout, SchedulerRow
 from tests.store.memory_store import MemoryStore
 
 GATEWAY_PEER = 0
 
 
 class Host:
-    def __init__(self, harness, peer):
+    def __init__(self, harness, peer, **spec_fields):
         self.harness, self.peer = harness, peer
+        self.spec = EngineSpec(0, f"host{peer}/0", 1_200_000, **spec_fields)
         self.generation = self.sent_count = 0
         self.commands = []
 
@@ -36,7 +38,7 @@ class Host:
         self.harness.shard.handle_hello(self.peer, Hello(0, "host", self.peer, self.generation))
         self.harness.commit()
         self.sent_count = 0
-        self.report(Snapshot([EngineSpec(0, f"host{self.peer}/0", 1_200_000)], [], list(attempts)))
+        self.report(Snapshot([self.spec], [], list(attempts)))
 
     def report(self, *reports):
         frame = ReportFrame(0, "host", self.generation, self.sent_count, 0.0, list(reports))
@@ -49,20 +51,26 @@ class Host:
         self.commands = [command for command in self.commands if command not in taken]
         return taken
 
+    def find_dispatch(self, attempt_id):
+        dispatches = (command for command in self.commands if isinstance(command, Dispatch))
+        return next(dispatch for dispatch in dispatches if dispatch.attempt_id == attempt_id)
+
     def complete_next(self, **fields):
         [dispatch] = self.take_commands(Dispatch)
         self.report(build_finished(dispatch, **fields))
         return dispatch
 
 
-def build_finished(dispatch, outcome="completed", service_us=1000, text="done"):
+def build_finished(
+    dispatch, outcome="completed", service_us=1000, text="done", reason="stop", **fields
+):
     segment = build_segment("assistant", text.encode())
     work = (0, dispatch.attempt_id, service_us, dispatch.prompt_tokens, len(text) // 4)
-    return Finished(*work, outcome, text, segment, "stop", 0, 0.1, 0.0, 0.1)
+    return Finished(*work, outcome, text, segment, reason, 0, 0.1, 0.0, 0.1, **fields)
 
 
 class Harness:
-    def __init__(self, limits=None, log_limits=None, **settings):
+    def __init__(self, limits=None, log_limits=None, spec_fields=None, **settings):
         self.now = 1000.0
         self.program_id = "p"
         self.log_limits = log_limits
@@ -73,7 +81,7 @@ class Harness:
         self.hosts = {}
         self._request_ids = count()
         self.shard = self.acquire_shard(0)
-        self.host = self.add_host()
+        self.host = self.add_host(**spec_fields or {})
 
     def acquire_shard(self, epoch):
         acquisition = self.database.acquire_shard(0, epoch, epoch + 1)
@@ -91,8 +99,27 @@ class Harness:
     def fail_over(self):
         self.shard = self.acquire_shard(self.shard.epoch)
 
-    def add_host(self):
-        host = self.hosts[len(self.hosts) + 1] = Host(self, len(self.hosts) + 1)
+    def restart(self):
+        """Fail over to an owner that finds the host without any attempt."""
+        self.fail_over()
+        self.host.commands.clear()
+        self.host.attach()
+
+    def is_stored(self, text):
+        for _ in range(10):  # Heartbeats drive the removal of dropped text.
+            self.database.send_heartbeat(SchedulerRow("owner", self.shard.epoch, "", False))
+        return any(text.hex().upper() in line for line in self.database._connection.iterdump())
+
+    def record_batches(self):
+        """Return a list to which each later batch is appended."""
+        batches, commit = [], self.database.commit
+        self.database.commit = lambda new_batches: (
+            batches.extend(new_batches) or commit(new_batches)
+        )
+        return batches
+
+    def add_host(self, **spec_fields):
+        host = self.hosts[len(self.hosts) + 1] = Host(self, len(self.hosts) + 1, **spec_fields)
         host.attach()
         return host
 
@@ -108,6 +135,7 @@ class Harness:
             else:
                 self.replies.setdefault(message.request_id, []).append(message)
         self.shard.outbox.clear()
+        validate_state(self.shard)
 
     def advance(self, duration_s, *responsive_hosts):
         for _ in range(round(duration_s / HEARTBEAT_INTERVAL_S)):
@@ -133,6 +161,24 @@ class Harness:
         return self.send(
             calls.Submit, call_id, body_hash, segments, content, Sampling(64), **fields
         )
+
+    def complete_all(self, **fields):
+        """End the attempts that have been dispatched so far, and return the peer of each."""
+        attempts = [(h, d) for h in self.hosts.values() for d in h.take_commands(Dispatch)]
+        for host, dispatch in attempts:
+            host.report(build_finished(dispatch, **fields))
+        return [host.peer for host, _ in attempts]
+
+    def unsubscribe(self, replies):
+        [request_id] = [key for key, value in self.replies.items() if value is replies]
+        request = calls.Unsubscribe(request_id, 0, "t", self.program_id)
+        self.shard.handle_request(GATEWAY_PEER, request, self.now)
+
+    def get_usage_records(self, request_type=calls.GetUsage, *fields):
+        request = request_type(next(self._request_ids), 0, *fields)
+        self.shard.handle_usage_request(GATEWAY_PEER, request)
+        self.commit()
+        return self.replies[request.request_id][0].records
 
     def get_call(self, call_id):
         replies = self.send(calls.GetCall, call_id)

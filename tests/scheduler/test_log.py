@@ -7,27 +7,14 @@ import pytest
 
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch
-from plas.scheduler import commits, compaction, log, submission
+from plas.scheduler import commits, compaction, log, reads, submission
 from plas.scheduler.compaction import LogLimits
-from plas.store.interface import SchedulerRow
 from plas.store.sqlite import database as sqlite
 from tests.scheduler.shard_harness import build_finished
 
 SMALL_LIMITS = LogLimits(
     retained_s=5.0, retained_bytes=6000, compaction_interval_s=1.0, compaction_interval_bytes=500
 )
-
-
-def fail_over(harness):
-    harness.fail_over()
-    harness.host.commands.clear()
-    harness.host.attach()
-
-
-def is_stored(harness, text):
-    for _ in range(10):
-        harness.database.send_heartbeat(SchedulerRow("owner", harness.shard.epoch, "", False))
-    return any(text.hex().upper() in line for line in harness.database._connection.iterdump())
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -47,7 +34,7 @@ def test_prompts_and_results_survive_compactions_and_takeovers(build_harness, mo
         chain.append(f"call-{step}")
         harness.advance(rng.choice([0, 0, 0, 0.25, 3]), harness.host)
         if rng.random() < 0.05:
-            fail_over(harness)
+            harness.restart()
         [prompt] = harness.send(calls.GetPrompt, chain[-1])
         assert [part.content.decode() for part in prompt.parts] == chain
         assert [part.output.text for part in prompt.parts[:-1]] == chain[:-1]
@@ -68,12 +55,12 @@ def test_prompt_leaves_the_store_in_bounded_time_despite_takeovers(build_harness
     harness.submit("a", content=b"private text")
     harness.host.complete_next()
     harness.advance(age_s, harness.host)
-    assert is_stored(harness, b"private text")
+    assert harness.is_stored(b"private text")
     harness.send(calls.FinishProgram)
     for _ in range(16):
         harness.advance(0.5, harness.host)
-        fail_over(harness)
-    assert not is_stored(harness, b"private text")
+        harness.restart()
+    assert not harness.is_stored(b"private text")
 
 
 def test_replayed_bytes_do_not_grow_with_finished_programs(build_harness):
@@ -98,9 +85,8 @@ def test_one_commit_archives_a_limited_amount(build_harness, monkeypatch, settin
         harness.program_id = f"p{index % 4}"
         harness.submit(f"call-{index}")
         harness.host.complete_next()
-    fail_over(harness)
-    batches, commit = [], harness.database.commit
-    harness.database.commit = lambda new_batches: batches.extend(new_batches) or commit(new_batches)
+    harness.restart()
+    batches = harness.record_batches()
     harness.advance(15, harness.host)
     assert max(len(batch.archived_prompts) for batch in batches) == 10
     assert harness.database._execute("SELECT count(*) FROM archived_prompts").fetchone() == (100,)
@@ -114,7 +100,7 @@ def test_full_program_takes_no_new_call(harness, monkeypatch):
     for _ in range(2):
         assert harness.submit("b")[0].code == "program_too_large"
         assert harness.submit("a")[0].call.status == "completed"
-        fail_over(harness)
+        harness.restart()
 
 
 def end_two_programs_with_room_for_one(harness, monkeypatch, request_type):
@@ -141,7 +127,7 @@ def test_a_finished_program_stays_live_until_a_commit_has_room(harness, monkeypa
     assert harness.replies[100][0].status == harness.replies[101][0].status == "finished"
     assert len(harness.shard.programs.live) == 1
     if has_takeover:
-        fail_over(harness)
+        harness.restart()
     else:
         harness.shard.tick(harness.now)
     assert not harness.shard.programs.live
@@ -167,7 +153,7 @@ def test_reads_that_the_store_defers_are_repeated(harness, monkeypatch):
     assert harness.database._execute("SELECT * FROM results").fetchall() == []
 
 
-@pytest.mark.parametrize("limiting_module", [sqlite, commits])
+@pytest.mark.parametrize("limiting_module", [sqlite, reads])
 def test_tenants_share_the_reads_of_commits_in_a_round_robin(harness, monkeypatch, limiting_module):
     for harness.program_id in "abcd":
         harness.submit("call")

@@ -32,7 +32,7 @@ def test_invalid_submission_changes_nothing(harness, call_id, fields, code):
     assert harness.send(calls.GetProgram)[0].call_count == 1
 
 
-def test_refused_first_call_leaves_no_program(harness):
+def test_rejected_first_call_leaves_no_program(harness):
     harness.submit("c0", depends_on=("missing",))
     assert harness.send(calls.GetProgram)[0].code == "program_not_found"
     assert not harness.shard.programs.by_key
@@ -71,7 +71,7 @@ def test_calls_beyond_the_concurrency_limit_run_later(build_harness):
     assert [harness.host.complete_next().call_id for _ in range(3)] == ["a", "b", "c"]
 
 
-def test_finished_program_completes_admitted_calls_and_refuses_new_ones(harness):
+def test_finished_program_completes_admitted_calls_and_rejects_new_ones(harness):
     harness.submit("c0")
     harness.send(calls.FinishProgram)
     results = harness.send(calls.GetResults, 1, 10, wait=True)
@@ -101,16 +101,6 @@ def test_retention_deletes_only_dormant_programs(harness):
     harness.shard.expire_programs(int(harness.now) + 10)
     harness.commit()
     assert harness.submit("c0")[0].code == "program_deleted"
-
-
-def test_retry_joins_the_undelivered_call_with_the_same_body(harness):
-    harness.submit("delivered", wait=Wait.FINAL)
-    harness.host.complete_next()
-    harness.submit("undelivered")
-    harness.host.complete_next()
-    harness.submit("delivered-later", wait=Wait.FINAL)
-    harness.host.complete_next()
-    assert harness.submit("retry", is_retry=True)[0].call.call_id == "undelivered"
 
 
 def test_full_prompt_extends_an_earlier_prompt_without_its_output(harness):
@@ -191,7 +181,7 @@ def test_large_reads_spread_over_commits_and_do_not_delay_small_ones(harness):
         harness.shard.handle_request(GATEWAY_PEER, request, harness.now)
     harness.shard.handle_request(GATEWAY_PEER, calls.GetProgram(130, 0, "t", "new"), harness.now)
     batch = harness.shard.take_batch(harness.now)
-    assert list(map(type, batch.reads)) == [ReadResults] * 10 + [ReadProgram]
+    assert list(map(type, batch.reads)) == [ReadResults, ReadProgram] + [ReadResults] * 10
     harness.shard.complete_batch(harness.database.commit([batch])[0].reads, harness.now)
     harness.commit()
     assert all(len(harness.replies[request_id]) == 1 for request_id in range(100, 131))

@@ -2,8 +2,8 @@
 
 Every request is idempotent. A gateway resends its unanswered requests whenever the owner of their
 shard changes or its connection to the owner is replaced. Every reply leaves the scheduler after a
-fenced commit that follows the request, except `ShardStats` and the errors `not_owner` and
-`scheduler_overloaded`.
+fenced commit that follows the request, except `ShardStats`, `TextDelta` and the errors `not_owner`
+and `scheduler_overloaded`.
 """
 
 from enum import IntEnum
@@ -102,8 +102,6 @@ class Submit(Request):
     registered under the last segment of a completed call's prompt plus its output segment."""
     retains_prompt: bool = True
     """Whether a later call can name this one as its `parent`, which needs the prompt's text."""
-    headers: tuple[tuple[str, str], ...] = ()
-    """The value of `Dispatch.headers`. It is not stored, so a takeover loses it."""
 
 
 class GetCall(Request):
@@ -141,7 +139,7 @@ class Unsubscribe(Request):
 
 
 class GetPrompt(Request):
-    """Ask for the prompt text of a running call, or for the prompt and output of a completed one."""
+    """Ask for the prompt text of a running call, or the prompt and output of a completed one."""
 
     call_id: str
 
@@ -226,7 +224,7 @@ class Reply(Message):
 class CallState(Reply):
     call: Call
     program_id: str = ""
-    """The call's program, if that is not the request's."""
+    """The call's program. It can be empty if it is the request's."""
 
 
 class Admitted(Reply):
@@ -237,7 +235,7 @@ class Admitted(Reply):
     prompt_tokens: int
     model: str = ""
     program_id: str = ""
-    """The call's program, if that is not the request's."""
+    """The call's program. It can be empty if it is the request's."""
 
 
 class TextDelta(Reply):

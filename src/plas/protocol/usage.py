@@ -13,7 +13,7 @@ class TenantUsage(msgspec.Struct, array_like=True, gc=False):
     cached_tokens: int = 0
     output_tokens: int = 0
     service_us: int = 0
-    """The charges of closed attempts, which equal the settled service of the tenant's programs."""
+    """The work that engines reported for closed attempts, without the grants of lost ones."""
 
 
 class UsageRecord(msgspec.Struct, array_like=True, gc=False):

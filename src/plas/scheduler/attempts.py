@@ -5,12 +5,16 @@ engine learns of a ceiling only after its commit and never works past it, so the
 is an upper bound of the work at every instant (P3).
 """
 
+import math
+from functools import partial
+
 import msgspec
 
-from plas.protocol.calls import Counters
+from plas.protocol.calls import Counters, PromptPart
 from plas.protocol.engines import (
     Dispatch,
     EngineCommand,
+    EngineSpec,
     Grant,
     HostCommand,
     Progress,
@@ -20,20 +24,31 @@ from plas.protocol.engines import (
 )
 from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
 from plas.protocol.settings import Limits
-from plas.scheduler.commits import CommitQueue
+from plas.scheduler.commits import CommitQueue, encode_record
 from plas.scheduler.hosts import EPOCH_SHIFT, HostLinks
+from plas.scheduler.prompt_read import read_prompt
 from plas.scheduler.records import AttemptRecord
-from plas.scheduler.state import Attempt, EngineHandle, OpenCall, Program
+from plas.scheduler.state import Attempt, CallPhase, EngineHandle, OpenCall, Program
 from plas.scheduler.transfers import ContextTransfers
+from plas.scheduler.usage import UsageTotals
 
 # Siblings hear of the program's total once it has grown by this factor. An update per report would
 # cost a fan-out of n calls n * n messages.
 SERVICE_UPDATE_RATIO = 1.2
+# A real server's count of a prompt's tokens rarely exceeds this multiple of the estimate, plus this
+# many tokens of chat template. If it can, the adapter asks for a higher ceiling before it starts.
+SERVER_PROMPT_RATIO = 6
+SERVER_TEMPLATE_TOKENS = 8192
 
 
 def get_recorded_service_us(program: Program) -> int:
     ceilings_us = sum(attempt.record.ceiling_us for attempt in program.attempts.values())
     return program.settled_service_us + ceilings_us
+
+
+def _attach_prompt(dispatch: Dispatch, parts: list[PromptPart] | None) -> None:
+    if parts is not None:
+        dispatch.prompt_parts = encode_record(parts)
 
 
 class Attempts:
@@ -47,6 +62,8 @@ class Attempts:
         commits: CommitQueue,
         hosts: HostLinks,
         counters: Counters,
+        usage: UsageTotals,
+        has_store: bool,
     ) -> None:
         self._last_attempt_id = epoch << EPOCH_SHIFT
         self._grant_us = grant_us
@@ -55,6 +72,8 @@ class Attempts:
         self._hosts = hosts
         self._counters = counters
         self.transfers = ContextTransfers(self.send_command)
+        self._usage = usage
+        self._has_store = has_store
 
     def start_attempt(
         self,
@@ -67,9 +86,16 @@ class Attempts:
         program, record = call.program, call.record
         link = self._hosts.by_incarnation[engine.incarnation]
         call.record_dequeue(now)
+        call.phase = CallPhase.BOUND
         record.attempt_count += 1
         self._last_attempt_id = attempt_id = self._last_attempt_id + 1
         ceiling_us = self._grant_us + prefill_us
+        sampling = record.sampling
+        if engine.spec.is_server:
+            ceiling_us = max(ceiling_us, self._estimate_max_service_us(call, engine.spec))
+        elif call.prompt_tokens + sampling.max_tokens > self._context_tokens:
+            max_tokens = self._context_tokens - call.prompt_tokens
+            sampling = msgspec.structs.replace(sampling, max_tokens=max_tokens)
         attempt_record = AttemptRecord(
             attempt_id,
             record.call_id,
@@ -86,10 +112,6 @@ class Attempts:
         program.last_engine = engine.spec.name
         self._counters.attempts_started += 1
         self._commits.mark_changed(program)
-        sampling = record.sampling
-        if call.prompt_tokens + sampling.max_tokens > self._context_tokens:
-            max_tokens = self._context_tokens - call.prompt_tokens
-            sampling = msgspec.structs.replace(sampling, max_tokens=max_tokens)
         dispatch = Dispatch(
             engine.spec.engine,
             attempt_id,
@@ -111,6 +133,9 @@ class Attempts:
         if engine.spec.host_tier is not None and not engine.spec.is_server:
             dispatch.transfer_tokens = self.transfers.request_context(call, engine, attempt_id)
         self._hosts.add_command(link, dispatch)
+        if engine.spec.is_server and self._has_store:
+            # The commit of the dispatch usually performs this read, which saves a `GetPrompt`.
+            read_prompt(self._commits.reads, program, record, partial(_attach_prompt, dispatch))
 
     def send_command(self, engine: EngineHandle, command: EngineCommand) -> None:
         self._command_host(engine.incarnation, command)
@@ -157,6 +182,7 @@ class Attempts:
         """Close the attempt and replace its ceiling by `charge_us`."""
         program, record = attempt.program, attempt.record
         program.settled_service_us += charge_us
+        self._usage.add_service(program.tenant, record.service_us)
         del program.attempts[record.attempt_id]
         link = self._hosts.by_incarnation.get(record.incarnation)
         if link is not None:
@@ -166,6 +192,14 @@ class Attempts:
         if attempt.call is not None:
             attempt.call.attempt = None
         self._commits.mark_changed(program)
+
+    def _estimate_max_service_us(self, call: OpenCall, spec: EngineSpec) -> int:
+        """Return a ceiling for the whole call, because a real server cannot wait for a grant."""
+        context_tokens = spec.context_tokens or self._context_tokens
+        prompt_tokens = SERVER_PROMPT_RATIO * call.prompt_tokens + SERVER_TEMPLATE_TOKENS
+        output_tokens = min(call.record.sampling.max_tokens, context_tokens)
+        prompt_tokens = min(prompt_tokens, context_tokens)
+        return math.ceil(1e6 * spec.cost_model.compute_service_s(prompt_tokens, 0, output_tokens))
 
     def _command_host(self, incarnation: int, command: HostCommand) -> None:
         link = self._hosts.by_incarnation.get(incarnation)

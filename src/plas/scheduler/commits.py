@@ -1,29 +1,26 @@
 """Group commit for one shard: what must be stored, and what may be sent once it is."""
 
-from collections.abc import Callable
+from collections import deque
 
 import msgspec
 
 from plas.protocol.calls import AnyReply, Call
 from plas.protocol.engines import HostCommand
+from plas.protocol.usage import UsageRecord
+from plas.scheduler.reads import PendingRead, ReadQueue
 from plas.scheduler.records import PACKED_LOCATION, CallRecord, CallSummary
 from plas.scheduler.state import Program
-from plas.store.interface import MAX_READ_BYTES, Read, ReadResult
 
-DEFAULT_READ_BYTES = 4096
 MAX_SNAPSHOT_BYTES_PER_COMMIT = 8 << 20
+MAX_DEFERRED_REPLY_BYTES_PER_COMMIT = 1 << 20
+MIN_REPLY_BYTES = 1024
+FREE_SCAN_LENGTH = 512
+MAX_SCAN_LENGTH_PER_COMMIT = 20_000
+"""Per tenant, in decoded call summaries, each of which takes about 2 microseconds."""
 # A result's ID holds its commit number above this many bits, and its index in the commit below.
 RESULT_INDEX_BITS = 24
 
 encode_record = msgspec.msgpack.Encoder().encode
-
-
-class PendingRead(msgspec.Struct):
-    tenant: str | None
-    """None for the shard's own reads."""
-    read: Read
-    on_result: Callable[[ReadResult, float], None]
-    expected_bytes: int
 
 
 class Transaction(msgspec.Struct):
@@ -49,9 +46,12 @@ class Transaction(msgspec.Struct):
     """Each reply with its peer."""
     commands: dict[int, list[HostCommand]] = {}
     """By the generation of the host's link. They are dropped if that generation has ended."""
+    usage: dict[tuple[int, str], UsageRecord] = {}
+    scan_lengths: dict[str, int] = {}
+    """By tenant, the work that `reserve_scan` has allowed during this transaction."""
 
     def is_empty(self) -> bool:
-        return not (self.programs or self.replies or self.commands or self.reads)
+        return not (self.programs or self.replies or self.commands)
 
 
 class CommitQueue:
@@ -59,6 +59,13 @@ class CommitQueue:
 
     def __init__(self, last_commit_number: int) -> None:
         self.transaction = Transaction(last_commit_number + 1)
+        self.completed_number = last_commit_number
+        """The last commit whose messages have been sent."""
+        self.reads = ReadQueue()
+        self._deferred_replies: deque[tuple[int, AnyReply, int]] = deque()
+
+    def needs_commit(self) -> bool:
+        return not self.transaction.is_empty() or bool(self._deferred_replies or self.reads)
 
     def mark_changed(self, program: Program) -> None:
         self.transaction.programs[program.key] = program
@@ -70,6 +77,17 @@ class CommitQueue:
             return False
         self.transaction.snapshot_bytes = snapshot_bytes
         return True
+
+    def reserve_scan(self, tenant: str, length: int) -> bool:
+        """Return whether `tenant` may spend the time to decode `length` summaries, and count it.
+
+        This keeps a flood of requests for a very large program from delaying the next commit.
+        """
+        if length <= FREE_SCAN_LENGTH:
+            return True
+        previous_length = self.transaction.scan_lengths.get(tenant, 0)
+        self.transaction.scan_lengths[tenant] = previous_length + length
+        return previous_length < MAX_SCAN_LENGTH_PER_COMMIT
 
     def add_prompt(self, program: Program, record: CallRecord, content: bytes) -> None:
         """Set `record.prompt_location` to where the commit stores `content`."""
@@ -95,36 +113,17 @@ class CommitQueue:
     def add_reply(self, peer: int, reply: AnyReply) -> None:
         self.transaction.replies.append((peer, reply))
 
-    def add_read(
-        self,
-        tenant: str | None,
-        read: Read,
-        on_result: Callable[[ReadResult, float], None],
-        expected_bytes: int = DEFAULT_READ_BYTES,
-    ) -> None:
-        """The read joins the next commit that has room for it."""
-        self.transaction.reads.append(PendingRead(tenant, read, on_result, expected_bytes))
-
-    def requeue_reads(self, reads: list[PendingRead], performed_count: int) -> None:
-        """Queue the rest of a commit's `reads` again, and move the first one's tenant to the end.
-
-        One read can fill a commit, so without this round robin one tenant's backlog delays all.
-        """
-        if reads:
-            pending_reads = self.transaction.reads
-            pending_reads[:0] = reads[performed_count:]
-            pending_reads.sort(key=lambda pending: pending.tenant == reads[0].tenant)
+    def defer_reply(self, peer: int, reply: AnyReply, size_bytes: int) -> None:
+        """Send `reply` with the next commit that has capacity for it."""
+        self._deferred_replies.append((peer, reply, max(size_bytes, MIN_REPLY_BYTES)))
 
     def take_transaction(self) -> Transaction:
         transaction = self.transaction
         self.transaction = Transaction(transaction.number + 1)
-        if len(transaction.reads) > 1:
-            reads, transaction.reads = transaction.reads, []
-            total_bytes = 0
-            for pending in reads:
-                if total_bytes and total_bytes + pending.expected_bytes > MAX_READ_BYTES:
-                    self.transaction.reads.append(pending)
-                else:
-                    total_bytes += pending.expected_bytes
-                    transaction.reads.append(pending)
+        transaction.reads = self.reads.take()
+        reply_bytes = 0
+        while self._deferred_replies and reply_bytes < MAX_DEFERRED_REPLY_BYTES_PER_COMMIT:
+            peer, reply, size_bytes = self._deferred_replies.popleft()
+            transaction.replies.append((peer, reply))
+            reply_bytes += size_bytes
         return transaction

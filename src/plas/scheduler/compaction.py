@@ -1,7 +1,8 @@
 """Decides when a shard compacts its log, how fast, and how much of the log remains afterwards.
 
 A compaction visits each program that was live at its start, a few per commit. It logs a snapshot
-of the program, and archives the program's prompts that lie before the next `log_start`.
+of the program, and archives the program's prompts that lie before the next `log_start`. It also
+logs each usage total again.
 """
 
 import math
@@ -9,10 +10,16 @@ from collections.abc import Iterable
 
 import msgspec
 
+from plas.scheduler.records import CompactionStart
+from plas.scheduler.usage import UsageKey
+
 # A compaction copies as many bytes as the commits' own entries hold, and this many in addition.
 MIN_BYTES_PER_S = 256 << 10
 MAX_CREDIT_BYTES = 1 << 20
 IDLE_COMMIT_INTERVAL_S = 0.2
+
+CompactionKey = str | UsageKey
+"""The key of a live program or of a usage total."""
 
 
 class LogLimits(msgspec.Struct, frozen=True):
@@ -24,13 +31,6 @@ class LogLimits(msgspec.Struct, frozen=True):
     compaction_interval_s: float = 60.0
     compaction_interval_bytes: int = 1 << 20
     """A compaction starts this many seconds, or bytes of entries, after the previous one began."""
-
-
-class CompactionStart(msgspec.Struct, array_like=True, gc=False):
-    commit_number: int
-    started_at: float
-    log_bytes: int
-    """The size of all earlier commits, less what a former owner wrote after its last start."""
 
 
 class Compaction:
@@ -52,7 +52,7 @@ class Compaction:
         for start in starts:
             start.started_at = min(start.started_at, now)  # Another machine's clock wrote it.
         self._limits = limits
-        self._remaining_keys: list[str] | None = None
+        self._remaining_keys: list[CompactionKey] | None = None
         self._log_bytes = starts[-1].log_bytes if starts else 0
         self._started_at = starts[-1].started_at if starts else -math.inf
         self._entry_bytes = replayed_bytes
@@ -64,7 +64,7 @@ class Compaction:
             return now - self._started_at >= self._limits.compaction_interval_s
         return now - self._committed_at >= IDLE_COMMIT_INTERVAL_S
 
-    def start_if_due(self, commit_number: int, live_keys: Iterable[str], now: float) -> bool:
+    def start_if_due(self, commit_number: int, keys: Iterable[CompactionKey], now: float) -> bool:
         if self._remaining_keys is not None or not (
             self._entry_bytes >= self._limits.compaction_interval_bytes or self.needs_commit(now)
         ):
@@ -77,7 +77,7 @@ class Compaction:
             ):
                 self.next_log_start = start.commit_number
         self.starts.append(CompactionStart(commit_number, now, self._log_bytes))
-        self._remaining_keys = list(live_keys)
+        self._remaining_keys = list(keys)
         self._started_at, self._entry_bytes = now, 0
         return True
 
@@ -95,8 +95,8 @@ class Compaction:
         self._log_bytes += snapshot_bytes
         self._credit_bytes -= snapshot_bytes
 
-    def get_next_key(self) -> str | None:
-        """Return the next program for this commit. After the last one, end the compaction."""
+    def get_next_key(self) -> CompactionKey | None:
+        """Return the next key for this commit. After the last one, end the compaction."""
         if self._remaining_keys:
             return self._remaining_keys[-1] if self._credit_bytes > 0 else None
         if self._remaining_keys is not None:

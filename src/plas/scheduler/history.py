@@ -11,9 +11,15 @@ from plas.scheduler.records import CallRecord, CallSummary
 from plas.scheduler.state import Program
 
 MAX_PAGE_BYTES = 1 << 20
+RESULT_OVERHEAD_BYTES = 256
 
 decode_call = msgspec.msgpack.Decoder(Call).decode
 decode_summary = msgspec.msgpack.Decoder(CallSummary).decode
+
+
+def measure_result(result: Call) -> int:
+    """Return the approximate size of the encoded `result` in bytes."""
+    return RESULT_OVERHEAD_BYTES + len(result.text) + len(result.tool_calls) + len(result.reasoning)
 
 
 def iterate_newest_first(program: Program) -> Iterator[CallSummary]:
@@ -33,9 +39,11 @@ def select_page(program: Program, after_sequence: int, limit: int) -> tuple[list
     return result_ids, total_bytes
 
 
-def iterate_ancestors(program: Program, record: CallRecord) -> Iterator[tuple[CallSummary, bool]]:
+def iterate_ancestors(
+    program: Program, record: CallRecord | CallSummary
+) -> Iterator[tuple[CallSummary, bool]]:
     """Yield the call's parent, its parent and so on, each with whether its output is included."""
-    child: CallRecord | CallSummary = record
+    child = record
     while child.parent is not None:
         parent = decode_summary(program.history[child.parent])
         yield parent, child.includes_parent_output

@@ -1,5 +1,7 @@
 """Links from a shard's owner to engine hosts: generations, frame numbers and failure detection."""
 
+from collections.abc import Iterator
+
 import msgspec
 
 from plas.protocol.calls import AnyReply
@@ -12,7 +14,7 @@ Outbox = list[tuple[int, AnyReply | CommandFrame]]
 
 # Generations and attempt IDs hold the epoch above this many bits, so they rise across takeovers.
 EPOCH_SHIFT = 40
-RESPONSIVE_SILENCE_S = 1.0
+RESPONSIVE_HEARTBEAT_AGE_S = 1.0
 
 
 class HostLink(msgspec.Struct, eq=False):
@@ -28,7 +30,7 @@ class HostLink(msgspec.Struct, eq=False):
     is_reconciled: bool = False
     """Whether the commands that answer the snapshot have been sent. The lease waits for them."""
     last_sent_at: float | None = None
-    silence_s: float = 0.0
+    heartbeat_age_s: float = 0.0
     timeout_s: float = HOST_TIMEOUT_S
     engines: dict[int, EngineHandle] = {}
     attempts: dict[int, Attempt] = {}
@@ -37,6 +39,8 @@ class HostLink(msgspec.Struct, eq=False):
 class HostLinks:
     def __init__(self, shard: int, epoch: int, commits: CommitQueue, outbox: Outbox) -> None:
         self.by_incarnation: dict[int, HostLink] = {}
+        self.model = ""
+        """The model of the enrolled engines. It remains after the last of them has left."""
         self._by_generation: dict[int, HostLink] = {}
         self._shard = shard
         self._last_generation = epoch << EPOCH_SHIFT
@@ -48,6 +52,21 @@ class HostLinks:
             self.by_incarnation[incarnation] = HostLink(host, incarnation)
         return self.by_incarnation[incarnation]
 
+    def iterate_usable_engines(self) -> Iterator[EngineHandle]:
+        """Yield the engines that the policy can use."""
+        for link in self.by_incarnation.values():
+            yield from (e for e in link.engines.values() if e.is_enrolled and not e.is_draining)
+
+    def can_serve(self) -> bool:
+        """Return whether a usable engine is on a responsive host."""
+        links = self.by_incarnation
+        return any(is_responsive(links[e.incarnation]) for e in self.iterate_usable_engines())
+
+    def find_max_context_tokens(self, limit_tokens: int) -> int:
+        """Return the longest context of a usable engine, or `limit_tokens` if that is less."""
+        lengths = (e.spec.context_tokens or limit_tokens for e in self.iterate_usable_engines())
+        return min(max(lengths, default=limit_tokens), limit_tokens)
+
     def handle_hello(self, peer: int, hello: Hello) -> None:
         if hello.generation > self._last_generation:
             return  # The host obeys a later owner.
@@ -57,7 +76,7 @@ class HostLinks:
                 self._send_attachment(link)
             return
         link.peer = peer
-        link.silence_s, link.timeout_s = 0.0, HOST_TIMEOUT_S
+        link.heartbeat_age_s, link.timeout_s = 0.0, HOST_TIMEOUT_S
         self._start_generation(link)
 
     def accept_frame(self, frame: ReportFrame) -> HostLink | None:
@@ -65,7 +84,7 @@ class HostLinks:
         link = self._by_generation.get(frame.generation)
         if link is None or link.peer is None or frame.number < link.received_count:
             return None
-        link.silence_s = 0.0
+        link.heartbeat_age_s = 0.0
         if frame.number > link.received_count:
             self._start_generation(link)
             return None
@@ -79,7 +98,9 @@ class HostLinks:
         for link in self.by_incarnation.values():
             if link.peer == peer:
                 link.peer = None
-                link.timeout_s = min(link.timeout_s, link.silence_s + DISCONNECTED_HOST_TIMEOUT_S)
+                link.timeout_s = min(
+                    link.timeout_s, link.heartbeat_age_s + DISCONNECTED_HOST_TIMEOUT_S
+                )
 
     def add_command(self, link: HostLink, command: HostCommand) -> None:
         """Send `command` after the next commit. A link without a snapshot needs no commands."""
@@ -105,8 +126,8 @@ class HostLinks:
         lost_links = []
         for link in links:
             # A late tick means that this process stalled, which says nothing about the host.
-            link.silence_s += min(elapsed_wall_s, 2 * HEARTBEAT_INTERVAL_S)
-            if link.silence_s > link.timeout_s:
+            link.heartbeat_age_s += min(elapsed_wall_s, 2 * HEARTBEAT_INTERVAL_S)
+            if link.heartbeat_age_s > link.timeout_s:
                 del self.by_incarnation[link.incarnation]
                 self._by_generation.pop(link.generation, None)
                 lost_links.append(link)
@@ -135,4 +156,4 @@ class HostLinks:
 
 
 def is_responsive(link: HostLink) -> bool:
-    return link.peer is not None and link.silence_s < RESPONSIVE_SILENCE_S
+    return link.peer is not None and link.heartbeat_age_s < RESPONSIVE_HEARTBEAT_AGE_S

@@ -1,20 +1,30 @@
-"""A shard's log: turns transactions into batches, and replays them at a takeover.
+"""Turns a shard's transactions into the batches of its log.
 
 A live program exists only in the log, as a snapshot and the updates after it, so a call changes no
 stored row. A program gets a row when it becomes dormant or is deleted.
 """
 
 import math
-from collections.abc import Iterable
-from typing import Generic, TypeVar
+from itertools import chain
 
 import msgspec
 
+from plas.protocol.usage import UsageRecord
 from plas.scheduler.commits import Transaction, encode_record
-from plas.scheduler.compaction import Compaction, CompactionStart, LogLimits
+from plas.scheduler.compaction import Compaction, CompactionKey, LogLimits
 from plas.scheduler.history import iterate_newest_first
-from plas.scheduler.records import PACKED_LOCATION, ProgramRecord, ProgramSnapshot
-from plas.scheduler.state import Program
+from plas.scheduler.records import (
+    PACKED_LOCATION,
+    CallRecord,
+    CallUpdate,
+    Entry,
+    ProgramRecord,
+    ProgramSnapshot,
+    ShardRecord,
+)
+from plas.scheduler.records import CommitRecord as CommitRecord
+from plas.scheduler.replay import Replay
+from plas.scheduler.state import OpenCall, Program
 from plas.store.interface import Acquisition, Batch, ProgramStatus, PromptReference
 
 # Limits on what one commit copies, so that it stays short. Evictions happen only once per tick.
@@ -22,56 +32,7 @@ MAX_COMPACTED_PROMPT_BYTES = 1 << 20
 MAX_EVICTED_BYTES = 8 << 20
 EVICTION_OVERHEAD_BYTES = 4096
 PROMPT_OVERHEAD_BYTES = 1024
-
-_NULL = msgspec.Raw(encode_record(None))
-
-State = TypeVar("State")
-
-
-class Entry(msgspec.Struct, Generic[State], array_like=True, gc=False):
-    key: str
-    state: State
-    """A `ProgramRecord`, or None if the program is no longer live."""
-    is_snapshot: bool
-    summaries: list[bytes]
-    """All of the program's summaries in a snapshot, and otherwise the new ones."""
-
-
-class CommitRecord(msgspec.Struct, Generic[State], array_like=True, gc=False):
-    changes: list[Entry[State]]
-    snapshots: list[Entry[State]]
-    """The commit's share of a compaction."""
-    compaction_starts: list[CompactionStart] | None = None
-    """Set in the first commit of a compaction."""
-
-
-# A replay decodes only the last state of each program.
-_decode_commit_record = msgspec.msgpack.Decoder(CommitRecord[msgspec.Raw]).decode
-_decode_program_record = msgspec.msgpack.Decoder(ProgramRecord).decode
-
-
-class Replay:
-    """The live programs of a shard, rebuilt from its commit records."""
-
-    def __init__(self, records: Iterable[bytes]) -> None:
-        self.compaction_starts: list[CompactionStart] = []
-        entries: dict[str, Entry[msgspec.Raw]] = {}
-        for record in map(_decode_commit_record, records):
-            self.compaction_starts = record.compaction_starts or self.compaction_starts
-            for entry in record.changes + record.snapshots:
-                if entry.state == _NULL:
-                    entries.pop(entry.key, None)
-                elif entry.is_snapshot or (previous := entries.get(entry.key)) is None:
-                    entries[entry.key] = entry
-                else:
-                    previous.state = entry.state
-                    previous.summaries += entry.summaries
-        self.snapshots: dict[str, ProgramSnapshot] = {}
-        for key, entry in entries.items():
-            assert entry.is_snapshot, f"the log has no snapshot of live program {key!r}"
-            self.snapshots[key] = ProgramSnapshot(
-                _decode_program_record(entry.state), entry.summaries
-            )
+USAGE_RECORD_BYTES = 64
 
 
 class LogWriter:
@@ -92,9 +53,12 @@ class LogWriter:
         self._epoch = acquisition.epoch
         self._live_keys = dict.fromkeys(replay.snapshots)
         """The programs that a replay would find."""
+        self._usage = replay.usage
+        self._shard_record = replay.shard
         self._archived_prompts: list[PromptReference] = []
+        self._dropped_prompts: list[str] = []
         self._evicted_bytes = 0
-        """Both are for the next commit."""
+        """These three are for the next commit."""
 
     def needs_commit(self, now: float) -> bool:
         """Return whether the shard must commit even if its transaction is empty."""
@@ -102,28 +66,47 @@ class LogWriter:
 
     def prepare_eviction(self, program: Program) -> bool:
         """Return whether the next commit has room for the program's row and last logged prompt."""
-        remaining_bytes = MAX_EVICTED_BYTES - self._evicted_bytes
-        self._evicted_bytes += self._archive_prompts(program, math.inf, remaining_bytes)
+        if program.retains_prompts:
+            remaining_bytes = MAX_EVICTED_BYTES - self._evicted_bytes
+            self._evicted_bytes += self._archive_prompts(program, math.inf, remaining_bytes)
         if self._evicted_bytes >= MAX_EVICTED_BYTES:
             return False
+        if not program.retains_prompts:
+            self._drop_prompts(program)
         self._evicted_bytes += EVICTION_OVERHEAD_BYTES + program.history_bytes
         return True
 
-    def build_batch(self, transaction: Transaction, live: dict[str, Program], now: float) -> Batch:
+    def build_batch(
+        self,
+        transaction: Transaction,
+        live: dict[str, Program],
+        shard_record: ShardRecord,
+        now: float,
+    ) -> Batch:
         batch = Batch(self._shard, self._epoch, transaction.number)
         batch.prompts = b"".join(transaction.prompts)
         batch.results = [(id_, encode_record(call)) for id_, call in transaction.results]
         batch.reads = [pending.read for pending in transaction.reads]
+        batch.archived_prompts = self._archived_prompts
+        batch.dropped_prompts = self._dropped_prompts
         compaction = self._compaction
-        has_started = compaction.start_if_due(batch.number, self._live_keys, now)
+        keys = chain[CompactionKey](self._live_keys, self._usage)
+        has_started = compaction.start_if_due(batch.number, keys, now)
         changes = encode_record(self._list_changes(batch, transaction))
         compaction.add_credit(len(changes), len(batch.prompts), now)
-        snapshots = self._compact(live, MAX_COMPACTED_PROMPT_BYTES + len(batch.prompts))
-        batch.archived_prompts, self._archived_prompts = self._archived_prompts, []
-        self._evicted_bytes = 0
+        usage = list(transaction.usage.values())
+        snapshots = self._compact(live, usage, MAX_COMPACTED_PROMPT_BYTES + len(batch.prompts))
+        self._archived_prompts, self._dropped_prompts, self._evicted_bytes = [], [], 0
         batch.log_start, batch.replay_start = compaction.log_start, compaction.replay_start
-        starts = compaction.starts if has_started else None
-        batch.record = encode_record((msgspec.Raw(changes), snapshots, starts))  # A `CommitRecord`.
+        commit_record = (  # The fields of a `CommitRecord`, the first two already encoded.
+            msgspec.Raw(changes),
+            snapshots,
+            compaction.starts if has_started else None,
+            usage,
+            shard_record if has_started or shard_record != self._shard_record else None,
+        )
+        self._shard_record = shard_record
+        batch.record = encode_record(commit_record)
         return batch
 
     def _list_changes(
@@ -137,8 +120,7 @@ class LogWriter:
                 _write_dormant_program(batch, program)
                 entries.append(Entry(key, None, False, []))
             elif key in self._live_keys:
-                summaries = transaction.summaries.get(key) or []
-                entries.append(Entry(key, _build_record(program), False, summaries))
+                entries.append(_build_change_entry(program, transaction.summaries.get(key) or []))
             else:
                 self._live_keys[key] = None
                 if key not in transaction.admitted_keys:  # Its row must not expire now.
@@ -146,20 +128,40 @@ class LogWriter:
                 entries.append(_build_snapshot_entry(program))
         return entries
 
-    def _compact(self, live: dict[str, Program], prompt_bytes: int) -> list[msgspec.Raw]:
-        """Return the encoded snapshots of the programs that this commit compacts."""
+    def _compact(
+        self, live: dict[str, Program], usage: list[UsageRecord], prompt_bytes: int
+    ) -> list[msgspec.Raw]:
+        """Return the encoded snapshots that this commit compacts, and append totals to `usage`."""
         compaction, snapshots = self._compaction, []
         while (key := compaction.get_next_key()) is not None:
             snapshot_bytes = 0
-            if (program := live.get(key)) is not None:
-                end_number = compaction.next_log_start
-                prompt_bytes -= self._archive_prompts(program, end_number, prompt_bytes)
+            if isinstance(key, tuple):
+                usage.append(self._usage[key])
+                snapshot_bytes = USAGE_RECORD_BYTES
+            elif (program := live.get(key)) is not None:
+                prompt_bytes -= self._move_prompts_out_of_log(program, prompt_bytes)
                 if prompt_bytes <= 0:
                     break
                 snapshots.append(msgspec.Raw(encode_record(_build_snapshot_entry(program))))
                 snapshot_bytes = len(snapshots[-1])
             compaction.complete_key(snapshot_bytes)
         return snapshots
+
+    def _move_prompts_out_of_log(self, program: Program, max_bytes: int) -> int:
+        """Archive or drop the prompts before the next `log_start`. Return the archived size."""
+        end_number, locations = self._compaction.next_log_start, program.logged_prompts
+        if program.retains_prompts or program.open_calls:
+            return self._archive_prompts(program, end_number, max_bytes)
+        if locations and PACKED_LOCATION.unpack_from(locations)[0] < end_number:
+            self._drop_prompts(program)
+        return 0
+
+    def _drop_prompts(self, program: Program) -> None:
+        """Drop all text of a program without open calls. Its client resends the whole prompt."""
+        program.logged_prompts.clear()
+        program.dropped_prompt_count = program.call_count
+        program.last_completed = None
+        self._dropped_prompts.append(program.key)
 
     def _archive_prompts(self, program: Program, end_number: float, max_bytes: int) -> int:
         """Archive the program's logged prompts before commit `end_number`, and return their size.
@@ -184,19 +186,54 @@ def _write_dormant_program(batch: Batch, program: Program) -> None:
         batch.programs.append((program.key, ProgramStatus.DELETED, b""))
         batch.dropped_results += [call.result_id for call in iterate_newest_first(program)]
     else:
-        snapshot = ProgramSnapshot(_build_record(program), list(program.history.values()))
+        snapshot = ProgramSnapshot(_build_full_record(program), list(program.history.values()))
         batch.programs.append((program.key, ProgramStatus.DORMANT, encode_record(snapshot)))
     if program.is_finished:
         batch.dropped_prompts.append(program.key)
 
 
 def _build_snapshot_entry(program: Program) -> Entry[ProgramRecord | None]:
-    return Entry(program.key, _build_record(program), True, list(program.history.values()))
+    return Entry(program.key, _build_full_record(program), True, list(program.history.values()))
 
 
-def _build_record(program: Program) -> ProgramRecord:
+def _build_change_entry(program: Program, summaries: list[bytes]) -> Entry[ProgramRecord | None]:
+    """Return an entry that holds each new call, and only what has changed of the other ones."""
+    new_calls, updates = [], []
     for call in program.open_calls.values():
-        call.record.wait_started_at = call.wait_started_at
+        previous_state = call.logged_state
+        state = _mark_logged(call)
+        if previous_state is None:
+            new_calls.append(call.record)
+        elif state != previous_state:
+            new_text = call.record.text[previous_state.text_length :]
+            updates.append(msgspec.structs.replace(state, new_text=new_text))
+    has_all_calls = len(new_calls) == len(program.open_calls)
+    record = _build_record(program, new_calls)
+    return Entry(program.key, record, False, summaries, None if has_all_calls else updates)
+
+
+def _mark_logged(call: OpenCall) -> CallUpdate:
+    record = call.record
+    record.wait_started_at = call.wait_started_at
+    call.logged_state = state = CallUpdate(
+        record.call_id,
+        record.cancel_reason,
+        record.attempt_count,
+        record.prefill_tokens,
+        record.output_tokens,
+        record.wait_started_at,
+        len(record.text),
+    )
+    return state
+
+
+def _build_full_record(program: Program) -> ProgramRecord:
+    for call in program.open_calls.values():
+        _mark_logged(call)
+    return _build_record(program, [call.record for call in program.open_calls.values()])
+
+
+def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
     return ProgramRecord(
         program.admitted_at,
         program.call_count,
@@ -207,8 +244,14 @@ def _build_record(program: Program) -> ProgramRecord:
         program.delay_s,
         program.last_engine,
         program.is_finished,
-        [call.record for call in program.open_calls.values()],
+        calls,
         [attempt.record for attempt in program.attempts.values()],
         program.rejection_count,
         program.rejected_s,
+        program.retains_prompts,
+        program.dropped_prompt_count,
+        program.is_inferred,
+        program.has_ended,
+        program.session_alias,
+        program.redirect_id,
     )

@@ -1,7 +1,6 @@
 """The programs that a shard holds in memory, and their moves between memory and the store."""
 
 from collections import OrderedDict
-from collections.abc import Callable
 
 import msgspec
 
@@ -9,11 +8,15 @@ from plas.policy.interface import Policy
 from plas.protocol.routing import split_program_key
 from plas.scheduler.commits import CommitQueue
 from plas.scheduler.history import decode_summary
+from plas.scheduler.log import LogWriter
 from plas.scheduler.records import PACKED_LOCATION, ProgramSnapshot
 from plas.scheduler.state import Program
 from plas.scheduler.statistics import Statistics
 from plas.scheduler.waiters import Waiters
 from plas.store.interface import ProgramStatus, StoredProgram
+
+MEAN_IDLE_HISTORY_BYTES = 64 << 10
+"""Idle programs' histories may take this much memory per program of the shard's capacity."""
 
 decode_snapshot = msgspec.msgpack.Decoder(ProgramSnapshot).decode
 
@@ -47,10 +50,17 @@ def restore_program(key: str, snapshot: ProgramSnapshot, now: float) -> Program:
         history=dict(zip((call.call_id for call in summaries), snapshot.summaries, strict=True)),
         history_bytes=sum(map(len, snapshot.summaries)),
         logged_prompts=bytearray().join(
-            PACKED_LOCATION.pack(*location) for _, location in sorted(locations)
+            PACKED_LOCATION.pack(*location)
+            for _, location in sorted(locations)[record.dropped_prompt_count :]
         ),
         rejection_count=record.rejection_count,
         rejected_s=record.rejected_s,
+        retains_prompts=record.retains_prompts,
+        dropped_prompt_count=record.dropped_prompt_count,
+        is_inferred=record.is_inferred,
+        has_ended=record.has_ended,
+        session_alias=record.session_alias,
+        redirect_id=record.redirect_id,
     )
 
 
@@ -58,7 +68,7 @@ class Programs:
     def __init__(
         self,
         idle_timeout_s: float,
-        has_store: bool,
+        log: LogWriter | None,
         policy: Policy,
         commits: CommitQueue,
         waiters: Waiters,
@@ -67,10 +77,14 @@ class Programs:
         self.by_key: dict[str, Program] = {}
         self.live: OrderedDict[str, Program] = OrderedDict()
         """The least recently active program is first."""
-        self._deferred_retirements: list[Program] = []
-        """Finished programs that stay live until a commit has room for their histories."""
+        self.idle: OrderedDict[str, Program] = OrderedDict()
+        """The live programs without an open call or attempt, in the order of `live`."""
+        self.idle_bytes = 0
+        """The size of the histories of `idle`."""
+        self._deferred_retirements: dict[Program, None] = {}
+        """Programs that have ended, and stay live until a commit has capacity for them."""
         self._idle_timeout_s = idle_timeout_s
-        self._has_store = has_store
+        self._log = log
         self._policy = policy
         self._commits = commits
         self._waiters = waiters
@@ -80,50 +94,68 @@ class Programs:
         program.last_active_at = now
         if program.is_live:
             self.live.move_to_end(program.key)
+            self._remove_idle(program)
         else:
             program.is_live = True
             self.by_key[program.key] = self.live[program.key] = program
             self._policy.add_program(program, now)
 
     def retire_if_done(self, program: Program, now: float) -> None:
-        """Drop a finished or deleted program once it has no open call or attempt."""
-        if program.is_finished and not (program.open_calls or program.attempts):
-            self._waiters.end_program(program)
-            # A request that deletes a program, or finishes a dormant one, has reserved the room.
-            if program.is_deleted or not program.is_live or self._commits.reserve_snapshot(program):
-                self._make_dormant(program, now)
-            else:
-                self._deferred_retirements.append(program)
+        """Once `program` has no open call or attempt, mark it idle, or dormant if it has ended."""
+        if program.open_calls or program.attempts:
+            return
+        if program.is_live and program.key not in self.idle:
+            self.idle[program.key] = program
+            self.idle_bytes += program.history_bytes
+        if program.expects_calls():
+            return
+        self._waiters.end_program(program)
+        # A request that deletes a program, or finishes a dormant one, has reserved the capacity.
+        if program.is_deleted or not program.is_live or self._prepare_eviction(program):
+            self._make_dormant(program, now)
+        else:
+            self._deferred_retirements[program] = None
 
     def retire_deferred(self, now: float) -> None:
-        programs, self._deferred_retirements = self._deferred_retirements, []
+        programs, self._deferred_retirements = self._deferred_retirements, {}
         for program in programs:
             if program.is_live:
                 self.retire_if_done(program, now)
 
-    def evict_idle(self, now: float, prepare_eviction: Callable[[Program], bool] | None) -> None:
-        """Stop at the first program for which `prepare_eviction` returns false."""
-        while self.live:
-            program = next(iter(self.live.values()))
-            if now - program.last_active_at < self._idle_timeout_s:
+    def evict_idle(self, max_live_count: float, now: float) -> None:
+        """Evict idle programs, least recently used first, after their timeout or above capacity."""
+        while self.idle:
+            program = next(iter(self.idle.values()))
+            is_due = (
+                now - program.last_active_at >= self._idle_timeout_s
+                or len(self.live) > max_live_count
+                or self.idle_bytes > max_live_count * MEAN_IDLE_HISTORY_BYTES
+            )
+            if not (is_due and self._prepare_eviction(program)):
                 return
-            if program.open_calls or program.attempts:
-                self.mark_active(program, now)
-            elif prepare_eviction is None or prepare_eviction(program):
-                self._make_dormant(program, now)
-            else:
-                return
+            self._make_dormant(program, now)
 
     def forget_if_unused(self, program: Program) -> None:
         """A later request reloads the program, and that read follows its pending writes."""
-        can_be_forgotten = self._has_store or program.is_finished
+        can_be_forgotten = self._log is not None or program.is_finished
         if can_be_forgotten and not (program.is_live or program.result_waiters):
             self.by_key.pop(program.key, None)
+
+    def _prepare_eviction(self, program: Program) -> bool:
+        """Return whether the next commit has capacity to make `program` dormant, and reserve it."""
+        if program.is_finished:
+            return self._commits.reserve_snapshot(program)
+        return self._log is None or self._log.prepare_eviction(program)
+
+    def _remove_idle(self, program: Program) -> None:
+        if self.idle.pop(program.key, None) is not None:
+            self.idle_bytes -= program.history_bytes
 
     def _make_dormant(self, program: Program, now: float) -> None:
         if program.is_live:
             program.is_live = False
             del self.live[program.key]
+            self._remove_idle(program)
             self._policy.remove_program(program, now)
             self._statistics.record_program_end(program)
         self._commits.mark_changed(program)

@@ -1,21 +1,30 @@
-"""The stored form of a program. The store keeps these as opaque msgpack values.
+"""The stored forms of programs and of a shard's log.
 
-They are part of the schema version: a new field goes last and has a default.
+They are opaque msgpack values to the store, and part of the schema version: a new field goes
+last and has a default.
 """
 
 import struct
+from typing import Generic, TypeVar
 
 import msgspec
 
 from plas.protocol.calls import CallStatus, PromptKey
 from plas.protocol.engines import Sampling
+from plas.protocol.usage import UsageRecord
 
 PromptLocation = tuple[int, int, int]
 """The commit that logged a call's text, and the offset and length in that commit's prompts."""
 PACKED_LOCATION = struct.Struct("<QII")
 
+State = TypeVar("State")
 
-class CallRecord(msgspec.Struct, array_like=True, gc=False):
+
+class Record(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
+    """Encoded as a msgpack array, without trailing fields that have their defaults."""
+
+
+class CallRecord(Record):
     """An open call."""
 
     call_id: str
@@ -39,9 +48,40 @@ class CallRecord(msgspec.Struct, array_like=True, gc=False):
     wait_started_at: float = 0.0
     """A copy of `OpenCall.wait_started_at`, so that the wait clock survives a takeover."""
     prompt_location: PromptLocation = (0, 0, 0)
+    body_mac: bytes = b""
+    retry_key: bytes = b""
+    ends_program: bool = False
+    """This field and the two before it are those of `Submit`."""
+
+    def measure_parameters(self) -> int:
+        """Return the size in bytes of the fields whose size the client chooses."""
+        sampling = self.sampling
+        sampling_bytes = len(sampling.options) + len(sampling.simulated_tool_calls)
+        return sampling_bytes + len(self.segments) + sum(map(len, self.depends_on))
 
 
-class AttemptRecord(msgspec.Struct, array_like=True, gc=False):
+class CallUpdate(Record):
+    """The fields of a logged `CallRecord` that can change."""
+
+    call_id: str
+    cancel_reason: str | None
+    attempt_count: int
+    prefill_tokens: int
+    output_tokens: int
+    wait_started_at: float
+    text_length: int
+    new_text: str = ""
+    """The end of `CallRecord.text`, which has `text_length` characters in total."""
+
+    def apply(self, record: CallRecord) -> None:
+        record.cancel_reason, record.attempt_count = self.cancel_reason, self.attempt_count
+        record.prefill_tokens, record.output_tokens = self.prefill_tokens, self.output_tokens
+        record.wait_started_at = self.wait_started_at
+        record.text += self.new_text
+        assert len(record.text) == self.text_length, f"the log lacks output of {self.call_id!r}"
+
+
+class AttemptRecord(Record):
     attempt_id: int
     call_id: str
     host: str
@@ -54,7 +94,9 @@ class AttemptRecord(msgspec.Struct, array_like=True, gc=False):
     decode_tokens: int = 0
 
 
-class ProgramRecord(msgspec.Struct, array_like=True, gc=False):
+class ProgramRecord(Record):
+    """A program without its final calls. `Program` describes the fields."""
+
     admitted_at: float
     call_count: int
     attained_service_us: int
@@ -68,15 +110,21 @@ class ProgramRecord(msgspec.Struct, array_like=True, gc=False):
     attempts: list[AttemptRecord]
     rejection_count: int = 0
     rejected_s: float = 0.0
+    retains_prompts: bool = True
+    dropped_prompt_count: int = 0
+    is_inferred: bool = False
+    has_ended: bool = False
+    session_alias: bytes = b""
+    redirect_id: str = ""
 
 
-class ProgramSnapshot(msgspec.Struct, array_like=True, gc=False):
+class ProgramSnapshot(Record):
     record: ProgramRecord
     summaries: list[bytes]
     """The encoded `CallSummary` of each final call, in sequence order."""
 
 
-class CallSummary(msgspec.Struct, array_like=True, gc=False):
+class CallSummary(Record):
     """What later calls need to know of a final call."""
 
     call_id: str
@@ -92,3 +140,43 @@ class CallSummary(msgspec.Struct, array_like=True, gc=False):
     """The approximate size of the stored result."""
     prompt_location: PromptLocation
     result_id: int = 0
+    body_mac: bytes = b""
+
+
+class Entry(Record, Generic[State]):
+    """A change of one program in the log."""
+
+    key: str
+    state: State
+    """A `ProgramRecord`, or None if the program is no longer live."""
+    is_snapshot: bool
+    summaries: list[bytes]
+    """All of the program's summaries in a snapshot, and otherwise the new ones."""
+    call_updates: list[CallUpdate] | None = None
+    """If not None, `state.calls` has only new calls. Earlier ones stay open until their summary."""
+
+
+class CompactionStart(Record):
+    commit_number: int
+    started_at: float
+    log_bytes: int
+    """The size of all earlier commits, less what a former owner wrote after its last start."""
+
+
+class ShardRecord(Record):
+    usage_origin: int
+    """The `UsageRecord.origin` of this shard's own work."""
+    model: str
+    """The model of the shard's engines, or empty if no engine has ever enrolled."""
+
+
+class CommitRecord(Record, Generic[State]):
+    changes: list[Entry[State]]
+    snapshots: list[Entry[State]]
+    """The commit's share of a compaction."""
+    compaction_starts: list[CompactionStart] | None = None
+    """Set in the first commit of a compaction."""
+    usage: list[UsageRecord] = []
+    """The totals that the commit changes or compacts."""
+    shard: ShardRecord | None = None
+    """Set when it changes, and in the first commit of a compaction."""

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from plas.policy.interface import Policy
 from plas.protocol.calls import Counters
 from plas.protocol.engines import (
+    TEXT_CHANNEL,
     Abort,
     Acknowledge,
     ContextOffered,
@@ -16,11 +17,13 @@ from plas.protocol.engines import (
     EngineStatus,
     Finished,
     HostReport,
+    OutputDelta,
     Polled,
     Progress,
     Snapshot,
 )
 from plas.scheduler.attempts import Attempts
+from plas.scheduler.enrolment import Enrolment
 from plas.scheduler.hosts import HostLink, HostLinks
 from plas.scheduler.lifecycle import Lifecycle
 from plas.scheduler.state import Attempt, EngineHandle
@@ -36,6 +39,7 @@ class ReportHandler:
         lifecycle: Lifecycle,
         waiters: Waiters,
         counters: Counters,
+        enrolment: Enrolment,
     ) -> None:
         self._policy = policy
         self._hosts = hosts
@@ -43,13 +47,14 @@ class ReportHandler:
         self._lifecycle = lifecycle
         self._waiters = waiters
         self._counters = counters
+        self._enrolment = enrolment
 
     def handle_reports(self, link: HostLink, reports: Iterable[HostReport], now: float) -> None:
         for report in reports:
             if type(report) is EngineStatus:
                 engine = link.engines.get(report.engine)
-                if engine is not None and not engine.is_draining:
-                    engine.status = report
+                if engine is not None and engine.is_enrolled and not engine.is_draining:
+                    engine.status, engine.spec = report, report.spec or engine.spec
                     self._policy.update_engine(engine, report, now)
             elif type(report) is Finished:
                 self._handle_finished(link, report, now)
@@ -62,7 +67,7 @@ class ReportHandler:
         if isinstance(report, Polled):
             attempt = link.attempts.get(report.attempt_id)
             if attempt is not None and attempt.call is not None:
-                self._waiters.answer_polls(attempt.call)
+                self._waiters.answer_polls(attempt.call, now)
         elif isinstance(report, ContextOffered):
             self._attempts.transfers.relay_offer(report)
         elif isinstance(report, Snapshot):
@@ -91,6 +96,7 @@ class ReportHandler:
         if attempt is None:
             self._hosts.add_command(link, Abort(progress.engine, progress.attempt_id))
             return
+        has_new_tokens = progress.decode_tokens > attempt.record.decode_tokens
         self._attempts.record_work(attempt, progress)
         call = attempt.call
         if call is None:
@@ -100,9 +106,13 @@ class ReportHandler:
         new_text = progress.text[offset - progress.text_offset :]
         if new_text:
             record.text += new_text
-            record.output_tokens = attempt.record.resumed_tokens + progress.decode_tokens
+            record.output_tokens = _count_output_tokens(attempt, progress)
+            if call.streams:
+                self._waiters.send_preview(call, OutputDelta(TEXT_CHANNEL, offset, new_text))
+        for delta in progress.deltas or ():
+            self._waiters.send_preview(call, delta)
+        if new_text or has_new_tokens:
             call.wait_started_at = now
-            self._waiters.send_text(call, offset, new_text)
         if progress.needs_grant:
             self._attempts.renew_grant(attempt, progress)
 
@@ -114,9 +124,9 @@ class ReportHandler:
         self._attempts.record_work(attempt, report)
         call, engine = attempt.call, attempt.engine
         if call is not None and report.outcome == "completed":
-            call.record.output_tokens = attempt.record.resumed_tokens + report.decode_tokens
+            call.record.output_tokens = _count_output_tokens(attempt, report)
             call.engine_name = engine.spec.name if engine is not None else link.host
-        charge_us = report.service_us
+        charge_us = report.service_us + report.unconfirmed_service_us
         if report.outcome == "lost":
             self._counters.attempts_lost += 1
             charge_us = attempt.record.ceiling_us
@@ -157,7 +167,7 @@ class ReportHandler:
             self._counters.attempts_adopted += 1
             attempt.engine = link.engines[record.engine]
             attempt.engine.attempt_count += 1
-            if call is not None:
+            if call is not None and attempt.engine.is_enrolled:
                 attempt.scheduled_call = call
                 self._policy.adopt_call(call, attempt.engine, now)
         if call is None:
@@ -169,7 +179,7 @@ class ReportHandler:
         engine = link.engines.get(spec.engine)
         if engine is None or engine.is_draining:
             engine = link.engines[spec.engine] = EngineHandle(spec, link.incarnation)
-            self._policy.add_engine(engine, now)
+            self._enrolment.add_engine(engine, now)
 
     def _drain_engine(self, link: HostLink, index: int, now: float) -> None:
         engine = link.engines.get(index)
@@ -180,8 +190,9 @@ class ReportHandler:
     def _stop_using(self, engine: EngineHandle, now: float) -> None:
         if not engine.is_draining:
             engine.is_draining = True
-            self._policy.remove_engine(engine, now)
             self._attempts.transfers.remove_engine(engine)
+            if engine.is_enrolled:
+                self._policy.remove_engine(engine, now)
 
     def _release_if_drained(self, link: HostLink, engine: EngineHandle) -> None:
         index = engine.spec.engine
@@ -197,3 +208,10 @@ class ReportHandler:
         for link in self._hosts.by_incarnation.values():
             for engine in [engine for engine in link.engines.values() if engine.is_draining]:
                 self._release_if_drained(link, engine)
+
+
+def _count_output_tokens(attempt: Attempt, report: Progress | Finished) -> int:
+    """Return the tokens of the call's whole output, including that of earlier attempts."""
+    if report.output_tokens is not None:
+        return report.output_tokens
+    return attempt.record.resumed_tokens + report.decode_tokens

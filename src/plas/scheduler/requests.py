@@ -4,58 +4,62 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from plas.policy.interface import Policy
+import msgspec
+
 from plas.protocol import calls
-from plas.protocol.calls import Counters, ProgramRequest, Wait
+from plas.protocol.calls import ProgramRequest, Wait
 from plas.protocol.engines import Poll
 from plas.protocol.routing import build_program_key
-from plas.protocol.segments import find_context_overflow
-from plas.protocol.settings import Limits
 from plas.scheduler import submission
+from plas.scheduler.abandoned import AbandonedCalls
+from plas.scheduler.admission import Admission
 from plas.scheduler.attempts import Attempts, get_recorded_service_us
 from plas.scheduler.commits import CommitQueue
 from plas.scheduler.history import decode_call, select_page
 from plas.scheduler.hosts import Outbox
 from plas.scheduler.lifecycle import Lifecycle
 from plas.scheduler.programs import Programs, restore_dormant_program
-from plas.scheduler.prompt_read import PromptRead
+from plas.scheduler.prompt_read import read_prompt
+from plas.scheduler.reads import PendingRead
 from plas.scheduler.records import CallSummary
 from plas.scheduler.state import OpenCall, Program, Waiter
 from plas.scheduler.statistics import Statistics
 from plas.scheduler.submission import RequestError
-from plas.scheduler.timing import describe_call_progress
+from plas.scheduler.timing import describe_open_call
 from plas.scheduler.waiters import Waiters, build_deleted_error
 from plas.store.interface import ReadProgram, ReadResult, ReadResults
+
+# The costs of describing an open call and of skipping a summary, in the unit of `reserve_scan`.
+OPEN_CALL_SCAN_LENGTH = 4
+SKIPPED_SUMMARIES_PER_SCAN = 64
 
 
 class RequestHandler:
     def __init__(
         self,
-        limits: Limits,
         has_store: bool,
-        policy: Policy,
+        admission: Admission,
         commits: CommitQueue,
         outbox: Outbox,
         programs: Programs,
         attempts: Attempts,
         lifecycle: Lifecycle,
         waiters: Waiters,
-        counters: Counters,
         statistics: Statistics,
+        abandoned: AbandonedCalls,
     ) -> None:
         self.loading: dict[str, list[tuple[int, ProgramRequest]]] = {}
         """Requests, with their peers, for each program that is being read from the store."""
-        self._limits = limits
         self._has_store = has_store
-        self._policy = policy
+        self._admission = admission
         self._commits = commits
         self._outbox = outbox
         self._programs = programs
         self._attempts = attempts
         self._lifecycle = lifecycle
         self._waiters = waiters
-        self._counters = counters
         self._statistics = statistics
+        self._abandoned = abandoned
         self._handlers: dict[type, Callable[[int, Any, Program, float], None]] = {
             calls.Submit: self._submit_call,
             calls.GetCall: self._get_call,
@@ -77,19 +81,21 @@ class RequestHandler:
             self._serve_dormant(key, program, [(peer, request)], now)
         elif key in self.loading:
             self.loading[key].append((peer, request))
-        elif not isinstance(request, calls.Unsubscribe):
+        elif isinstance(request, calls.Unsubscribe):  # It can wait for another program's call.
+            self._unsubscribe(peer, request, None, now)
+        elif self._commits.reads.is_full(request.tenant):
+            self._commits.add_reply(peer, _build_read_error().build_reply(request.request_id))
+        else:
             self.loading[key] = [(peer, request)]
-            self._commits.add_read(
-                request.tenant, ReadProgram(key), partial(self._finish_load, key)
-            )
+            on_result = partial(self._finish_load, key)
+            read = PendingRead(request.tenant, request.program_id, ReadProgram(key), on_result)
+            self._commits.reads.add(read)
 
-    def handle_disconnect(self, peer: int) -> None:
+    def handle_disconnect(self, peer: int, now: float) -> None:
         for requests in self.loading.values():
             requests[:] = [entry for entry in requests if entry[0] != peer]
-        if self._waiters.count:
-            for program in list(self._programs.by_key.values()):
-                self._waiters.remove(program, lambda waiter: waiter.peer == peer)
-                self._programs.forget_if_unused(program)
+        for program in self._waiters.remove_peer(peer, now):
+            self._programs.forget_if_unused(program)
 
     def _finish_load(self, key: str, result: ReadResult, now: float) -> None:
         program = restore_dormant_program(result.programs[0], now) if result.programs else None
@@ -130,117 +136,126 @@ class RequestHandler:
             self._commits.add_reply(peer, error.build_reply(request.request_id))
 
     def _submit_call(self, peer: int, request: calls.Submit, program: Program, now: float) -> None:
-        waiter = Waiter(peer, request.request_id, request.wait)
-        known_call = submission.find_submitted_call(program, request)
-        if known_call is not None:
-            self._watch_call(program, known_call, waiter)
+        if program.redirect_id:
+            redirected = msgspec.structs.replace(request, program_id=program.redirect_id, alias=b"")
+            self.handle_request(peer, redirected, now)
             return
-        record = submission.build_call_record(program, request, self._limits, now)
-        call = OpenCall(program, record, runnable_at=now, wait_started_at=now)
-        if submission.is_parent_completed(program, record):
-            self._lifecycle.resolve_prompt(call)
-            if message := find_context_overflow(call.prompt_tokens, self._limits.context_tokens):
-                raise RequestError("context_limit_exceeded", message)
-        if not program.call_count:
-            self._admit_program(program, call.prompt_tokens, now)
-        elif not program.is_live:
-            self._reserve_snapshot(program)
-        program.call_count += 1
-        self._counters.calls_admitted += 1
-        self._programs.mark_active(program, now)
-        self._commits.add_prompt(program, record, request.content)
-        self._lifecycle.open_call(call)
-        call.is_streaming = request.wait == Wait.STREAM
-        self._waiters.add_call_waiter(call, waiter)
-        if not call.blocker_count:
-            self._lifecycle.start_calls([call], now)
-
-    def _admit_program(self, program: Program, prompt_tokens: int, now: float) -> None:
-        rejection = self._policy.check_admission(program.tenant, prompt_tokens, now)
-        if rejection is not None:
-            self._counters.programs_rejected += 1
-            self._statistics.record_rejection(program, rejection.reason, now)
-            message = f"the fleet is overloaded, so program {program.program_id!r} was not admitted"
-            raise RequestError("program_rejected", message, rejection.retry_after_s)
-        self._counters.programs_admitted += 1
-        self._statistics.record_admission(program, now)
-
-    def _reserve_snapshot(self, program: Program) -> None:
-        if not self._commits.reserve_snapshot(program):
-            message = f"the next commit has no room for program {program.program_id!r}"
-            raise RequestError("scheduler_overloaded", message)
+        waiter = Waiter(peer, request.request_id, request.wait)
+        target = self._admission.select_program(program, request)
+        if request.is_inferred:
+            waiter.program_id = target.program_id
+        call = submission.find_submitted_call(target, request)
+        if call is not None:
+            self._watch_call(target.tenant, target.program_id, call, waiter, now)
+        elif request.is_retry and (
+            abandoned := self._abandoned.claim(request.tenant, request.retry_key, now)
+        ):
+            waiter.program_id = abandoned.program_id
+            self._watch_call(request.tenant, abandoned.program_id, abandoned.call, waiter, now)
+        else:
+            self._admission.admit_call(target, request, waiter, now)
+            if target is not program and not request.retry_key:
+                # A resubmission of the client's call ID must find the call without the alias (P1).
+                program.redirect_id = target.program_id
+                self._commits.mark_changed(program)
 
     def _get_call(self, peer: int, request: calls.GetCall, program: Program, now: float) -> None:
         waiter = Waiter(peer, request.request_id, request.wait)
-        self._watch_call(program, _require_call(program, request.call_id), waiter)
+        call = _require_call(program, request.call_id)
+        self._watch_call(program.tenant, program.program_id, call, waiter, now)
 
-    def _watch_call(self, program: Program, call: OpenCall | CallSummary, waiter: Waiter) -> None:
-        if isinstance(call, OpenCall):
-            if waiter.wait == Wait.NONE and call.attempt is not None:
-                record = call.attempt.record
-                self._attempts.command_attempt(call.attempt, Poll(record.engine, record.attempt_id))
-                self._waiters.add_poll(call, waiter)
-                return
-            self._waiters.add_call_waiter(call, waiter)
-            if waiter.wait == Wait.STREAM and not call.is_streaming:
+    def _watch_call(
+        self, tenant: str, program_id: str, call: OpenCall | CallSummary, waiter: Waiter, now: float
+    ) -> None:
+        if isinstance(call, CallSummary):
+            self._abandoned.discard(tenant, program_id, call.call_id)
+            self._send_stored_results(
+                tenant,
+                program_id,
+                waiter,
+                ReadResults([call.result_id]),
+                call.result_bytes,
+                lambda request_id, page: calls.CallState(request_id, page[0], waiter.program_id),
+            )
+        elif waiter.wait == Wait.NONE and call.attempt is not None:
+            record = call.attempt.record
+            self._attempts.command_attempt(call.attempt, Poll(record.engine, record.attempt_id))
+            self._waiters.add_poll(call, waiter)
+        else:
+            self._waiters.add_call_waiter(call, waiter, now)
+            if waiter.wait != Wait.NONE:
+                self._abandoned.discard(tenant, program_id, call.record.call_id)
+            if waiter in call.streams:  # The engine repeats the output that is not checkpointed.
                 self._attempts.start_streaming(call)
-            return
-        self._send_stored_results(
-            program,
-            waiter,
-            [call.result_id],
-            call.result_bytes,
-            lambda request_id, results: calls.CallState(request_id, results[0]),
-        )
 
     def _send_stored_results(
         self,
-        program: Program,
+        tenant: str,
+        program_id: str,
         waiter: Waiter,
-        result_ids: list[int],
+        read: ReadResults,
         expected_bytes: int,
         build_reply: Callable[[int, list[calls.Call]], calls.AnyReply],
     ) -> None:
         def send_reply(result: ReadResult, _now: float) -> None:
             reply = (
                 build_reply(waiter.request_id, list(map(decode_call, result.values)))
-                if result.values
-                else build_deleted_error(waiter.request_id, program.program_id)
+                if len(result.values) == len(read.result_ids)
+                else build_deleted_error(waiter.request_id, program_id)
             )
             self._outbox.append((waiter.peer, reply))
 
-        self._commits.add_read(program.tenant, ReadResults(result_ids), send_reply, expected_bytes)
+        if self._commits.reads.is_full(tenant):
+            raise _build_read_error()
+        self._commits.reads.add(PendingRead(tenant, program_id, read, send_reply, expected_bytes))
 
     def _cancel_call(
         self, peer: int, request: calls.CancelCall, program: Program, now: float
     ) -> None:
         call = _require_call(program, request.call_id)
         if isinstance(call, OpenCall):
-            self._lifecycle.cancel_call(call, now)
+            self._lifecycle.cancel_call(call, "cancelled by the client", now)
         waiter = Waiter(peer, request.request_id)
-        self._watch_call(program, _require_call(program, request.call_id), waiter)
+        call = _require_call(program, request.call_id)
+        self._watch_call(program.tenant, program.program_id, call, waiter, now)
 
     def _get_results(
         self, peer: int, request: calls.GetResults, program: Program, now: float
     ) -> None:
         waiter = Waiter(peer, request.request_id)
         if request.after_sequence < len(program.history):
+            scan_length = request.after_sequence // SKIPPED_SUMMARIES_PER_SCAN
+            scan_length += min(request.limit, len(program.history) - request.after_sequence)
+            submission.reserve_scan(self._commits, program, scan_length)
             result_ids, page_bytes = select_page(program, request.after_sequence, request.limit)
-            self._send_stored_results(program, waiter, result_ids, page_bytes, calls.Results)
+            self._send_stored_results(
+                program.tenant,
+                program.program_id,
+                waiter,
+                ReadResults(result_ids),
+                page_bytes,
+                calls.Results,
+            )
         elif request.wait and (program.open_calls or not program.is_finished):
             self._waiters.add_result_waiter(program, waiter, request.after_sequence)
         else:
             self._commits.add_reply(peer, calls.Results(request.request_id, []))
 
     def _get_program(self, peer: int, request: calls.Request, program: Program, now: float) -> None:
+        scan_length = OPEN_CALL_SCAN_LENGTH * len(program.open_calls)
+        submission.reserve_scan(self._commits, program, scan_length)
         state = calls.ProgramState(
             request.request_id,
-            "deleted" if program.is_deleted else "finished" if program.is_finished else "active",
+            "deleted"
+            if program.is_deleted
+            else "active"
+            if program.expects_calls()
+            else "finished",
             program.call_count,
             program.prefill_tokens,
             program.decode_tokens,
             get_recorded_service_us(program),
-            [describe_call_progress(call, now) for call in program.open_calls.values()],
+            [describe_open_call(call, now) for call in program.open_calls.values()],
             rejection_count=program.rejection_count,
             rejected_s=program.rejected_s,
         )
@@ -251,7 +266,7 @@ class RequestHandler:
     ) -> None:
         if not program.is_finished:
             if not program.is_live:
-                self._reserve_snapshot(program)
+                submission.reserve_snapshot(self._commits, program)
             program.is_finished = True
             self._commits.mark_changed(program)
             self._programs.retire_if_done(program, now)
@@ -260,24 +275,41 @@ class RequestHandler:
     def _delete_program(
         self, peer: int, request: calls.DeleteProgram, program: Program, now: float
     ) -> None:
-        self._reserve_snapshot(program)
+        submission.reserve_snapshot(self._commits, program)
         self._lifecycle.delete_program(program, now)
         self._get_program(peer, request, program, now)
 
     def _unsubscribe(
-        self, peer: int, request: calls.Unsubscribe, program: Program, now: float
+        self, peer: int, request: calls.Unsubscribe, _program: Program | None, now: float
     ) -> None:
-        self._waiters.remove(
-            program, lambda waiter: waiter.peer == peer and waiter.request_id == request.request_id
-        )
+        if (program := self._waiters.unsubscribe(peer, request.request_id, now)) is not None:
+            self._programs.forget_if_unused(program)
 
     def _get_prompt(
         self, peer: int, request: calls.GetPrompt, program: Program, now: float
     ) -> None:
-        call = program.open_calls.get(request.call_id)
-        if call is None or call.attempt is None:
-            raise RequestError("call_not_found", f"call {request.call_id!r} is not running")
-        PromptRead(self._commits, self._outbox, Waiter(peer, request.request_id), call).start()
+        call = _require_call(program, request.call_id)
+        if call.attempt is None if isinstance(call, OpenCall) else call.status != "completed":
+            message = f"call {request.call_id!r} is neither running nor completed"
+            raise RequestError("call_not_found", message)
+        if isinstance(call, CallSummary):
+            submission.require_prompt_text(program, call)
+            submission.reserve_scan(self._commits, program, len(program.history))
+
+        def send_reply(parts: list[calls.PromptPart] | None) -> None:
+            reply = (
+                submission.build_dropped_prompt_error(request.call_id).build_reply(request_id)
+                if parts is None
+                else calls.Prompt(request_id, parts)
+            )
+            self._outbox.append((peer, reply))
+
+        request_id, record = request.request_id, call.record if isinstance(call, OpenCall) else call
+        read_prompt(self._commits.reads, program, record, send_reply)
+
+
+def _build_read_error() -> RequestError:
+    return RequestError("scheduler_overloaded", "too many requests wait for a read from the store")
 
 
 def _require_call(program: Program, call_id: str) -> OpenCall | CallSummary:

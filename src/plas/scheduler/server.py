@@ -2,12 +2,13 @@
 
 import asyncio
 import logging
+import secrets
 import time
 from itertools import count
 
 from plas.policy.interface import PolicyFactory
 from plas.protocol import rpc
-from plas.protocol.calls import Error, GetStats, Request, ShardStats, Submit, Unsubscribe
+from plas.protocol.calls import Error, GetStats, GetUsage, Request, ShardStats, Submit, Unsubscribe
 from plas.protocol.engines import Hello, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMap, SlotMapCache
@@ -92,6 +93,7 @@ class SchedulerServer:
             self.read_clock(),
             acquisition,
             create_policy=self._create_policy,
+            usage_origin=secrets.randbits(63),
         )
         logger.info(
             "acquired shard %d at epoch %d with %d live programs",
@@ -156,9 +158,13 @@ class SchedulerServer:
                     connection.send(Error(message.request_id, "scheduler_overloaded", text))
             elif isinstance(message, Hello):
                 shard.handle_hello(peer, message)
-                self._send_outbox(shard)
+            elif isinstance(message, GetUsage):
+                shard.handle_usage_request(peer, message)
             else:
                 connection.send(self._build_stats(shard, message, now))
+        for shard in shards.values():
+            if shard.outbox:
+                self._send_outbox(shard)
         self._has_events.set()
 
     async def run_ticks(self) -> None:

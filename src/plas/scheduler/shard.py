@@ -1,21 +1,31 @@
 """One shard under one epoch: a sans-I/O state machine over its programs and engines."""
 
+import math
+
 from plas.policy.interface import PolicyFactory
-from plas.protocol.calls import Counters, ProgramRequest
+from plas.protocol.calls import Counters, GetUsage, MergeUsage, ProgramRequest, ShardUsage
 from plas.protocol.engines import Hello, ReportFrame
 from plas.protocol.settings import Limits, PolicySettings
+from plas.scheduler.abandoned import AbandonedCalls, Abandonment
+from plas.scheduler.admission import Admission
+from plas.scheduler.aliases import Aliases
 from plas.scheduler.attempts import Attempts
 from plas.scheduler.commits import CommitQueue, Transaction
 from plas.scheduler.compaction import LogLimits
+from plas.scheduler.enrolment import Enrolment
+from plas.scheduler.history import iterate_newest_first
 from plas.scheduler.hosts import HostLinks, Outbox
 from plas.scheduler.lifecycle import Lifecycle
-from plas.scheduler.log import LogWriter, Replay
+from plas.scheduler.log import LogWriter
 from plas.scheduler.programs import Programs, restore_dormant_program, restore_program
-from plas.scheduler.records import ProgramSnapshot
+from plas.scheduler.reads import PendingRead
+from plas.scheduler.records import ProgramSnapshot, ShardRecord
+from plas.scheduler.replay import Replay
 from plas.scheduler.reports import ReportHandler
 from plas.scheduler.requests import RequestHandler
-from plas.scheduler.state import Attempt, OpenCall
+from plas.scheduler.state import Attempt, CallPhase, OpenCall
 from plas.scheduler.statistics import Statistics
+from plas.scheduler.usage import UsageTotals
 from plas.scheduler.waiters import Waiters
 from plas.store.interface import Acquisition, Batch, ReadExpired, ReadResult
 
@@ -47,7 +57,9 @@ class Shard:
         log_limits: LogLimits | None = None,
         *,
         create_policy: PolicyFactory,
+        usage_origin: int = 0,
     ) -> None:
+        """`usage_origin` must be unique in the fleet. It is ignored if the log already has one."""
         self.index = index
         self.epoch = acquisition.epoch if acquisition else 1
         self.commit_number = acquisition.commit_number if acquisition else 0
@@ -60,43 +72,81 @@ class Shard:
         self._holds_calls_until = now + ATTACH_GRACE_S * time_scale
         self._committing: Transaction | None = None
         self._commits = commits = CommitQueue(self.commit_number)
-        self.waiters = waiters = Waiters(commits)
+        self.limits = limits
         self.hosts = hosts = HostLinks(index, self.epoch, commits, self.outbox)
-        attempts = Attempts(self.epoch, settings.grant_us, limits, commits, hosts, counters)
-        self.policy = policy = create_policy(settings, limits, attempts)
-        has_store = acquisition is not None
-        self.programs = programs = Programs(
-            settings.idle_timeout_s, has_store, policy, commits, waiters, statistics
-        )
-        self._lifecycle = lifecycle = Lifecycle(
-            limits, policy, commits, programs, attempts, waiters, counters, statistics
-        )
-        self._reports = ReportHandler(policy, hosts, attempts, lifecycle, waiters, counters)
-        self._requests = RequestHandler(
-            limits,
-            has_store,
-            policy,
-            commits,
-            self.outbox,
-            programs,
-            attempts,
-            lifecycle,
-            waiters,
-            counters,
-            statistics,
-        )
+        replay = Replay(acquisition.records if acquisition else ())
+        if replay.shard is not None:
+            usage_origin, hosts.model = replay.shard.usage_origin, replay.shard.model
+        self._usage = usage = UsageTotals(usage_origin, replay.usage, commits)
         self._log: LogWriter | None = None
+        has_store = acquisition is not None
         if acquisition is not None:
-            replay = Replay(acquisition.records)
             log_limits = log_limits or LogLimits()
             self._log = LogWriter(index, acquisition, replay, log_limits, now / time_scale)
-            if replay.snapshots:
-                lifecycle.held_calls = {}
-            for key, snapshot in replay.snapshots.items():
-                self._take_over_program(key, snapshot, now)
+        self._aliases = aliases = Aliases()
+        self._abandoned = abandoned = AbandonedCalls(time_scale)
+        self.waiters = waiters = Waiters(commits, self.outbox, hosts, abandoned)
+        attempts = Attempts(
+            self.epoch, settings.grant_us, limits, commits, hosts, counters, usage, has_store
+        )
+        self.policy = policy = create_policy(settings, limits, attempts)
+        self.programs = programs = Programs(
+            settings.idle_timeout_s, self._log, policy, commits, waiters, statistics
+        )
+        self.lifecycle = lifecycle = Lifecycle(
+            limits=limits,
+            policy=policy,
+            commits=commits,
+            programs=programs,
+            attempts=attempts,
+            waiters=waiters,
+            counters=counters,
+            statistics=statistics,
+            hosts=hosts,
+            usage=usage,
+            aliases=aliases,
+            abandoned=abandoned,
+        )
+        self._enrolment = Enrolment(policy, hosts, programs, lifecycle, time_scale, now)
+        self._reports = ReportHandler(
+            policy, hosts, attempts, lifecycle, waiters, counters, self._enrolment
+        )
+        admission = Admission(
+            limits=limits,
+            policy=policy,
+            commits=commits,
+            programs=programs,
+            lifecycle=lifecycle,
+            waiters=waiters,
+            counters=counters,
+            statistics=statistics,
+            enrolment=self._enrolment,
+            aliases=aliases,
+        )
+        self._requests = RequestHandler(
+            has_store=has_store,
+            admission=admission,
+            commits=commits,
+            outbox=self.outbox,
+            programs=programs,
+            attempts=attempts,
+            lifecycle=lifecycle,
+            waiters=waiters,
+            statistics=statistics,
+            abandoned=abandoned,
+        )
+        if replay.snapshots:
+            lifecycle.held_calls = {}
+        for key, snapshot in replay.snapshots.items():
+            self._take_over_program(key, snapshot, now)
 
     def handle_request(self, peer: int, request: ProgramRequest, now: float) -> None:
         self._requests.handle_request(peer, request, now)
+
+    def handle_usage_request(self, peer: int, request: GetUsage) -> None:
+        if isinstance(request, MergeUsage):
+            self._usage.merge(request.records)
+        self._commits.add_reply(peer, ShardUsage(request.request_id, self._usage.copy_records()))
 
     def handle_hello(self, peer: int, hello: Hello) -> None:
         self.hosts.handle_hello(peer, hello)
@@ -108,17 +158,24 @@ class Shard:
 
     def handle_disconnect(self, peer: int) -> None:
         self.hosts.handle_disconnect(peer)
-        self._requests.handle_disconnect(peer)
+        self._requests.handle_disconnect(peer, self._ticked_at)
 
     def tick(self, now: float) -> None:
         elapsed_wall_s = (now - self._ticked_at) / self._time_scale
         self._ticked_at = now
         self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)
         self._reports.release_drained_engines()
-        self.waiters.tick()
+        self._enrolment.tick(now)
+        self.waiters.tick(now)
+        for call in self._abandoned.take_expired(now):
+            self.lifecycle.cancel_call(call, "the client left and did not retry", now)
         self.statistics.tick(now)
         self.programs.retire_deferred(now)
-        self.programs.evict_idle(now, self._log.prepare_eviction if self._log else None)
+        # While hosts are still attaching, the engine count understates the shard's capacity.
+        engine_count = sum(1 for _ in self.hosts.iterate_usable_engines())
+        max_live_count = self.limits.live_programs_per_engine * max(engine_count, 1)
+        is_attaching = self._enrolment.is_attaching(now)
+        self.programs.evict_idle(math.inf if is_attaching else max_live_count, now)
 
     def expire_programs(self, updated_before_unix_s: int) -> None:
         """Delete some of the dormant programs that were last changed before the given time."""
@@ -130,12 +187,12 @@ class Shard:
                 key = stored.key
                 is_in_use = key in self.programs.by_key or key in self._requests.loading
                 if not is_in_use and key not in self._commits.transaction.programs:
-                    self._lifecycle.delete_program(restore_dormant_program(stored, now), now)
+                    self.lifecycle.delete_program(restore_dormant_program(stored, now), now)
                     has_deleted = True
             if has_deleted:
-                self._commits.add_read(None, read, delete_programs)
+                self._commits.reads.add(PendingRead("", "", read, delete_programs))
 
-        self._commits.add_read(None, read, delete_programs)
+        self._commits.reads.add(PendingRead("", "", read, delete_programs))
 
     def take_batch(self, now: float) -> Batch | None:
         """Run the policy, and return the next commit unless one is in flight or none is needed."""
@@ -144,11 +201,12 @@ class Shard:
         self._schedule(now)
         assert self._log is not None
         wall_time = now / self._time_scale
-        if self._commits.transaction.is_empty() and not self._log.needs_commit(wall_time):
+        if not (self._commits.needs_commit() or self._log.needs_commit(wall_time)):
             return None
         self._committing = self._commits.take_transaction()
         self.statistics.commit_started_at = now
-        return self._log.build_batch(self._committing, self.programs.live, wall_time)
+        shard_record = ShardRecord(self._usage.origin, self.hosts.model)
+        return self._log.build_batch(self._committing, self.programs.live, shard_record, wall_time)
 
     def complete_batch(self, results: list[ReadResult], now: float) -> None:
         transaction, self._committing = self._committing, None
@@ -156,14 +214,14 @@ class Shard:
         self.commit_number += 1
         self.counters.commits += 1
         self.statistics.record_commit_end(now)
-        self._send_messages(transaction)
-        self._commits.requeue_reads(transaction.reads, len(results))
+        self._commits.reads.requeue(transaction.reads[len(results) :])
         for pending, result in zip(transaction.reads, results, strict=False):
             pending.on_result(result, now)
+        self._send_messages(transaction)
 
     def commit_in_memory(self, now: float) -> None:
         self._schedule(now)
-        if not self._commits.transaction.is_empty():
+        if self._commits.needs_commit():
             self._send_messages(self._commits.take_transaction())
 
     def close(self) -> None:
@@ -174,22 +232,25 @@ class Shard:
         for program in self.programs.by_key.values():
             for call in program.open_calls.values():
                 call.attempt = call.policy_state = None
+                call.waiters, call.streams = {}, ()
             program.open_calls.clear()
             program.attempts.clear()
-            program.deferred_calls = program.policy_state = None
+            program.deferred_calls = program.result_waiters = program.policy_state = None
 
     def count_engines(self, is_draining: bool) -> int:
         links = self.hosts.by_incarnation.values()
-        return sum(e.is_draining == is_draining for link in links for e in link.engines.values())
+        engines = (engine for link in links for engine in link.engines.values())
+        return sum(engine.is_enrolled and engine.is_draining == is_draining for engine in engines)
 
     def _schedule(self, now: float) -> None:
-        if self._lifecycle.held_calls is not None:
+        if self.lifecycle.held_calls is not None:
             links = self.hosts.by_incarnation.values()
             if now >= self._holds_calls_until or (links and all(k.received_count for k in links)):
-                self._lifecycle.release_held_calls(now)
+                self.lifecycle.release_held_calls(now)
         self.policy.schedule(now)
 
     def _send_messages(self, transaction: Transaction) -> None:
+        self._commits.completed_number = transaction.number
         self.outbox += transaction.replies
         self.hosts.send_commands(transaction.commands)
 
@@ -200,13 +261,19 @@ class Shard:
             # Another machine's clock wrote these times. They affect only the call's priority.
             call = OpenCall(program, call_record, runnable_at=min(call_record.admitted_at, now))
             call.wait_started_at = min(call_record.wait_started_at, now)
-            self._lifecycle.open_call(call)
+            self.lifecycle.open_call(call)
+            self._abandoned.add(call, Abandonment.TAKEOVER, now)
+        if program.session_alias:
+            self._aliases.register_session(program)
+        elif program.is_inferred and not record.calls:
+            last_call = next(iterate_newest_first(program))
+            self._aliases.register_reply(program, last_call.segments, last_call.output_segment)
         for attempt_record in record.attempts:
             attempt = Attempt(None, program, attempt_record, started_at=now)
             attempt.call = program.open_calls.get(attempt_record.call_id)
             if attempt.call is not None:
-                attempt.call.attempt = attempt
-                self._lifecycle.resolve_prompt(attempt.call)
+                attempt.call.attempt, attempt.call.phase = attempt, CallPhase.BOUND
+                self.lifecycle.resolve_prompt(attempt.call)
             link = self.hosts.get_or_create(attempt_record.host, attempt_record.incarnation)
             link.attempts[attempt_record.attempt_id] = attempt
             program.attempts[attempt_record.attempt_id] = attempt
@@ -214,6 +281,5 @@ class Shard:
         unbound = [
             c for c in program.open_calls.values() if not c.blocker_count and c.attempt is None
         ]
-        self._lifecycle.start_calls(unbound, now)
-        if not (record.calls or record.attempts):
-            self.programs.retire_if_done(program, now)
+        self.lifecycle.start_calls(unbound, now)
+        self.programs.retire_if_done(program, now)

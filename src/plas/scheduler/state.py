@@ -1,20 +1,37 @@
 """A shard's in-memory state: programs, their open calls and attempts, and engines."""
 
+from enum import Enum, auto
 from typing import Any
 
 import msgspec
 
 from plas.protocol.calls import PromptKey, Wait
 from plas.protocol.engines import EngineSpec, EngineStatus
-from plas.scheduler.records import AttemptRecord, CallRecord
+from plas.scheduler.records import AttemptRecord, CallRecord, CallUpdate
 
 
-class Waiter(msgspec.Struct, gc=False):
+class CallPhase(Enum):
+    BLOCKED = auto()  # A dependency is not final.
+    HELD = auto()  # It is runnable, but the hosts have not attached since a takeover.
+    DEFERRED = auto()  # It is runnable, but its program is at the limit on concurrent calls.
+    QUEUED = auto()  # The policy has it.
+    BOUND = auto()  # It has an open attempt.
+    FINAL = auto()
+
+
+class Waiter(msgspec.Struct, gc=False, eq=False):
     """The origin of a request."""
 
     peer: int
     request_id: int
     wait: Wait = Wait.NONE
+    program_id: str = ""
+    """Named in replies, if the call can be in another program than the request's."""
+    target: "OpenCall | Program | None" = None
+    """The call, or the program for whose result after `after_sequence`, the request waits."""
+    after_sequence: int = 0
+    commit_number: int = 0
+    """For a stream, the commit that sends its latest reply."""
 
 
 class EngineHandle(msgspec.Struct, gc=False, eq=False):
@@ -27,6 +44,8 @@ class EngineHandle(msgspec.Struct, gc=False, eq=False):
     is_draining: bool = False
     status: EngineStatus | None = None
     policy_state: Any = None
+    is_enrolled: bool = False
+    """Whether the policy has received it. An engine with another model than the shard's is not."""
 
 
 class CompletedCall(msgspec.Struct, gc=False):
@@ -71,16 +90,30 @@ class Program(msgspec.Struct, gc=False, eq=False):
     last_completed: CompletedCall | None = None
     scheduled_count: int = 0
     """Calls that the policy has queued or bound."""
-    deferred_calls: list["OpenCall"] | None = None
+    deferred_calls: dict["OpenCall", None] | None = None
     """Runnable calls beyond the limit on concurrent calls."""
-    undelivered_call_ids: list[str] | None = None
-    """Recent calls that became final while no client waited for them."""
-    result_waiters: list[tuple[Waiter, int]] | None = None
-    """Each waiter for results, with its `after_sequence`."""
+    result_waiters: dict[int, dict[Waiter, None]] | None = None
+    """The waiters for results, by their `after_sequence`."""
     policy_state: Any = None
     rejection_count: int = 0
     rejected_s: float = 0.0
     """From its first rejection to its admission."""
+    pending_bytes: int = 0
+    """The size of the parameters of its open calls."""
+    retains_prompts: bool = False
+    """Whether any of its calls had `Submit.retains_prompt`."""
+    dropped_prompt_count: int = 0
+    """The calls up to this `CallRecord.index` have no stored prompt text."""
+    is_inferred: bool = False
+    """Whether all of its calls had `Submit.is_inferred`."""
+    has_ended: bool = False
+    """Set by `Submit.ends_program`. The program then takes no new inferred call."""
+    session_alias: bytes = b""
+    redirect_id: str = ""
+    """If set, this program has no calls, and submissions go to the program with this ID."""
+
+    def expects_calls(self) -> bool:
+        return not (self.is_finished or (self.has_ended and self.is_inferred))
 
 
 class OpenCall(msgspec.Struct, gc=False, eq=False):
@@ -97,16 +130,30 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     wait_started_at: float = 0.0
     """When the call became runnable or was last known to make progress."""
     queued_at: float | None = None
-    """When the policy received the call, while the call is in the policy's queue."""
+    """Since when the call has been runnable without an attempt."""
     shard_queue_s: float = 0.0
     blocker_count: int = 0
     """Dependencies that are not final."""
     dependents: list["OpenCall"] | None = None
     attempt: "Attempt | None" = None
-    waiters: list[Waiter] | None = None
+    waiters: dict[Waiter, None] = {}
+    streams: tuple[Waiter, ...] = ()
+    """The `waiters` that get previews."""
+    polls: list[Waiter] | None = None
+    """Requests for the call's state that wait for its engine's next report."""
     is_streaming: bool = False
     engine_name: str = ""
     policy_state: Any = None
+    phase: CallPhase = CallPhase.BLOCKED
+    logged_state: CallUpdate | None = None
+    """The state of `record` in the log, or None before the call's first commit."""
+    error_count: int = 0
+    loss_count: int = 0
+    """Attempts that ended with the outcomes `errored` and `lost` under this owner."""
+    avoided_engines: tuple[str, ...] = ()
+    """Names of the engines on which its latest attempts failed. Placement prefers others."""
+    min_context_tokens: int = 0
+    """The call needs an engine whose `context_tokens` exceeds this."""
 
     def record_dequeue(self, now: float) -> None:
         assert self.queued_at is not None

@@ -1,0 +1,119 @@
+"""Admits new calls, and with a first call its program."""
+
+from plas.policy.interface import Policy
+from plas.protocol.calls import Counters, Submit, Wait
+from plas.protocol.routing import hash_program
+from plas.protocol.settings import Limits
+from plas.scheduler import submission
+from plas.scheduler.aliases import Aliases
+from plas.scheduler.commits import CommitQueue
+from plas.scheduler.enrolment import Enrolment
+from plas.scheduler.lifecycle import Lifecycle
+from plas.scheduler.programs import Programs
+from plas.scheduler.state import OpenCall, Program, Waiter
+from plas.scheduler.statistics import Statistics
+from plas.scheduler.submission import RequestError
+from plas.scheduler.waiters import Waiters
+
+NO_ENGINES_RETRY_AFTER_S = 1.0
+"""In wall seconds."""
+
+
+class Admission:
+    def __init__(
+        self,
+        limits: Limits,
+        policy: Policy,
+        commits: CommitQueue,
+        programs: Programs,
+        lifecycle: Lifecycle,
+        waiters: Waiters,
+        counters: Counters,
+        statistics: Statistics,
+        enrolment: Enrolment,
+        aliases: Aliases,
+    ) -> None:
+        self._limits = limits
+        self._policy = policy
+        self._commits = commits
+        self._programs = programs
+        self._lifecycle = lifecycle
+        self._waiters = waiters
+        self._counters = counters
+        self._statistics = statistics
+        self._enrolment = enrolment
+        self._aliases = aliases
+
+    def select_program(self, program: Program, request: Submit) -> Program:
+        """Return the live program that `request` continues by its alias, or else `program`."""
+        if program.call_count or not request.alias:
+            return program
+        target = self._aliases.find(request.tenant, request.alias)
+        if target is None:
+            return program
+        program.last_engine = target.last_engine
+        aliased = self._programs.live.get(target.program_key)
+        if aliased is None or submission.find_program_error(aliased, request, self._limits):
+            return program
+        # A client's call ID needs a stored redirect, which a resize must keep with its target.
+        hashes = {hash_program(request.tenant, item.program_id) for item in (program, aliased)}
+        return aliased if request.retry_key or len(hashes) == 1 else program
+
+    def admit_call(self, program: Program, request: Submit, waiter: Waiter, now: float) -> None:
+        """Open the call of `request`, or raise `RequestError` and change no program."""
+        call = self._build_call(program, request, now)
+        if not program.call_count:
+            self._admit_program(program, call.prompt_tokens, now)
+        elif not program.is_live:
+            submission.reserve_snapshot(self._commits, program)
+        program.is_inferred = request.is_inferred and (
+            program.is_inferred or not program.call_count
+        )
+        program.retains_prompts |= request.retains_prompt
+        program.call_count += 1
+        self._counters.calls_admitted += 1
+        if request.is_session_alias:
+            program.session_alias = request.alias
+            self._aliases.register_session(program)
+        elif request.alias:
+            self._aliases.consume(request.tenant, request.alias)
+        self._programs.mark_active(program, now)
+        self._commits.add_prompt(program, call.record, request.content)
+        self._lifecycle.open_call(call)
+        self._waiters.add_call_waiter(call, waiter, now)
+        if not call.blocker_count:
+            self._lifecycle.start_calls([call], now)
+
+    def _build_call(self, program: Program, request: Submit, now: float) -> OpenCall:
+        record = submission.build_call_record(program, request, self._limits, now)
+        call = OpenCall(
+            program,
+            record,
+            runnable_at=now,
+            wait_started_at=now,
+            is_streaming=request.wait == Wait.STREAM,
+        )
+        if submission.is_parent_completed(program, record):
+            if record.parent is not None and not submission.extends_last_call(program, record):
+                submission.reserve_scan(self._commits, program, len(program.history))
+            self._lifecycle.resolve_prompt(call)
+            if message := submission.find_prompt_overflow(call, self._limits):
+                raise RequestError("context_limit_exceeded", message)
+        return call
+
+    def _admit_program(self, program: Program, prompt_tokens: int, now: float) -> None:
+        if not self._enrolment.expects_service(now):
+            self._counters.programs_rejected += 1
+            self._statistics.record_rejection(program, "no_engines", now)
+            message = f"no engine can serve now, so program {program.program_id!r} was not admitted"
+            retry_after_s = NO_ENGINES_RETRY_AFTER_S * self._statistics.time_scale
+            raise RequestError("program_rejected", message, retry_after_s)
+        if (
+            delay_s := self._policy.check_admission(program.tenant, prompt_tokens, now)
+        ) is not None:
+            self._counters.programs_rejected += 1
+            self._statistics.record_rejection(program, "overload", now)
+            message = f"the fleet is overloaded, so program {program.program_id!r} was not admitted"
+            raise RequestError("program_rejected", message, delay_s)
+        self._counters.programs_admitted += 1
+        self._statistics.record_admission(program, now)

@@ -1,0 +1,70 @@
+"""Shares the reads that fit one commit between tenants, and between each tenant's programs."""
+
+from collections import OrderedDict, deque
+from collections.abc import Callable
+
+import msgspec
+
+from plas.store.interface import MAX_READ_BYTES, Read, ReadResult
+
+MIN_READ_BYTES = 4096
+"""Each read counts as at least this size, which limits the number of reads in a commit."""
+MAX_PENDING_READS = 200_000
+
+
+class PendingRead(msgspec.Struct):
+    tenant: str
+    program_id: str
+    """Both are empty for the shard's own reads."""
+    read: Read
+    on_result: Callable[[ReadResult, float], None]
+    expected_bytes: int = MIN_READ_BYTES
+
+
+class ReadQueue:
+    """A round robin over tenants, then over programs. One program's reads keep their order.
+
+    One read can fill a commit, so in a FIFO queue one program's backlog would delay all others.
+    """
+
+    def __init__(self) -> None:
+        self._by_tenant: OrderedDict[str, OrderedDict[str, deque[PendingRead]]] = OrderedDict()
+        self._count = 0
+
+    def __len__(self) -> int:
+        return self._count
+
+    def is_full(self, tenant: str) -> bool:
+        """Return whether `tenant` must add no read. A tenant without pending reads always can."""
+        return self._count >= MAX_PENDING_READS and tenant in self._by_tenant
+
+    def add(self, pending: PendingRead) -> None:
+        self._get_program_queue(pending).append(pending)
+        self._count += 1
+
+    def requeue(self, reads: list[PendingRead]) -> None:
+        """Put `reads`, which were taken but not performed, before all other reads."""
+        self._count += len(reads)
+        for pending in reversed(reads):
+            self._get_program_queue(pending).appendleft(pending)
+            self._by_tenant.move_to_end(pending.tenant, last=False)
+            self._by_tenant[pending.tenant].move_to_end(pending.program_id, last=False)
+
+    def take(self) -> list[PendingRead]:
+        """Remove and return reads until their expected size reaches `MAX_READ_BYTES`."""
+        reads, total_bytes = [], 0
+        while self._by_tenant and total_bytes < MAX_READ_BYTES:
+            tenant, by_program = self._by_tenant.popitem(last=False)
+            program_id, queue = by_program.popitem(last=False)
+            reads.append(pending := queue.popleft())
+            total_bytes += max(pending.expected_bytes, MIN_READ_BYTES)
+            if queue:
+                by_program[program_id] = queue
+            if by_program:
+                self._by_tenant[tenant] = by_program
+        self._count -= len(reads)
+        return reads
+
+    def _get_program_queue(self, pending: PendingRead) -> deque[PendingRead]:
+        by_program = self._by_tenant.setdefault(pending.tenant, OrderedDict())
+        return by_program.setdefault(pending.program_id, deque())

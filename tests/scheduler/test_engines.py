@@ -1,0 +1,123 @@
+"""Enrolment of engines, and what a shard does with the outcomes and streams of real servers."""
+
+import msgspec
+import pytest
+
+from plas.protocol import calls
+from plas.protocol.calls import Wait
+from plas.protocol.engines import (
+    CONTEXT_OVERFLOW_PREFIX,
+    REASONING_CHANNEL,
+    Dispatch,
+    EngineFailed,
+    OutputDelta,
+    Progress,
+    ReportFrame,
+)
+from tests.scheduler.shard_harness import GATEWAY_PEER
+
+
+def test_engine_of_another_model_gets_no_call(build_harness):
+    harness = build_harness(spec_fields={"model": "a"})
+    other_host = harness.add_host(model="b")
+    for index in range(20):
+        harness.program_id = f"p{index}"
+        if index == 10:  # The other model's host attaches first after a takeover.
+            harness.fail_over()
+            other_host.attach()
+            harness.host.attach()
+        harness.submit("call")
+        harness.advance(1, harness.host, other_host)
+        harness.host.complete_next()
+        assert harness.get_call("call").model == "a"
+    assert (harness.get_stats().model, harness.get_stats().engine_count) == ("a", 1)
+
+
+def test_model_changes_after_its_last_engine_has_left(build_harness):
+    harness = build_harness(spec_fields={"model": "a"})
+    other_host = harness.add_host(model="b")
+    harness.submit("for-a")
+    harness.submit("follow-up", parent="for-a")
+    harness.advance(10, other_host)
+    assert "model has changed" in harness.get_call("for-a").error
+    harness.submit("for-b")
+    assert other_host.complete_next().call_id == "for-b"
+    assert harness.get_call("for-b").model == "b"
+
+
+@pytest.mark.parametrize(
+    "stop_engine",
+    [lambda harness: harness.advance(2), lambda harness: harness.host.report(EngineFailed(0))],
+)
+def test_shard_without_a_serving_engine_admits_no_new_program(harness, stop_engine):
+    harness.submit("c0")
+    harness.host.complete_next()
+    stop_engine(harness)
+    assert harness.submit("c1")[0].call.call_id == "c1"
+    harness.program_id = "new"
+    assert harness.submit("c0")[0].code == "program_rejected"
+    assert harness.get_stats().engine_count == 0
+    assert harness.get_stats().load.rejection_counts == {"no_engines": 1}
+    harness.host.attach()
+    assert harness.submit("c0")[0].call.call_id == "c0"
+
+
+def test_takeover_rejects_no_program_while_the_hosts_attach(harness):
+    harness.fail_over()
+    assert harness.submit("c0")[0].call.status == "waiting"
+
+
+def test_call_that_three_servers_answer_with_an_error_fails_without_a_charge(harness):
+    for _ in range(3):
+        harness.add_host()
+    harness.submit("c0")
+    fields = {"outcome": "errored", "service_us": 0, "reason": "HTTP 500", "error_status": 500}
+    peers = [peer for _ in range(3) for peer in harness.complete_all(**fields)]
+    call = harness.get_call("c0")
+    assert len(peers) == 3
+    assert (call.status, call.error, call.error_status) == ("failed", "HTTP 500", 500)
+    assert harness.get_service_us() == 0
+
+
+def test_call_that_is_aborted_through_no_fault_of_its_own_never_fails(harness):
+    harness.submit("c0")
+    for _ in range(20):
+        harness.host.complete_next(outcome="aborted", service_us=0, unconfirmed_service_us=5)
+    assert harness.get_service_us() == 100 + harness.host.commands[-1].ceiling_us
+    harness.host.complete_next(outcome="lost")
+    harness.host.complete_next()
+    assert harness.get_call("c0").status == "completed"
+
+
+@pytest.mark.parametrize(("other_tokens", "status"), [(32_000, "failed"), (64_000, "completed")])
+def test_context_overflow_is_retried_only_on_a_larger_engine(build_harness, other_tokens, status):
+    harness = build_harness(spec_fields={"context_tokens": 32_000})
+    harness.submit("c0")
+    harness.add_host(context_tokens=other_tokens)
+    harness.host.complete_next(outcome="failed", reason=CONTEXT_OVERFLOW_PREFIX + "40000 tokens")
+    harness.complete_all()
+    assert harness.get_call("c0").status == status
+
+
+def test_dispatch_to_a_server_carries_the_prompt_text(build_harness):
+    harness = build_harness(spec_fields={"is_server": True})
+    harness.submit("c0")
+    harness.host.complete_next(text="zero")
+    harness.submit("c1", parent="c0")
+    [dispatch] = harness.host.take_commands(Dispatch)
+    first, second = msgspec.msgpack.decode(dispatch.prompt_parts, type=list[calls.PromptPart])
+    assert (first.content, first.output.text, second.content) == (b"c0", "zero", b"c1")
+
+
+def test_reasoning_is_streamed_without_a_commit_and_stored_with_the_result(harness):
+    [admitted] = harness.submit("c0", wait=Wait.STREAM)
+    host = harness.host
+    progress = Progress(0, host.commands[-1].attempt_id, 10, 100, 1, 0, "")
+    progress.deltas = [OutputDelta(REASONING_CHANNEL, 0, "hm")]
+    frame = ReportFrame(0, "host", host.generation, host.sent_count, 0.0, [progress])
+    host.sent_count += 1
+    harness.shard.handle_frame(frame, harness.now)
+    delta = calls.TextDelta(admitted.request_id, 0, "hm", REASONING_CHANNEL)
+    assert harness.shard.outbox == [(GATEWAY_PEER, delta)]
+    host.complete_next(reasoning="hmm")
+    assert harness.get_call("c0").reasoning == "hmm"

@@ -1,0 +1,124 @@
+"""Programs of stock clients: their ends, their aliases, their memory and their prompt text."""
+
+import pytest
+
+from plas.protocol import calls
+from plas.protocol.calls import Wait
+from plas.protocol.routing import build_program_key
+from plas.protocol.segments import build_segment, pack_segment
+from plas.protocol.settings import Limits
+from tests.scheduler.test_log import SMALL_LIMITS
+
+REPLY_ALIAS = pack_segment(1, 100) + build_segment("assistant", b"done")
+STOCK_FIELDS = {
+    "is_inferred": True,
+    "retains_prompt": False,
+    "retry_key": b"body",
+    "wait": Wait.ADMISSION_AND_FINAL,
+}
+
+
+def submit(harness, program_id, call_id, **fields):
+    harness.program_id = program_id
+    return harness.submit(call_id, **STOCK_FIELDS | fields)[0]
+
+
+def test_reply_without_tool_calls_ends_the_program(harness):
+    submit(harness, "p", "c0", ends_program=True)
+    harness.host.complete_next(tool_calls=b"[{}]")
+    submit(harness, "p", "c1", ends_program=True)
+    harness.host.complete_next()
+    assert not harness.shard.programs.by_key
+    assert submit(harness, "p", "c2").code == "program_finished"
+    assert submit(harness, "p", "c1").call.status == "completed"
+    assert submit(harness, "p", "c2", is_inferred=False).call_id == "c2"
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_each_reply_is_continued_once_in_its_program(harness, has_takeover):
+    submit(harness, "p", "c0")
+    harness.host.complete_next()
+    if has_takeover:
+        harness.restart()
+    assert submit(harness, "q", "c1", alias=REPLY_ALIAS, base_key=5).code == "base_unknown"
+    assert submit(harness, "q", "c1", alias=REPLY_ALIAS).program_id == "p"
+    assert submit(harness, "r", "c2", alias=REPLY_ALIAS).program_id == "r"
+
+
+def test_session_continues_in_a_successor_that_inherits_the_engine(harness):
+    session = {"alias": b"session", "is_session_alias": True}
+    submit(harness, "p", "c0", **session)
+    harness.host.complete_next()
+    harness.restart()
+    assert submit(harness, "q", "c1", ends_program=True, **session).program_id == "p"
+    harness.host.complete_next()
+    added_programs, add_program = [], harness.shard.policy.add_program
+    harness.shard.policy.add_program = lambda program, now: (
+        added_programs.append((program.program_id, program.last_engine))
+        or add_program(program, now)
+    )
+    submit(harness, "r", "c2", **session)
+    assert submit(harness, "s", "c3", **session).program_id == "r"
+    assert added_programs == [("r", harness.host.spec.name)]
+
+
+def test_redirected_call_id_is_found_after_the_alias_is_gone(harness):
+    submit(harness, "root~plas-1", "c0")
+    harness.host.complete_next()
+    fields = {"alias": REPLY_ALIAS, "retry_key": b"", "ends_program": True}
+    assert submit(harness, "root~plas-2", "key", **fields).program_id == "root~plas-1"
+    harness.host.complete_next(text="the answer")
+    harness.restart()
+    reply = submit(harness, "root~plas-2", "key", **fields)
+    assert (reply.program_id, reply.call.text) == ("root~plas-1", "the answer")
+
+
+@pytest.mark.parametrize("ends_program", [False, True])
+def test_text_that_nothing_can_need_leaves_the_store(build_harness, ends_program):
+    harness = build_harness(log_limits=SMALL_LIMITS)
+    batches = harness.record_batches()
+    submit(harness, "p", "c0", content=b"private", prompt_key=7, ends_program=ends_program)
+    harness.host.complete_next()
+    harness.advance(8, harness.host)
+    assert not harness.is_stored(b"private")
+    assert not any(batch.archived_prompts for batch in batches)
+    for _ in range(2):
+        assert harness.submit("c1", base_key=7)[0].code == "base_unknown"
+        assert harness.submit("c1", parent="c0")[0].code == "unknown_dependency"
+        assert harness.get_call("c0").text == "done"
+        harness.restart()
+
+
+def test_open_call_keeps_the_text_of_its_base_until_the_program_ends(build_harness):
+    harness = build_harness(log_limits=SMALL_LIMITS)
+    submit(harness, "p", "c0", content=b"private", prompt_key=7)
+    harness.host.complete_next()
+    submit(harness, "p", "c1", base_key=7, ends_program=True)
+    harness.advance(8, harness.host)
+    assert harness.is_stored(b"private")
+    [prompt] = harness.send(calls.GetPrompt, "c1")
+    assert [part.content for part in prompt.parts] == [b"private", b"c1"]
+    harness.host.complete_next()
+    assert not harness.is_stored(b"private")
+
+
+def test_retained_prompt_of_an_ended_program_stays_readable(build_harness):
+    harness = build_harness(log_limits=SMALL_LIMITS)
+    submit(harness, "p", "c0", retains_prompt=True, ends_program=True)
+    harness.host.complete_next()
+    harness.advance(8, harness.host)
+    assert harness.is_stored(b"c0")
+    [prompt] = harness.send(calls.GetPrompt, "c0")
+    assert [(part.content, part.output.text) for part in prompt.parts] == [(b"c0", "done")]
+
+
+def test_idle_programs_leave_memory_least_recently_used_first(build_harness):
+    harness = build_harness(Limits(live_programs_per_engine=3))
+    harness.add_host()
+    for index, harness.program_id in enumerate("abcda"):
+        harness.submit(f"c{index}")
+        harness.complete_all()
+    harness.advance(5, harness.host)  # The loss of the second host halves the capacity.
+    assert list(harness.shard.programs.live) == [build_program_key("t", name) for name in "cda"]
+    harness.program_id = "b"
+    assert harness.get_service_us() == 1000

@@ -1,0 +1,59 @@
+"""Usage totals are exact across takeovers, compactions, deletions and merges."""
+
+import random
+
+import pytest
+
+from plas.protocol import calls
+from plas.protocol.engines import Dispatch, Progress, ReportFrame
+from plas.protocol.usage import TenantUsage, UsageRecord, sum_usage
+from tests.scheduler.shard_harness import build_finished
+from tests.scheduler.test_log import SMALL_LIMITS
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_totals_equal_the_sum_of_the_results(build_harness, seed):
+    rng, harness, expected = random.Random(seed), build_harness(None, SMALL_LIMITS), TenantUsage()
+    for index in range(60):
+        harness.program_id = f"p{index}"
+        harness.submit("call", token_count=rng.randint(1, 500))
+        [dispatch] = harness.host.take_commands(Dispatch)
+        report = build_finished(dispatch, service_us=rng.randint(1, 9000), text="word" * index)
+        if rng.random() < 0.3:  # The owner receives the report and stops before its commit.
+            frame = ReportFrame(0, "host", harness.host.generation, harness.host.sent_count, 0, [])
+            frame.reports.append(report)
+            harness.shard.handle_frame(frame, harness.now)
+        else:
+            harness.host.report(report)
+        harness.fail_over()
+        harness.host.attach(report)
+        expected.call_count += 1
+        expected.prompt_tokens += dispatch.prompt_tokens
+        expected.output_tokens += index
+        expected.service_us += report.service_us
+        harness.send(rng.choice([calls.FinishProgram, calls.DeleteProgram]))
+        harness.advance(rng.choice([0, 0, 3]), harness.host)
+        assert sum_usage(harness.get_usage_records()) == {"t": expected}
+
+
+def test_cancelled_call_counts_only_if_it_has_output(harness):
+    for call_id, text in (("silent", ""), ("started", "abcdefgh")):
+        harness.submit(call_id)
+        [dispatch] = harness.host.take_commands(Dispatch)
+        harness.host.report(Progress(0, dispatch.attempt_id, 0, 0, len(text) // 4, 0, text))
+        harness.send(calls.CancelCall, call_id)
+        harness.host.report(build_finished(dispatch, "aborted", service_us=len(text), text=text))
+    assert sum_usage(harness.get_usage_records()) == {"t": TenantUsage(1, 100, 0, 2, 8)}
+
+
+def test_merged_totals_count_once_and_are_durable(build_harness):
+    harness = build_harness(log_limits=SMALL_LIMITS)
+    harness.submit("call")
+    harness.host.complete_next()
+    latest = [UsageRecord(7, "t", TenantUsage(5, 50, 5, 5, 500))]
+    for records in (latest, [UsageRecord(7, "t", TenantUsage(4, 40, 4, 4, 400))], latest):
+        harness.get_usage_records(calls.MergeUsage, records)
+    harness.advance(8, harness.host)
+    harness.restart()
+    assert sum_usage(harness.get_usage_records() + latest) == {"t": TenantUsage(6, 150, 5, 6, 1500)}
+    assert latest[0] in harness.get_usage_records()
