@@ -39,6 +39,7 @@ ErrorCode = Literal[
     "context_limit_exceeded",
     "too_many_pending_calls",
     "scheduler_overloaded",
+    "shard_at_capacity",  # Too many programs have an open call. The client retries.
 ]
 
 

@@ -17,6 +17,12 @@ from plas.scheduler.waiters import Waiters
 
 NO_ENGINES_RETRY_AFTER_S = 1.0
 """In wall seconds."""
+REJECTION_CAUSES = {
+    "no_engines": "no engine can serve now",
+    "tenant_share": "the fleet is overloaded and the tenant is above its share",
+    "tenant_program_limit": "the tenant is at its limit on concurrent programs",
+    "tenant_token_limit": "the tenant is at its limit on tokens per minute",
+}
 
 
 class Admission:
@@ -64,8 +70,8 @@ class Admission:
         call = self._build_call(program, request, now)
         if not program.call_count:
             self._admit_program(program, call.prompt_tokens, now)
-        elif not program.is_live:
-            submission.reserve_snapshot(self._commits, program)
+        elif not program.open_calls:
+            self._admit_returning_program(program, now)
         program.is_inferred = request.is_inferred and (
             program.is_inferred or not program.call_count
         )
@@ -102,18 +108,27 @@ class Admission:
         return call
 
     def _admit_program(self, program: Program, prompt_tokens: int, now: float) -> None:
-        if not self._enrolment.expects_service(now):
+        rejection: tuple[str, float] | None
+        if self._enrolment.expects_service(now):
+            rejection = self._policy.check_admission(program.tenant, prompt_tokens, now)
+        else:
+            rejection = ("no_engines", NO_ENGINES_RETRY_AFTER_S * self._statistics.time_scale)
+        if rejection is not None:
+            reason, retry_after_s = rejection
             self._counters.programs_rejected += 1
-            self._statistics.record_rejection(program, "no_engines", now)
-            message = f"no engine can serve now, so program {program.program_id!r} was not admitted"
-            retry_after_s = NO_ENGINES_RETRY_AFTER_S * self._statistics.time_scale
+            self._statistics.record_rejection(program, reason, now)
+            cause = REJECTION_CAUSES.get(reason, "the fleet is overloaded")
+            message = f"{cause}, so program {program.program_id!r} was not admitted"
             raise RequestError("program_rejected", message, retry_after_s)
-        if (
-            delay_s := self._policy.check_admission(program.tenant, prompt_tokens, now)
-        ) is not None:
-            self._counters.programs_rejected += 1
-            self._statistics.record_rejection(program, "overload", now)
-            message = f"the fleet is overloaded, so program {program.program_id!r} was not admitted"
-            raise RequestError("program_rejected", message, delay_s)
         self._counters.programs_admitted += 1
         self._statistics.record_admission(program, now)
+
+    def _admit_returning_program(self, program: Program, now: float) -> None:
+        if (retry_after_s := self._policy.check_return(program, now)) is not None:
+            message = (
+                "the shard is at its limit on programs with an open call, so this call of program "
+                f"{program.program_id!r} was not admitted; submit it again"
+            )
+            raise RequestError("shard_at_capacity", message, retry_after_s)
+        if not program.is_live:
+            submission.reserve_snapshot(self._commits, program)

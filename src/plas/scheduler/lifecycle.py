@@ -8,11 +8,13 @@ from plas.policy.interface import Policy
 from plas.protocol.calls import Call, CallStatus, Counters
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, Abort, Finished
+from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
 from plas.protocol.segments import count_tokens
 from plas.protocol.settings import Limits
 from plas.scheduler.abandoned import AbandonedCalls
 from plas.scheduler.aliases import Aliases
 from plas.scheduler.attempts import Attempts
+from plas.scheduler.call_views import describe_completed_call, describe_open_call
 from plas.scheduler.commits import CommitQueue
 from plas.scheduler.history import build_parent_context, decode_summary, measure_result
 from plas.scheduler.hosts import HostLinks
@@ -21,7 +23,6 @@ from plas.scheduler.records import CallSummary
 from plas.scheduler.state import Attempt, CallPhase, CompletedCall, EngineHandle, OpenCall, Program
 from plas.scheduler.statistics import Statistics
 from plas.scheduler.submission import find_prompt_overflow
-from plas.scheduler.timing import describe_completed_call, describe_open_call
 from plas.scheduler.usage import UsageTotals
 from plas.scheduler.waiters import Waiters
 
@@ -160,7 +161,7 @@ class Lifecycle:
             error, error_status = report.finish_reason, report.error_status
             self.start_calls(self._terminate_call(call, "failed", error, now, error_status), now)
             return
-        if engine is not None:
+        if engine is not None and report.finish_reason != WAIT_TIMEOUT_CAUSE:
             call.avoided_engines = (*call.avoided_engines, engine.spec.name)[-MAX_AVOIDED_ENGINES:]
         self._enqueue(call, now)
 

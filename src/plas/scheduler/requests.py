@@ -14,6 +14,7 @@ from plas.scheduler import submission
 from plas.scheduler.abandoned import AbandonedCalls
 from plas.scheduler.admission import Admission
 from plas.scheduler.attempts import Attempts, get_recorded_service_us
+from plas.scheduler.call_views import describe_open_call
 from plas.scheduler.commits import CommitQueue
 from plas.scheduler.history import decode_call, select_page
 from plas.scheduler.hosts import Outbox
@@ -25,7 +26,6 @@ from plas.scheduler.records import CallSummary
 from plas.scheduler.state import OpenCall, Program, Waiter
 from plas.scheduler.statistics import Statistics
 from plas.scheduler.submission import RequestError
-from plas.scheduler.timing import describe_open_call
 from plas.scheduler.waiters import Waiters, build_deleted_error
 from plas.store.interface import ReadProgram, ReadResult, ReadResults
 

@@ -8,11 +8,11 @@ from collections.abc import Iterable
 from plas.protocol.calls import Admitted, Call, CallState, Error, Results, TextDelta, Wait
 from plas.protocol.engines import TEXT_CHANNEL, OutputDelta
 from plas.scheduler.abandoned import AbandonedCalls, Abandonment
+from plas.scheduler.call_views import describe_open_call
 from plas.scheduler.commits import CommitQueue
 from plas.scheduler.history import measure_result
 from plas.scheduler.hosts import HostLinks, Outbox
 from plas.scheduler.state import OpenCall, Program, Waiter
-from plas.scheduler.timing import describe_open_call
 
 MAX_STREAMS_PER_CALL = 16
 """Further streaming requests for one call get no previews, only the result."""
