@@ -1,12 +1,16 @@
+import gzip
 import json
+import lzma
 import tarfile
+import zipfile
 
+import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from plas.bench.outcomes import compute_program_cost
-from plas.bench.workload import read_workload
+from plas.bench.workload import ScoringWindow, read_workload, scan_workload
 from plas.cli.main import main
 
 
@@ -25,7 +29,8 @@ def import_traces(path, *arguments):
     output_path = path.parent / "workload.jsonl"
     command = ["workload", "import", path, "-o", output_path, *arguments]
     assert main(list(map(str, command))) == 0
-    return sorted(read_workload(output_path), key=lambda program: program.program_id)
+    programs = [msgspec.structs.replace(item, metadata=None) for item in read_workload(output_path)]
+    return sorted(programs, key=lambda program: program.program_id)
 
 
 def describe_calls(program):
@@ -47,8 +52,8 @@ def test_each_user_request_becomes_a_program_on_the_earlier_history(tmp_path, ca
     assert "1 pauses clipped to --max-delay-s" in capsys.readouterr().err
 
     _, rewritten = import_traces(write_trace(tmp_path / "a.json", requests))
-    assert rewritten.prefix == first.prefix
-    assert describe_calls(rewritten) == [((), None, 0, 1088), (("c0",), None, 2, 320)]
+    assert (rewritten.prefix, rewritten.calls[1].prefix) == (second.prefix, first.prefix)
+    assert describe_calls(rewritten) == [((), None, 0, 320), (("c0",), None, 2, 320)]
 
 
 def test_subagent_is_a_branch_that_the_next_call_waits_for(tmp_path):
@@ -73,6 +78,62 @@ def test_archive_directory_and_file_with_a_bom_give_the_same_workload(tmp_path):
     assert import_traces(tmp_path / "traces.tar.xz") == import_traces(path.parent) == expected
 
 
+def test_subagent_that_shares_nothing_does_not_discard_the_history(tmp_path):
+    subagents = [
+        {"t": 22 + index, "type": "subagent", "requests": [build_request(0, [500, 501, index])]}
+        for index in range(2)
+    ]
+    requests = [build_request(0, range(100), stop="end_turn"), build_request(20, range(101))]
+    _, program = import_traces(write_trace(tmp_path / "a.json", requests + subagents))
+    assert [call.new_tokens for call in program.calls] == [64, 64, 64]
+    assert program.calls[1].prefix == program.calls[2].prefix
+    assert [call.cold_prefix_tokens for call in program.calls] == [0, 128, 0]
+
+
+def test_compressed_files_are_read_and_other_files_are_counted(tmp_path, capsys):
+    (directory := tmp_path / "traces").mkdir()
+    first, second = (
+        write_trace(tmp_path / name, [build_request(0, range(10))]) for name in ("a.json", "b.json")
+    )
+    (directory / "a.json.gz").write_bytes(gzip.compress(first.read_bytes()))
+    with zipfile.ZipFile(directory / "more.zip", "w") as archive:
+        archive.writestr("b.json.xz", lzma.compress(second.read_bytes()))
+    (directory / "README.md").write_text("text")
+    assert [program.tenant for program in import_traces(directory)] == ["a", "b"]
+    assert "1 files skipped" in capsys.readouterr().err
+
+
+def test_mooncake_requests_form_programs_by_their_block_hashes(tmp_path):
+    rows = [
+        (1000, 1600, [0, 1, 2, 3]),
+        (2000, 1100, [0, 4, 5]),
+        (31_000, 2100, [0, 1, 2, 6, 7]),
+    ]
+    fields = ("timestamp", "input_length", "hash_ids")
+    lines = [json.dumps(dict(zip(fields, row, strict=True), output_length=100)) for row in rows]
+    (path := tmp_path / "trace.jsonl").write_text("\r\n".join(lines))
+    first, second = import_traces(path)
+    assert (first.arrival_s, second.arrival_s) == (1, 2)
+    assert first.prefix == second.prefix and first.prefix[0].tokens == 512
+    delay_s = pytest.approx(29.2, abs=0.1)
+    assert describe_calls(first) == [((), None, 0, 1088), (("c0",), "c0", delay_s, 400)]
+
+
+def test_swing_of_converted_conversations_triples_the_arrival_rate(tmp_path):
+    programs = import_traces(write_trace(tmp_path / "a.json", [build_request(0, range(10), 1000)]))
+    (path := tmp_path / "programs.jsonl.xz").write_bytes(
+        lzma.compress(msgspec.json.encode(programs))
+    )
+    programs = import_traces(path, "--swing", "--load", 0.1, "--engines", 1)
+    phases_s = [program.arrival_s % 2400 for program in programs]
+    base_rate = sum(phase_s < 1440 for phase_s in phases_s) / 1440
+    peak_rate = sum(1680 <= phase_s < 2160 for phase_s in phases_s) / 480
+    assert peak_rate / base_rate == pytest.approx(3, rel=0.1)
+    assert scan_workload(tmp_path / "workload.jsonl").metadata.scoring == ScoringWindow(
+        2400, 7200, 30_000
+    )
+
+
 def test_load_repeats_conversations_that_share_only_their_tools(tmp_path):
     path = write_trace(tmp_path / "a.json", [build_request(0, range(10), 1000)])
     programs = import_traces(path, "--load", 0.5, "--engines", 2, "--duration-s", 10)
@@ -85,7 +146,7 @@ def test_load_repeats_conversations_that_share_only_their_tools(tmp_path):
 @pytest.mark.parametrize(
     ("name", "content", "cause"),
     [
-        ("a.json", "{", "not a Claude Code trace"),
+        ("a.json", "{", "not a valid trace"),
         ("a.json", '{"id": "a", "block_size": 64, "requests": [{"t": 0}]}', "requests[0]"),
         ("a.json", '{"id": "a", "block_size": 64, "requests": []}', "no request"),
         ("a.tar.xz", "text", "cannot read"),
@@ -122,8 +183,9 @@ def test_any_trace_keeps_its_calls_and_fits_the_context_limit(tmp_path_factory, 
     request_count = 1 + sum(len(entry.get("requests", [entry])) for entry in entries)
     assert sum(len(program.calls) for program in programs) == request_count
     for program in programs:
-        context_tokens = {None: sum(part.tokens for part in program.prefix)}
+        context_tokens = {}
         for call in program.calls:
+            context_tokens[None] = sum(part.tokens for part in program.get_call_prefix(call))
             added_tokens = call.new_tokens + call.output_tokens
             context_tokens[call.call_id] = context_tokens[call.parent] + added_tokens
         assert max(context_tokens.values()) <= 1500

@@ -154,3 +154,15 @@ def test_alone_time_is_the_critical_path_and_service_is_the_sum(tmp_path):
     cost = compute_program_cost(msgspec.structs.replace(program, cold_prefix_tokens=0))
     assert cost.alone_s == pytest.approx(1 + root_s + 7 + 2 * child_s)
     assert cost.service_s == pytest.approx(root_service_s + 3 * child_service_s)
+    cold_cost = compute_program_cost(program)
+    cold_root_s = compute_step_by_step(0, 10_500, 120)[1]
+    assert cold_cost.alone_s == pytest.approx(cost.alone_s - root_s + cold_root_s)
+    assert cold_cost.service_s == cost.service_s
+
+
+def test_prefix_part_is_cold_only_in_the_first_program_of_the_file_that_uses_it(tmp_path):
+    prefix = [{"id": "system", "tokens": 1500}, {"id": "repository", "tokens": 500}]
+    programs = read_text(tmp_path, f"{build_line('p1')}\n{build_line('p2', prefix=prefix)}")
+    assert [program.cold_prefix_tokens for program in programs] == [1500, 500]
+    selected = read_workload(tmp_path / "workload.jsonl", lambda _, program_id: program_id == "p2")
+    assert list(selected) == programs[1:]

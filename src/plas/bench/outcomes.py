@@ -25,17 +25,21 @@ class ProgramCost(msgspec.Struct, gc=False):
 def compute_program_cost(
     program: WorkloadProgram, cost_model: CostModel = DEFAULT_COST_MODEL
 ) -> ProgramCost:
-    context_tokens: dict[str | None, int] = {None: sum(part.tokens for part in program.prefix)}
+    context_tokens: dict[str, int] = {}
     finish_s: dict[str, float] = {}
     total_service_s = 0.0
     for call in program.calls:
-        cached_tokens = context_tokens[call.parent]
+        if call.parent is None:
+            cached_tokens = sum(part.tokens for part in program.get_call_prefix(call))
+        else:
+            cached_tokens = context_tokens[call.parent]
         prompt_tokens = cached_tokens + call.new_tokens
         context_tokens[call.call_id] = prompt_tokens + call.output_tokens
         service_s = cost_model.compute_service_s(prompt_tokens, cached_tokens, call.output_tokens)
         total_service_s += service_s
-        if program.cold_prefix_tokens and not call.depends_on:
-            cached_tokens -= program.cold_prefix_tokens
+        is_first = not call.depends_on and call.prefix is None
+        if cold_tokens := (program if is_first else call).cold_prefix_tokens:
+            cached_tokens -= cold_tokens
             service_s = cost_model.compute_service_s(
                 prompt_tokens, cached_tokens, call.output_tokens
             )
@@ -97,7 +101,8 @@ def create_outcome(
         cost.alone_s,
         cost.service_s,
         len(program.calls),
-        cold_prefix_tokens=program.cold_prefix_tokens,
+        cold_prefix_tokens=program.cold_prefix_tokens
+        + sum(call.cold_prefix_tokens for call in program.calls),
     )
 
 

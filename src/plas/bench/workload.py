@@ -55,15 +55,19 @@ class PrefixPart(msgspec.Struct, frozen=True, gc=False):
     tokens: TokenCount
 
 
-class WorkloadCall(msgspec.Struct, gc=False):
+class WorkloadCall(msgspec.Struct, gc=False, omit_defaults=True):
     call_id: str
     depends_on: tuple[str, ...]
     parent: str | None
-    """The prompt extends this call's prompt and output, or the program's prefix if None."""
+    """The prompt extends this call's prompt and output, or its prefix if None."""
     delay_s: Seconds
     """Counted from the last result in `depends_on`, or from the arrival if there is none."""
     new_tokens: TokenCount
     output_tokens: Annotated[int, msgspec.Meta(ge=1, le=100_000_000)]
+    prefix: tuple[PrefixPart, ...] | None = None
+    """Replaces the program's prefix for this call, which must have no `parent`."""
+    cold_prefix_tokens: int = 0
+    """The tokens of the parts of `prefix` that no earlier call has used. Files do not store it."""
 
 
 class WorkloadProgram(msgspec.Struct, gc=False, omit_defaults=True):
@@ -78,6 +82,25 @@ class WorkloadProgram(msgspec.Struct, gc=False, omit_defaults=True):
     cold_prefix_tokens: int = 0
     """The tokens of the prefix parts that no earlier program has used. Files do not store it."""
 
+    def get_call_prefix(self, call: WorkloadCall) -> tuple[PrefixPart, ...]:
+        """Return the text with which the prompt of a `call` without a parent starts."""
+        return self.prefix if call.prefix is None else call.prefix
+
+
+class _CallHeader(msgspec.Struct, gc=False):
+    prefix: tuple[PrefixPart, ...] | None = None
+    cold_prefix_tokens: int = 0
+
+
+class _ProgramHeader(msgspec.Struct, gc=False):
+    """The fields of a skipped program that affect later programs."""
+
+    program_id: str
+    tenant: str
+    prefix: tuple[PrefixPart, ...]
+    calls: list[_CallHeader]
+    cold_prefix_tokens: int = 0
+
 
 class PrefixHistory:
     """The prefix parts that the programs of a workload have used so far."""
@@ -85,8 +108,13 @@ class PrefixHistory:
     def __init__(self) -> None:
         self._tokens_by_id: dict[str, int] = {}
 
-    def add_prefix(self, prefix: tuple[PrefixPart, ...]) -> int:
-        """Record the next program's `prefix`, and return the tokens of its new parts."""
+    def add_program(self, program: WorkloadProgram | _ProgramHeader) -> None:
+        """Record the next `program` of the workload, and set its and its calls' cold tokens."""
+        program.cold_prefix_tokens = self._add_prefix(program.prefix)
+        for call in program.calls:
+            call.cold_prefix_tokens = self._add_prefix(call.prefix) if call.prefix else 0
+
+    def _add_prefix(self, prefix: tuple[PrefixPart, ...]) -> int:
         cold_tokens = 0
         for part in prefix:
             earlier_tokens = self._tokens_by_id.get(part.id)
@@ -98,12 +126,6 @@ class PrefixHistory:
                     f"prefix {part.id!r} has {part.tokens} tokens here and {earlier_tokens} earlier"
                 )
         return cold_tokens
-
-
-class _ProgramHeader(msgspec.Struct, gc=False):
-    program_id: str
-    tenant: str
-    prefix: tuple[PrefixPart, ...]
 
 
 # Not strict, because other tools write a token count as 400.0 or "400".
@@ -135,6 +157,8 @@ def validate_calls(program: WorkloadProgram) -> None:
                     f"call {call.call_id!r} depends on {dependency!r}, which is not an earlier call"
                 )
         parent = call.parent
+        if parent is not None and call.prefix is not None:
+            raise ConfigError(f"call {call.call_id!r} has both a parent and a prefix")
         if not (
             parent is None or parent in call.depends_on or _is_ancestor(parent, call, earlier_calls)
         ):
@@ -183,11 +207,11 @@ def read_workload(
         if is_selected is not None:
             header = _header_decoder.decode(line)
             if not is_selected(header.tenant, header.program_id):
-                prefix_history.add_prefix(header.prefix)
+                prefix_history.add_program(header)
                 return None
         program = _decoder.decode(line)
         validator.validate_program(program)
-        program.cold_prefix_tokens = prefix_history.add_prefix(program.prefix)
+        prefix_history.add_program(program)
         return program
 
     is_empty = True
@@ -231,7 +255,11 @@ def write_workload(
     encoder = msgspec.json.Encoder()
     with open_output_file(path) as file:
         for program in programs:
-            program = msgspec.structs.replace(program, cold_prefix_tokens=0)
+            calls = [
+                msgspec.structs.replace(call, cold_prefix_tokens=0) if call.prefix else call
+                for call in program.calls
+            ]
+            program = msgspec.structs.replace(program, calls=calls, cold_prefix_tokens=0)
             if summary.program_count == 0 and metadata is not None:
                 program.metadata = metadata
             file.write(encoder.encode(program) + b"\n")

@@ -11,11 +11,11 @@ from tqdm import tqdm
 
 from plas.bench.files import STANDARD_OUTPUT
 from plas.bench.report_text import format_table
-from plas.bench.scenarios.catalog import SCENARIOS
+from plas.bench.scenarios.catalog import SCENARIOS, STEADY_RATE, SWING_RATE
 from plas.bench.scenarios.generator import REFERENCE_LOAD, GeneratedWorkload
-from plas.bench.traces.arrivals import assign_arrivals, convert_traces, repeat_conversations
-from plas.bench.traces.conversion import Adjustment, ImportLimits
-from plas.bench.traces.reader import read_traces
+from plas.bench.traces.arrivals import assign_arrivals, repeat_conversations
+from plas.bench.traces.limits import Adjustment, ImportLimits
+from plas.bench.traces.reader import read_conversations
 from plas.bench.workload import ScoringWindow, WorkloadMetadata, WorkloadProgram, write_workload
 from plas.cli.options import (
     DEFAULT_ENGINE_COUNT,
@@ -28,6 +28,9 @@ from plas.cli.options import (
 from plas.runtime.config import ConfigError
 
 MIN_CONTEXT_TOKENS = 1000
+SWING = SCENARIOS["swing"]
+SWING_DRAIN_S = 20_400.0
+"""How long a swing of recorded conversations continues after its last arrival."""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -40,7 +43,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     _add_generate_arguments(generate)
-    _add_import_arguments(actions.add_parser("import", help="import Claude Code traces"))
+    _add_import_arguments(actions.add_parser("import", help="import recorded conversations"))
 
 
 def _add_generate_arguments(generate: argparse.ArgumentParser) -> None:
@@ -71,7 +74,7 @@ def _add_generate_arguments(generate: argparse.ArgumentParser) -> None:
 def _add_import_arguments(parser: argparse.ArgumentParser) -> None:
     limits = ImportLimits()
     parser.add_argument(
-        "traces", type=Path, nargs="+", metavar="PATH", help="a trace, a tar archive or a directory"
+        "traces", type=Path, nargs="+", metavar="PATH", help="a trace, an archive or a directory"
     )
     _add_common_arguments(parser)
     parser.add_argument(
@@ -82,9 +85,11 @@ def _add_import_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--duration-s",
         type=parse_positive_float,
-        default=2400.0,
         metavar="S",
-        help="spread the arrivals over this time (default: %(default)s)",
+        help="spread the arrivals over this time (default: 2400, or 9600 with --swing)",
+    )
+    parser.add_argument(
+        "--swing", action="store_true", help="vary the arrival rate like the scenario swing"
     )
     parser.add_argument(
         "--max-delay-s",
@@ -155,16 +160,22 @@ def _generate_workload(arguments: argparse.Namespace) -> None:
 def _import_traces(arguments: argparse.Namespace) -> None:
     if arguments.max_context_tokens < MIN_CONTEXT_TOKENS:
         raise ConfigError(f"--max-context-tokens must be at least {MIN_CONTEXT_TOKENS}")
+    if arguments.swing and not arguments.load:
+        raise ConfigError("--swing requires --load")
     limits = ImportLimits(arguments.max_context_tokens, arguments.max_delay_s)
     counts: Counter[Adjustment] = Counter()
-    with tqdm(read_traces(arguments.traces), unit=" traces", disable=None, leave=False) as traces:
-        originals = convert_traces(traces, limits, counts)
+    recordings = read_conversations(arguments.traces, limits, counts)
+    with tqdm(recordings, unit=" conversations", disable=None, leave=False) as progress:
+        originals = sorted(progress, key=lambda item: item.programs[0].program_id)
     print(f"read {len(originals):,} conversations", file=sys.stderr)
     for adjustment in Adjustment:
         if counts[adjustment]:
             print(f"{counts[adjustment]:>8,} {adjustment.value}", file=sys.stderr)
     rng = np.random.default_rng(arguments.seed)
-    load, duration_s = arguments.load, arguments.duration_s
+    load = arguments.load
+    duration_s = arguments.duration_s or SWING.period_s * (
+        SWING.period_count if arguments.swing else 1
+    )
     conversations = (
         repeat_conversations(originals, load * arguments.engines * duration_s, rng)
         if load
@@ -172,8 +183,13 @@ def _import_traces(arguments: argparse.Namespace) -> None:
     )
     # Under a chosen load, the first quarter fills the caches.
     scoring = ScoringWindow(duration_s / 4, duration_s) if load else ScoringWindow()
-    metadata = WorkloadMetadata("claude-code", arguments.seed, load, arguments.engines, (), scoring)
-    _write_programs(arguments, assign_arrivals(conversations, duration_s, rng), metadata)
+    if arguments.swing:
+        scoring = ScoringWindow(duration_s / 4, duration_s * 3 / 4, duration_s + SWING_DRAIN_S)
+    name = arguments.traces[0].resolve().name.partition(".")[0]
+    metadata = WorkloadMetadata(name, arguments.seed, load, arguments.engines, (), scoring)
+    rate = SWING_RATE if arguments.swing else STEADY_RATE
+    programs = assign_arrivals(conversations, duration_s, rate, SWING.period_s, rng)
+    _write_programs(arguments, programs, metadata)
 
 
 def run(arguments: argparse.Namespace) -> int:

@@ -78,7 +78,7 @@ class GeneratedWorkload:
         merged = heapq.merge(*streams, key=lambda program: program.arrival_s)
         for index, program in enumerate(merged):
             program.program_id = f"p{index}"
-            program.cold_prefix_tokens = prefix_history.add_prefix(program.prefix)
+            prefix_history.add_program(program)
             yield program
 
     def _generate_stream(self, index: int) -> Iterator[WorkloadProgram]:

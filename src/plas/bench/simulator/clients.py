@@ -12,7 +12,7 @@ from plas.bench.simulator.program_waits import ProgramWaits
 from plas.bench.simulator.renaming import ProgramRenamer
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.timeline import Sample
-from plas.bench.workload import WorkloadCall, WorkloadProgram
+from plas.bench.workload import PrefixPart, WorkloadCall, WorkloadProgram
 from plas.protocol.calls import CallState, Error, FinishProgram, ProgramRequest, Submit, Wait
 from plas.protocol.engines import Sampling
 from plas.protocol.segments import pack_segment
@@ -28,7 +28,6 @@ MIN_OUTPUT_LIMIT_TOKENS = 4096
 class _ProgramRun(msgspec.Struct, gc=False):
     program: WorkloadProgram
     outcome: ProgramOutcome
-    prefix_segments: bytes
     dependents: dict[str, list[WorkloadCall]]
     blocker_counts: dict[str, int]
     """Missing results of each call that has several dependencies."""
@@ -152,11 +151,7 @@ class SimulatedClients:
         self.sample.arrival_count += 1
         self.sample.offered_service_s += outcome.service_s
         self._awaited_count += self._is_awaited(program.arrival_s)
-        prefix_segments = b"".join(
-            pack_segment(xxh3_64_intdigest(part.id.encode()), part.tokens)
-            for part in program.prefix
-        )
-        run = _ProgramRun(program, outcome, prefix_segments, {}, {})
+        run = _ProgramRun(program, outcome, {}, {})
         if program.tenant == self._settings.probe_tenant:
             outcome.call_latencies_s = []
             if calls_per_program_id := self._settings.calls_per_program_id:
@@ -181,7 +176,7 @@ class SimulatedClients:
         # Fresh text needs only a unique hash.
         segments = pack_segment(request_id, call.new_tokens)
         if call.parent is None:
-            segments = run.prefix_segments + segments
+            segments = b"".join(map(_pack_part, run.program.get_call_prefix(call))) + segments
         max_tokens = max(call.output_tokens, MIN_OUTPUT_LIMIT_TOKENS)
         program = run.program
         request = Submit(
@@ -203,6 +198,10 @@ class SimulatedClients:
         self._submitted[request_id] = (run, call, request.program_id, now)
         self.program_waits.add_call((program.tenant, request.program_id), run.outcome, now)
         self._send_request(CLIENT_PEER, request, now)
+
+
+def _pack_part(part: PrefixPart) -> bytes:
+    return pack_segment(xxh3_64_intdigest(part.id.encode()), part.tokens)
 
 
 def _build_call_error(run: _ProgramRun, call: WorkloadCall, cause: str | None) -> ConfigError:

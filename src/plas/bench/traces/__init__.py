@@ -1,1 +1,1 @@
-"""Imports recorded Claude Code conversations as a workload."""
+"""Imports recorded conversations as a workload."""

@@ -1,6 +1,5 @@
-"""Places conversations on one time axis. The traces record no absolute times."""
+"""Repeats conversations up to a load, and places them on one time axis."""
 
-from collections import Counter
 from collections.abc import Iterable, Iterator
 from itertools import count
 
@@ -8,69 +7,79 @@ import msgspec
 import numpy as np
 
 from plas.bench.outcomes import compute_program_cost
+from plas.bench.scenarios.catalog import RateProfile
 from plas.bench.scenarios.generator import MAX_PROGRAM_COUNT
-from plas.bench.traces.conversion import Adjustment, ImportLimits, TraceConverter
-from plas.bench.traces.reader import Trace
 from plas.bench.workload import PrefixPart, WorkloadProgram
 from plas.runtime.config import ConfigError
 
-Conversation = list[WorkloadProgram]
+_RATE_SAMPLE_COUNT = 100_000
 
 
-def convert_traces(
-    traces: Iterable[Trace], limits: ImportLimits, counts: Counter[Adjustment]
-) -> list[Conversation]:
-    """Return the conversations in the order of their IDs, whatever the order of the files."""
-    conversations: dict[str, Conversation] = {}
-    for trace in traces:
-        if trace.id in conversations:
-            counts[Adjustment.REPEATED_TRACE] += 1
-        elif programs := list(TraceConverter(trace, limits, counts).convert_turns()):
-            conversations[trace.id] = programs
-        else:
-            counts[Adjustment.EMPTY_TRACE] += 1
-    if not conversations:
-        raise ConfigError("the traces contain no request")
-    return [conversations[trace_id] for trace_id in sorted(conversations)]
+class Conversation(msgspec.Struct):
+    programs: list[WorkloadProgram]
+    has_absolute_times: bool = False
+    """Whether `arrival_s` counts from the start of the recording instead of the conversation."""
 
 
 def _copy_program(program: WorkloadProgram, copy_index: int) -> WorkloadProgram:
-    """Copies share their tool definitions, and no other text."""
-    own_id = f"{program.tenant}/"
-    prefix = tuple(
-        PrefixPart(f"{part.id}.{copy_index}", part.tokens) if part.id.startswith(own_id) else part
-        for part in program.prefix
+    """A part with a slash in its ID is one conversation's own text, which copies do not share."""
+
+    def copy_prefix(prefix: tuple[PrefixPart, ...]) -> tuple[PrefixPart, ...]:
+        return tuple(
+            PrefixPart(f"{part.id}.{copy_index}", part.tokens) if "/" in part.id else part
+            for part in prefix
+        )
+
+    return msgspec.structs.replace(
+        program,
+        program_id=f"{program.program_id}.{copy_index}",
+        prefix=copy_prefix(program.prefix),
+        calls=[
+            msgspec.structs.replace(call, prefix=copy_prefix(call.prefix)) if call.prefix else call
+            for call in program.calls
+        ],
     )
-    program_id = f"{program.program_id}.{copy_index}"
-    return msgspec.structs.replace(program, program_id=program_id, prefix=prefix)
 
 
 def repeat_conversations(
     conversations: list[Conversation], service_s: float, rng: np.random.Generator
 ) -> Iterator[Conversation]:
     """Yield copies of the conversations, in random order, until they offer `service_s`."""
-    costs_s = [sum(compute_program_cost(p).service_s for p in item) for item in conversations]
-    if service_s / sum(costs_s) * sum(map(len, conversations)) > MAX_PROGRAM_COUNT:
+    originals = [conversation.programs for conversation in conversations]
+    costs_s = [sum(compute_program_cost(p).service_s for p in item) for item in originals]
+    if service_s / sum(costs_s) * sum(map(len, originals)) > MAX_PROGRAM_COUNT:
         raise ConfigError(f"--load needs more than the limit of {MAX_PROGRAM_COUNT:,} programs")
     for copy_index in count():
-        for index in rng.permutation(len(conversations)).tolist():
+        for index in rng.permutation(len(originals)).tolist():
             if service_s <= 0:
                 return
             service_s -= costs_s[index]
-            yield [_copy_program(program, copy_index) for program in conversations[index]]
+            yield Conversation([_copy_program(program, copy_index) for program in originals[index]])
 
 
 def assign_arrivals(
-    conversations: Iterable[Conversation], duration_s: float, rng: np.random.Generator
+    conversations: Iterable[Conversation],
+    duration_s: float,
+    rate: RateProfile,
+    period_s: float,
+    rng: np.random.Generator,
 ) -> list[WorkloadProgram]:
-    """Start each conversation at a random time, and wrap arrivals around at `duration_s`.
+    """Start each conversation without absolute times at random, so that arrivals follow `rate`.
 
-    The wrap keeps the arrival rate steady, although some conversations last for hours.
+    Arrivals wrap around at `duration_s`, which makes them uniform although some conversations last
+    for hours. The time axis is then warped by the integral of `rate`.
     """
+    times_s = np.linspace(0, duration_s, _RATE_SAMPLE_COUNT)
+    phases, rates = np.array(rate).T
+    uniform_times_s = np.cumsum(np.interp(times_s / period_s % 1, phases, rates))
+    uniform_times_s *= duration_s / uniform_times_s[-1]
     programs = []
     for conversation in conversations:
+        if conversation.has_absolute_times:
+            programs += conversation.programs
+            continue
         start_s = rng.uniform(0, duration_s)
-        for program in conversation:
-            arrival_s = round((start_s + program.arrival_s) % duration_s, 3)
-            programs.append(msgspec.structs.replace(program, arrival_s=arrival_s))
+        for program in conversation.programs:
+            time_s = np.interp((start_s + program.arrival_s) % duration_s, uniform_times_s, times_s)
+            programs.append(msgspec.structs.replace(program, arrival_s=round(float(time_s), 3)))
     return sorted(programs, key=lambda program: program.arrival_s)

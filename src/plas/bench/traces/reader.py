@@ -1,90 +1,147 @@
-"""Reads traces in the format of kv-cache-tester: one JSON document per conversation."""
+"""Finds the traces in files, archives and directories, and converts each by its format."""
 
-import codecs
+import bz2
+import gzip
+import io
 import lzma
 import tarfile
+import zipfile
 import zlib
-from collections.abc import Iterable, Iterator
-from pathlib import Path, PurePosixPath
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path, PurePath
+from typing import Annotated, TypeVar
 
 import msgspec
 
-from plas.bench.workload import Identifier, Seconds, TokenCount
-from plas.protocol.settings import PositiveInt
+from plas.bench.traces.arrivals import Conversation
+from plas.bench.traces.claude_code import Trace, TraceConverter
+from plas.bench.traces.limits import Adjustment, ImportLimits
+from plas.bench.traces.mooncake import MooncakeRequest, convert_requests
+from plas.bench.workload import WorkloadProgram, validate_calls
 from plas.runtime.config import ConfigError
 
+T = TypeVar("T")
 
-class TraceEntry(
-    msgspec.Struct, rename={"start_s": "t", "prompt_tokens": "in", "output_tokens": "out"}
-):
-    """A model request, or a subagent whose `requests` are timed from its own `start_s`."""
-
-    start_s: Seconds
-    type: str = ""
-    prompt_tokens: TokenCount | None = None
-    output_tokens: TokenCount | None = None
-    hash_ids: list[int] | None = None
-    """One per block of the prompt. Equal leading IDs mean equal text."""
-    stop: str | None = None
-    api_time: Seconds | None = None
-    requests: list["TraceEntry"] = []
-
-    def __post_init__(self) -> None:
-        if self.type != "subagent" and None in (
-            self.prompt_tokens,
-            self.output_tokens,
-            self.hash_ids,
-        ):
-            raise ValueError("a request needs the fields `in`, `out` and `hash_ids`")
-
-
-class Trace(msgspec.Struct):
-    id: Identifier
-    block_size: PositiveInt
-    requests: list[TraceEntry]
-    tool_tokens: TokenCount = 0
-    system_tokens: TokenCount = 0
+_DECOMPRESSORS: dict[str, Callable[[bytes], bytes]] = {
+    ".gz": gzip.decompress,
+    ".xz": lzma.decompress,
+    ".bz2": bz2.decompress,
+}
+_TRACE_SUFFIXES = (".json", ".jsonl", ".ndjson")
+_ARCHIVE_SUFFIXES = (".tar", ".tgz", ".zip")
+_READ_ERRORS = (
+    OSError,
+    EOFError,
+    ValueError,
+    tarfile.TarError,
+    zipfile.BadZipFile,
+    lzma.LZMAError,
+    zlib.error,
+)
+_program_decoder = msgspec.json.Decoder(
+    WorkloadProgram | Annotated[list[WorkloadProgram], msgspec.Meta(min_length=1)], strict=False
+)
+_request_decoder = msgspec.json.Decoder(MooncakeRequest, strict=False)
 
 
-_decoder = msgspec.json.Decoder(Trace, strict=False)
+def _is_selected(path: PurePath, counts: Counter[Adjustment]) -> bool:
+    """Return whether to read a member of a directory or an archive. Count it if it is skipped."""
+    if path.name.startswith("."):  # These include the metadata that macOS adds to archives.
+        return False
+    if path.suffix.lower() in _DECOMPRESSORS:
+        path = path.with_suffix("")
+    is_selected = path.suffix.lower() in _TRACE_SUFFIXES + _ARCHIVE_SUFFIXES
+    counts[Adjustment.SKIPPED_FILE] += not is_selected
+    return is_selected
 
 
-def _is_trace_name(name: str) -> bool:
-    """Hidden files include the metadata that macOS adds to archives."""
-    return name.lower().endswith(".json") and not name.startswith(".")
-
-
-def _read_documents(path: Path) -> Iterator[tuple[str, bytes]]:
-    if path.is_dir():
-        for file in sorted(path.rglob("*")):
-            if file.is_file() and (_is_trace_name(file.name) or _is_archive_name(file)):
-                yield from _read_documents(file)
-    elif _is_archive_name(path):
-        with tarfile.open(path) as archive:
-            for member in archive:
-                is_trace = member.isfile() and _is_trace_name(PurePosixPath(member.name).name)
-                if is_trace and (stream := archive.extractfile(member)):
-                    yield f"{path}, member {member.name}", stream.read()
+def _unpack_file(
+    path: PurePath, data: bytes, counts: Counter[Adjustment]
+) -> Iterator[tuple[PurePath, bytes]]:
+    suffix = path.suffix.lower()
+    if suffix in _DECOMPRESSORS:
+        data, suffix = _DECOMPRESSORS[suffix](data), path.with_suffix("").suffix.lower()
+    if suffix == ".zip":
+        with zipfile.ZipFile(io.BytesIO(data)) as zip_archive:
+            for entry in zip_archive.infolist():
+                if not entry.is_dir() and _is_selected(path / entry.filename, counts):
+                    yield from _unpack_file(path / entry.filename, zip_archive.read(entry), counts)
+    elif suffix in _ARCHIVE_SUFFIXES:
+        with tarfile.open(fileobj=io.BytesIO(data)) as archive:
+            for member in filter(tarfile.TarInfo.isfile, archive):
+                if _is_selected(path / member.name, counts) and (
+                    file := archive.extractfile(member)
+                ):
+                    yield from _unpack_file(path / member.name, file.read(), counts)
     else:
-        yield str(path), path.read_bytes()
+        yield path, data
 
 
-def _is_archive_name(path: Path) -> bool:
-    return path.name.lower().endswith((".tar", ".tar.gz", ".tgz", ".tar.xz", ".tar.bz2"))
+def _read_documents(path: Path, counts: Counter[Adjustment]) -> Iterator[tuple[PurePath, bytes]]:
+    for file in filter(Path.is_file, sorted(path.rglob("*"))) if path.is_dir() else [path]:
+        if file is path or _is_selected(file, counts):
+            try:
+                yield from _unpack_file(file, file.read_bytes(), counts)
+            except _READ_ERRORS as error:
+                raise ConfigError(f"cannot read {file}: {error}") from error
 
 
-def read_traces(paths: Iterable[Path]) -> Iterator[Trace]:
-    """Each path is a trace, a tar archive of traces, or a directory of either."""
+def _decode_lines(text: str, decode: Callable[[str], T]) -> Iterator[T]:
+    for line_number, line in enumerate(text.split("\n"), 1):
+        if line.strip():
+            try:
+                yield decode(line)
+            except msgspec.DecodeError as error:
+                raise ConfigError(f"line {line_number}: {error}") from error
+
+
+def _convert_document(
+    text: str, name: str, limits: ImportLimits, counts: Counter[Adjustment]
+) -> Iterator[Conversation]:
+    """Each format is recognized by a key that only its first line has."""
+    first_line = text.lstrip().partition("\n")[0]
+    if '"input_length"' in first_line:
+        requests = _decode_lines(text, _request_decoder.decode)
+        for program in convert_requests(requests, name, limits, counts):
+            yield Conversation([program], has_absolute_times=True)
+    elif '"program_id"' in first_line:
+        for item in _decode_lines(text, _program_decoder.decode):
+            programs = item if isinstance(item, list) else [item]
+            for program in programs:
+                validate_calls(program)
+                program.metadata = None
+            yield Conversation(programs, has_absolute_times=programs is not item)
+    else:
+        trace = msgspec.json.decode(text, type=Trace, strict=False)
+        if programs := list(TraceConverter(trace, limits, counts).convert_turns()):
+            yield Conversation(programs)
+        else:
+            counts[Adjustment.EMPTY_TRACE] += 1
+
+
+def read_conversations(
+    paths: Iterable[Path], limits: ImportLimits, counts: Counter[Adjustment]
+) -> Iterator[Conversation]:
+    """Yield the conversations in `paths`, and add each change made to them to `counts`."""
+    keys: set[tuple[str, str]] = set()
     for path in paths:
         source = None
-        try:
-            for source, document in _read_documents(path):
-                try:
-                    trace = _decoder.decode(document.removeprefix(codecs.BOM_UTF8))
-                except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-                    raise ConfigError(f"{source} is not a Claude Code trace: {error}") from error
-                yield trace
-        except (OSError, EOFError, tarfile.TarError, lzma.LZMAError, zlib.error) as error:
-            raise ConfigError(f"cannot read {path}: {error}") from error
+        for source, data in _read_documents(path, counts):
+            try:
+                conversations = list(
+                    _convert_document(data.decode("utf-8-sig"), source.name, limits, counts)
+                )
+            except (msgspec.DecodeError, UnicodeError, RecursionError, ConfigError) as error:
+                raise ConfigError(f"{source} is not a valid trace: {error}") from error
+            for conversation in conversations:
+                first = conversation.programs[0]
+                if (first.tenant, first.program_id) in keys:
+                    counts[Adjustment.REPEATED_TRACE] += 1
+                else:
+                    keys.add((first.tenant, first.program_id))
+                    yield conversation
         if source is None:
-            raise ConfigError(f"{path} contains no .json file")
+            raise ConfigError(f"{path} contains no .json or .jsonl file")
+    if not keys:
+        raise ConfigError("the traces contain no request")
