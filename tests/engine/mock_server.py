@@ -11,7 +11,7 @@ from aiohttp import web
 
 from plas.runtime.ports import PortReservations
 
-TOKEN_INTERVAL_S = 0.002
+POLL_INTERVAL_S = 0.002
 CACHED_TOKENS = 3
 CONTEXT_TOKENS = 100_000
 TOOL_CALL_DELTAS = [
@@ -27,20 +27,28 @@ def build_text(start: int, end: int) -> str:
 
 def count_prompt_tokens(body: dict[str, Any]) -> int:
     """Count one token per byte, the most that a tokenizer can produce."""
-    return sum(8 + len((message.get("content") or "").encode()) for message in body["messages"])
+    return sum(8 + len(str(message.get("content") or "").encode()) for message in body["messages"])
 
 
 class MockServer:
     """Generates `max_tokens` numbered words, continuing a final assistant message.
 
-    The last user message selects other behaviour: `invalid`, `error`, `busy`, `abort` or `tool`.
+    The last user message selects other behaviour: `invalid`, `error`, `busy`, `unavailable`,
+    `abort`, `reason` or `tool`.
     """
 
     def __init__(self, port: int) -> None:
         self.url = f"http://127.0.0.1:{port}"
+        self.model: dict[str, Any] = {"id": "mock", "max_model_len": CONTEXT_TOKENS}
+        self.documents: dict[str, str] = {}
+        """The bodies of further GET routes, by path."""
         self.requests: list[dict[str, Any]] = []
+        self.headers: list[dict[str, str]] = []
+        """The bodies and headers of all completion requests except the adapter's canaries."""
+        self.models_status = self.completion_status = 200
+        self.token_interval_s = POLL_INTERVAL_S
         self.token_limit: int | None = None
-        """While set, every response pauses before the word with this index."""
+        """While set, every response pauses before the token with this index."""
         self.final_choice: dict[str, Any] = {}
         """Overrides fields of the last choice of every response."""
         self.scripted_deltas: list[dict[str, Any]] = []
@@ -67,6 +75,7 @@ class MockServer:
         application = web.Application(client_max_size=1 << 24)
         application.router.add_get("/v1/models", self._list_models)
         application.router.add_post("/v1/chat/completions", self._create_completion)
+        application.router.add_get("/{name}", self._get_document)
         runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=0.01)
         await runner.setup()
         await web.TCPSite(runner, "127.0.0.1", self._port).start()
@@ -75,28 +84,40 @@ class MockServer:
         await runner.cleanup()
 
     async def _list_models(self, _request: web.Request) -> web.Response:
-        return web.json_response({"data": [{"id": "mock", "max_model_len": CONTEXT_TOKENS}]})
+        return web.json_response({"data": [self.model]}, status=self.models_status)
+
+    async def _get_document(self, request: web.Request) -> web.Response:
+        text = self.documents.get(request.path)
+        return web.Response(text=text, status=404 if text is None else 200)
 
     async def _create_completion(self, request: web.Request) -> web.StreamResponse:
-        body = await request.json()
+        try:
+            body = await request.json()
+        except RecursionError:
+            return web.json_response({"error": "the JSON is nested too deeply"}, status=400)
         is_repeated = any(item["messages"] == body["messages"] for item in self.requests)
-        self.requests.append(body)
         instruction = [item for item in body["messages"] if item["role"] == "user"][-1]["content"]
-        status = {"invalid": 400, "error": 500, "busy": None if is_repeated else 429}
-        if status.get(instruction):
-            return web.json_response({"error": f"mock {instruction}"}, status=status[instruction])
-        remaining_tokens = CONTEXT_TOKENS - count_prompt_tokens(body)
+        if (instruction, body.get("max_tokens")) != ("Hello", 1):
+            self.requests.append(dict(body))
+            self.headers.append({name.lower(): value for name, value in request.headers.items()})
+        statuses = {"invalid": 400, "error": 500, "busy": 200 if is_repeated else 429}
+        if (status := statuses.get(str(instruction), self.completion_status)) != 200:
+            return web.json_response({"error": f"mock {instruction}"}, status=status)
+        context_tokens = self.model["max_model_len"]
+        remaining_tokens = context_tokens - count_prompt_tokens(body)
         if not 0 < body.setdefault("max_tokens", remaining_tokens) <= remaining_tokens:
-            message = f"This model's maximum context length is {CONTEXT_TOKENS} tokens."
-            return web.json_response({"error": message}, status=400)
+            message = f"This model's maximum context length is {context_tokens} tokens."
+            return web.json_response({"error": {"message": message}}, status=400)
         response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
-        await response.prepare(request)
         self.open_request_count += 1
         try:
+            await response.prepare(request)
             if instruction == "abort" and not is_repeated:
                 await response.write(b'data: {"choices": [{"finish_reason": "abort"}]}\n\n')
+            elif instruction == "unavailable" and not is_repeated:
+                await response.write(b'data: {"error": {"message": "full", "code": 503}}\n\n')
             else:
-                await self._stream_output(response, body, instruction == "tool")
+                await self._stream_output(response, body, instruction)
         except ConnectionError:
             pass  # The adapter has aborted the request.
         finally:
@@ -104,35 +125,38 @@ class MockServer:
         return response
 
     async def _stream_output(
-        self, response: web.StreamResponse, body: dict[str, Any], calls_tool: bool
+        self, response: web.StreamResponse, body: dict[str, Any], instruction: str
     ) -> None:
-        async def send_event(delta: dict[str, Any], **fields: Any) -> None:
-            event = {"choices": [{"delta": delta, **fields}]}
-            await response.write(f"data: {json.dumps(event)}\n\n".encode())
-
         partial_text = body["messages"][-1]["content"] if body.get("continue_final_message") else ""
         first_index = len(partial_text.split())
-        word_count = body["max_tokens"] - (len(TOOL_CALL_DELTAS) if calls_tool else 0)
-        if self.scripted_deltas:
-            word_count, body["max_tokens"] = 0, 1
-            await send_event(self.scripted_deltas.pop(0))
-        for index in range(first_index, first_index + word_count):
-            await asyncio.sleep(TOKEN_INTERVAL_S)
+        usage = {"prompt_tokens": count_prompt_tokens(body), "completion_tokens": 0}
+
+        async def send_event(choices: list[dict[str, Any]]) -> None:
+            has_usage = not choices or body["stream_options"].get("continuous_usage_stats")
+            event = {"choices": choices, "usage": usage if has_usage else None}
+            await response.write(f"data: {json.dumps(event)}\n\n".encode())
+
+        deltas = self._build_deltas(instruction, first_index, body["max_tokens"])
+        for index, delta in enumerate(deltas, first_index):
+            await asyncio.sleep(self.token_interval_s)
             while self.token_limit is not None and index >= self.token_limit:
-                await asyncio.sleep(TOKEN_INTERVAL_S)
-            await send_event({"content": build_text(index, index + 1)})
-        if calls_tool:
-            for part in TOOL_CALL_DELTAS:
-                await send_event({"tool_calls": [{"index": 0, **part}]})
-        finish_reason = "tool_calls" if calls_tool else "length"
-        await send_event({}, **{"finish_reason": finish_reason, **self.final_choice})
-        usage = {
-            "prompt_tokens": count_prompt_tokens(body),
-            "completion_tokens": body["max_tokens"],
-            "prompt_tokens_details": {"cached_tokens": CACHED_TOKENS},
-        }
-        event = json.dumps({"choices": [], "usage": usage})
-        await response.write(f"data: {event}\n\ndata: [DONE]\n\n".encode())
+                await asyncio.sleep(POLL_INTERVAL_S)
+            usage["completion_tokens"] += 1
+            await send_event([{"delta": delta}])
+        finish_reason = "tool_calls" if instruction == "tool" else "length"
+        await send_event([{"delta": {}, "finish_reason": finish_reason, **self.final_choice}])
+        usage["prompt_tokens_details"] = {"cached_tokens": CACHED_TOKENS}
+        await send_event([])
+        await response.write(b"data: [DONE]\n\n")
+
+    def _build_deltas(self, instruction: str, first_index: int, count: int) -> list[dict[str, Any]]:
+        if self.scripted_deltas:
+            return [self.scripted_deltas.pop(0)]
+        prefix = [{"reasoning": "Let me"}, {"reasoning": " see."}] * (instruction == "reason")
+        suffix = [{"tool_calls": [{"index": 0, **part}]} for part in TOOL_CALL_DELTAS]
+        suffix *= instruction == "tool"
+        indexes = range(first_index, first_index + count - len(prefix) - len(suffix))
+        return [*prefix, *({"content": build_text(index, index + 1)} for index in indexes), *suffix]
 
 
 @contextmanager

@@ -55,9 +55,7 @@ def test_calls_run_on_llama_cpp_and_survive_its_crash(
     server: LlamaServer, start_cluster: Callable[..., LocalCluster]
 ):
     process = server.start()
-    cluster = start_cluster(
-        "--server-url", server.url, "--server-kind=llama.cpp", "--server-concurrency=1", "--ledger"
-    )
+    cluster = start_cluster("--server-url", server.url, "--ledger")
     with Client(cluster.url) as client:
         question = build_request("What is the capital of France?", 12, temperature=0.0)
         first = client.run_call("chain", "c0", question)

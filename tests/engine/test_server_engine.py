@@ -1,120 +1,66 @@
-"""The adapter's queue, grants and requests, without I/O."""
+"""The adapter's queue, grants, charges and streams, without I/O."""
 
 import json
-from typing import Any
 
-import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from plas.engine.adapter.attempt import compute_call_service_us
-from plas.engine.adapter.chunks import Choice, Chunk, Delta, Usage
-from plas.engine.adapter.engine import QUANTUM_TOKENS, ServerEngine
-from plas.engine.adapter.requests import Conversation, RequestBuilder, bound_prompt_tokens
-from plas.protocol.chat import ChatMessage
+from plas.engine.adapter.chunks import Delta, FunctionDelta, ToolCallDelta, Usage
+from plas.engine.adapter.engine import QUANTUM_TOKENS, TOKEN_TIMEOUT_S
+from plas.engine.adapter.open_requests import QUEUE_TIMEOUT_S, SLOT_INCREASE_DELAY_S
 from plas.protocol.engines import (
+    REASONING_CHANNEL,
+    TEXT_CHANNEL,
     Abort,
-    Dispatch,
-    EngineSpec,
     EngineStatus,
     Finished,
     Grant,
+    OutputDelta,
     Progress,
     Sampling,
     SetService,
+    Stream,
 )
-
-THRESHOLD_S = 120.0
-CONTEXT_TOKENS = 100_000
-LARGE_CEILING_US = 10**9
-CONVERSATION = Conversation([ChatMessage("user", "hello")])
+from tests.engine.server_harness import CONTEXT_TOKENS, PROMPT_TOKENS, THRESHOLD_S, Harness
 
 
-class Harness:
-    """A `Server` that records its requests."""
-
-    def __init__(self, kind: Any = "vllm", concurrency: int = 1, salt: str | None = None) -> None:
-        spec, builder = EngineSpec(0, "engine", CONTEXT_TOKENS), RequestBuilder(kind, "model")
-        self.engine = ServerEngine(
-            spec, self, builder, concurrency, CONTEXT_TOKENS, THRESHOLD_S, lambda _: salt
-        )
-        self.loading: list[int] = []
-        self.open_requests: dict[int, dict[str, Any]] = {}
-        self.now = 0.0
-
-    def load_conversation(self, dispatch: Dispatch) -> None:
-        self.loading.append(dispatch.attempt_id)
-
-    def send_request(self, dispatch: Dispatch, body: dict[str, Any]) -> None:
-        self.open_requests[dispatch.attempt_id] = msgspec.to_builtins(body)
-
-    def cancel_operation(self, attempt_id: int) -> None:
-        self.open_requests.pop(attempt_id, None)
-        self.loading = [item for item in self.loading if item != attempt_id]
-
-    def deliver_conversations(self) -> None:
-        while self.loading:
-            self.engine.accept_conversation(self.loading.pop(), CONVERSATION, self.now)
-
-    def dispatch(self, attempt_id: int, service_us: int = 0, **fields: Any) -> None:
-        command = Dispatch(
-            0, attempt_id, "t", "p", "c", 1, b"", 2, Sampling(1000), service_us, LARGE_CEILING_US, 0
-        )
-        self.engine.handle_command(msgspec.structs.replace(command, **fields), self.now)
-        self.deliver_conversations()
-
-    def generate(self, attempt_id: int, token_count: int) -> None:
-        for _ in range(token_count):
-            self.engine.accept_chunk(attempt_id, Chunk([Choice(Delta("x"))]), self.now)
-        self.deliver_conversations()
-
-    def complete(self, attempt_id: int, usage: Usage | None) -> Finished:
-        self.engine.accept_chunk(attempt_id, Chunk([Choice(Delta(), "stop")], usage), self.now)
-        self.engine.end_attempt(attempt_id, "completed", "", self.now)
-        self.deliver_conversations()
-        return self.list_reports(Finished)[-1]
-
-    def list_reports(self, report_type: type) -> list[Any]:
-        return [report for report in self.engine.reports if isinstance(report, report_type)]
+def take_progress(harness):
+    harness.engine.report_progress(harness.now, 0.0, streaming_only=False)
+    reports = harness.list_reports(Progress)
+    harness.engine.reports.clear()
+    return "".join(item.text for item in reports), [
+        delta for item in reports for delta in item.deltas or ()
+    ]
 
 
 def test_waiting_calls_start_in_order_of_attained_service():
     harness = Harness()
     for attempt_id, service_us in enumerate([0, 9_000_000, 100_000, 2_000_000, 0]):
-        harness.dispatch(attempt_id, service_us)
+        harness.dispatch_call(attempt_id, service_us)
     harness.engine.handle_command(SetService(0, 4, 50_000_000), 0.0)
     order = []
     while harness.open_requests:
         (attempt_id,) = harness.open_requests
         order.append(attempt_id)
-        harness.complete(attempt_id, Usage(10, 1))
+        harness.complete_request(attempt_id, Usage(10, 1))
     assert order == [0, 2, 3, 1, 4]
 
 
-@pytest.mark.parametrize(("kind", "sign"), [("vllm", 1), ("sglang", -1)])
-def test_priority_follows_the_direction_of_the_server(kind: str, sign: int):
-    harness = Harness(kind, concurrency=3)
-    harness.dispatch(0, 9_000_000, waited_s=THRESHOLD_S)
-    harness.dispatch(1, 0)
-    harness.dispatch(2, 9_000_000)
-    promoted, new, old = (sign * body["priority"] for body in harness.open_requests.values())
-    assert promoted < new < old
-
-
-@pytest.mark.parametrize(
-    ("kind", "expected_fields"),
-    [("vllm", {"cache_salt": "salt"}), ("llama.cpp", {"cache_prompt": False})],
-)
-def test_tenants_share_no_cache_with_authentication(kind: str, expected_fields: dict[str, Any]):
-    harness = Harness(kind, salt="salt")
-    harness.dispatch(0)
-    assert harness.open_requests[0].items() >= expected_fields.items()
+@pytest.mark.parametrize("sign", [1, -1])
+def test_priority_follows_the_direction_of_the_server(sign):
+    harness = Harness(max_num_seqs=3, priority_sign=sign)
+    harness.dispatch_call(0, 9_000_000, waited_s=THRESHOLD_S)
+    harness.dispatch_call(1, 0)
+    harness.dispatch_call(2, 9_000_000)
+    first, second, third = (sign * body["priority"] for body in harness.open_requests.values())
+    assert first < second < third
 
 
 def test_request_waits_for_its_grant_and_for_the_lease():
     harness = Harness()
-    harness.dispatch(0, ceiling_us=1000)
+    harness.dispatch_call(0, ceiling_us=1000)
     (progress,) = harness.list_reports(Progress)
     assert progress.needs_grant
     assert harness.engine.snapshot_attempts(0.0)[0].prefill_us == progress.prefill_us
@@ -125,131 +71,213 @@ def test_request_waits_for_its_grant_and_for_the_lease():
     assert list(harness.open_requests) == [0]
 
 
-def test_call_from_a_long_shard_queue_follows_an_earlier_promoted_call():
+def test_call_without_an_output_limit_sends_none():
     harness = Harness()
-    harness.dispatch(0)
-    harness.dispatch(1)
-    harness.now = THRESHOLD_S + 1
-    harness.dispatch(2, waited_s=1000.0)
-    assert harness.list_reports(EngineStatus)[-1].promoted_count == 2
-    harness.complete(0, Usage(10, 1))
-    assert list(harness.open_requests) == [1]
+    harness.dispatch_call(0, sampling=Sampling(CONTEXT_TOKENS))
+    assert "max_tokens" not in harness.open_requests[0]
 
 
-def test_promoted_call_preempts_after_a_quantum_and_the_output_continues():
+def test_promoted_call_preempts_after_a_quantum_and_the_output_continues_exactly():
     harness = Harness()
-    harness.dispatch(0)
-    harness.dispatch(1, 9_000_000)
-    harness.generate(0, QUANTUM_TOKENS - 1)
-    assert harness.engine.next_event_at == THRESHOLD_S
-    harness.now = THRESHOLD_S
-    harness.engine.advance(harness.now)
+    harness.dispatch_call(0)
+    harness.dispatch_call(1, 9_000_000)
+    harness.generate_tokens(0, QUANTUM_TOKENS - 1)
+    harness.advance_time(THRESHOLD_S)
     assert list(harness.open_requests) == [0]
-    harness.generate(0, 1)
+    harness.send_delta(0, Delta("):"))
+    harness.send_delta(0, Delta("\n   "))
+    harness.advance_time(1.0)
     assert list(harness.open_requests) == [1]
-    assert harness.complete(1, Usage(10, 1)).was_promoted
+    assert harness.complete_request(1, Usage(10, 1)).was_promoted
 
+    checkpoint = "x" * (QUANTUM_TOKENS - 1) + "):"
     continuation = harness.open_requests[0]
-    assert continuation["messages"][-1] == {"role": "assistant", "content": "x" * QUANTUM_TOKENS}
+    assert continuation["messages"][-1] == {"role": "assistant", "content": checkpoint}
     assert continuation["max_tokens"] == 1000 - QUANTUM_TOKENS
-    harness.generate(0, 4)
-    result = harness.complete(0, Usage(300, 4))
-    assert (result.text, result.decode_tokens) == ("x" * (QUANTUM_TOKENS + 4), QUANTUM_TOKENS + 4)
-    assert result.prompt_tokens == 300 - QUANTUM_TOKENS
-    assert result.service_us > compute_call_service_us(10, 0, 1000)
+    harness.send_delta(0, Delta("\n    pass"), 2)
+    result = harness.complete_request(0, Usage(PROMPT_TOKENS + QUANTUM_TOKENS, 2))
+    assert (result.text, result.output_tokens) == (checkpoint + "\n    pass", QUANTUM_TOKENS + 2)
+    assert (result.prompt_tokens, result.decode_tokens) == (PROMPT_TOKENS, QUANTUM_TOKENS + 3)
+    bound_us = compute_call_service_us(PROMPT_TOKENS, 0, 1000)
+    assert result.service_us < bound_us < result.service_us + result.unconfirmed_service_us
 
 
 @pytest.mark.parametrize(
-    ("kind", "options"), [("generic", {}), ("vllm", {"response_format": {"type": "json_object"}})]
+    ("kind", "options", "token_count"),
+    [
+        ("generic", {}, 1),
+        ("vllm", {"response_format": {"type": "json_object"}}, 1),
+        ("vllm", {"structured_outputs": {"regex": "x+"}}, 1),
+        ("vllm", {}, None),
+    ],
 )
-def test_output_that_cannot_be_continued_is_withheld(kind: str, options: dict[str, Any]):
+def test_output_that_cannot_be_continued_is_streamed_and_not_preempted(kind, options, token_count):
     harness = Harness(kind)
-    harness.dispatch(0, sampling=Sampling(1000, options=json.dumps(options).encode()))
-    harness.dispatch(1, waited_s=THRESHOLD_S)
-    harness.generate(0, QUANTUM_TOKENS)
-    harness.engine.report_progress(10.0, 0.0, streaming_only=False)
-    assert not harness.list_reports(Progress)
-    assert harness.complete(0, Usage(10, QUANTUM_TOKENS)).text == "x" * QUANTUM_TOKENS
+    sampling = Sampling(1000, options=json.dumps(options).encode())
+    harness.dispatch_call(0, sampling=sampling, is_streaming=True)
+    harness.dispatch_call(1, waited_s=THRESHOLD_S)
+    harness.send_delta(0, Delta("a"), token_count)
+    assert harness.list_reports(Progress)[0].deltas == [OutputDelta(TEXT_CHANNEL, 0, "a")]
+    for _ in range(QUANTUM_TOKENS):
+        harness.send_delta(0, Delta("b"), token_count)
+    harness.advance_time(1.0)
+    checkpoint, deltas = take_progress(harness)
+    assert (checkpoint, deltas[1:]) == ("", [OutputDelta(TEXT_CHANNEL, 1, "b" * QUANTUM_TOKENS)])
+    assert harness.complete_request(0).text == "a" + "b" * QUANTUM_TOKENS
 
 
-def test_text_that_follows_reasoning_is_withheld():
+def test_reasoning_and_tool_arguments_are_streamed_and_repeated_for_a_new_reader():
     harness = Harness()
-    harness.dispatch(0, is_streaming=True)
-    harness.engine.accept_chunk(0, Chunk([Choice(Delta(reasoning_content="hmm"))]), 0.0)
-    harness.generate(0, 3)
-    harness.engine.report_progress(10.0, 0.0, streaming_only=True)
-    assert not harness.list_reports(Progress)
-    assert harness.complete(0, Usage(10, 4)).text == "xxx"
+    harness.dispatch_call(0, is_streaming=True)
+    harness.send_delta(0, Delta(reasoning="hmm"))
+    harness.send_delta(0, Delta("text"))
+    harness.send_delta(0, Delta(tool_calls=[ToolCallDelta(0, None, FunctionDelta("f", "{"))]))
+    checkpoint, (reasoning, text, tool) = take_progress(harness)
+    assert (checkpoint, reasoning, text) == (
+        "",
+        OutputDelta(REASONING_CHANNEL, 0, "hmm"),
+        OutputDelta(TEXT_CHANNEL, 0, "text"),
+    )
+    assert (tool.channel, tool.text, tool.tool_name) == (0, "{", "f")
+    harness.send_delta(0, Delta(tool_calls=[ToolCallDelta(0, None, FunctionDelta(None, "}"))]))
+    assert take_progress(harness)[1] == [OutputDelta(0, 1, "}")]
+    harness.engine.handle_command(Stream(0, 0), 0.0)
+    assert [delta.text for delta in take_progress(harness)[1]] == ["hmm", "text", "{}"]
+    result = harness.complete_request(0)
+    assert (result.reasoning, result.text, result.finish_reason) == ("hmm", "text", "tool_calls")
+    assert json.loads(result.tool_calls)[0]["id"] == tool.tool_call_id != ""
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.lists(st.text("a \n", min_size=1, max_size=3), min_size=1, max_size=8))
+def test_checkpoint_is_the_output_without_trailing_whitespace(tokens):
+    harness = Harness()
+    harness.dispatch_call(0)
+    for token in tokens:
+        harness.send_delta(0, Delta(token))
+    harness.engine.abandon_attempts("down", 0.0)
+    token_count = max((index + 1 for index, token in enumerate(tokens) if token.strip()), default=0)
+    assert harness.get_result(0).output_tokens == token_count
+    assert take_progress(harness) == ("".join(tokens).rstrip(), [])
 
 
 def test_checkpoint_at_max_tokens_needs_no_request():
     harness = Harness()
-    harness.dispatch(0, resumed_text="whole", resumed_tokens=1000)
-    (result,) = harness.list_reports(Finished)
+    harness.dispatch_call(0, resumed_text="whole", resumed_tokens=1000)
+    result = harness.get_result(0)
     assert (result.outcome, result.text, result.finish_reason) == ("completed", "whole", "length")
     assert not harness.open_requests
 
 
-def test_response_without_usage_costs_its_bound():
+@pytest.mark.parametrize(
+    ("extent", "min_us", "max_us"),
+    [("none", 0, 0), ("elapsed", 1000, 1000), ("unknown", 100_000, 200_000)],
+)
+def test_failed_request_is_charged_only_what_it_can_have_received(extent, min_us, max_us):
+    harness = Harness()
+    harness.dispatch_call(0)
+    harness.engine.fail_request(0, extent, 0.001)
+    harness.engine.end_attempt(0, "errored", "cause", 0.5)
+    result = harness.get_result(0)
+    assert result.service_us == 0
+    assert min_us <= result.unconfirmed_service_us <= max_us
+
+
+def test_response_without_usage_is_charged_its_bound():
     harness = Harness("generic")
-    harness.dispatch(0)
-    harness.generate(0, 3)
-    assert harness.complete(0, None).service_us >= compute_call_service_us(5, 0, 1000)
+    harness.dispatch_call(0)
+    harness.send_delta(0, Delta("x"), None)
+    result = harness.complete_request(0)
+    assert result.service_us + result.unconfirmed_service_us >= compute_call_service_us(5, 0, 1000)
 
 
 def test_only_sent_requests_are_lost_with_the_server():
     harness = Harness()
-    harness.dispatch(0)
-    harness.dispatch(1)
+    harness.dispatch_call(0)
+    harness.dispatch_call(1)
     harness.engine.abandon_attempts("down", 1.0)
-    sent, held = harness.list_reports(Finished)
-    assert (sent.outcome, held.outcome, held.service_us) == ("lost", "aborted", 0)
+    sent, waiting = harness.list_reports(Finished)
+    assert (sent.outcome, waiting.outcome, waiting.unconfirmed_service_us) == ("lost", "aborted", 0)
 
 
-@settings(derandomize=True, deadline=None)
-@given(st.lists(st.text(), min_size=1, max_size=5))
-def test_prompt_bound_covers_a_token_per_byte(texts: list[str]):
-    body = {"messages": [ChatMessage("user", text) for text in texts]}
-    assert bound_prompt_tokens(body, CONTEXT_TOKENS) >= sum(len(t.encode()) + 32 for t in texts)
+def test_call_without_a_slot_returns_to_its_shard_at_no_charge():
+    harness = Harness()
+    harness.dispatch_call(0)
+    harness.dispatch_call(1)
+    harness.advance_time(QUEUE_TIMEOUT_S)
+    (result,) = harness.list_reports(Finished)
+    assert (result.attempt_id, result.outcome) == (1, "aborted")
+    assert result.service_us + result.unconfirmed_service_us == 0
 
 
-def test_prompt_with_an_image_is_bounded_by_the_context_length():
-    content = [{"type": "image_url", "image_url": {"url": "data:,"}}]
-    assert bound_prompt_tokens({"messages": [ChatMessage("user", content)]}, 5000) == 5000
+def test_slot_count_is_measured_from_the_requests_that_get_tokens():
+    harness = Harness(max_num_seqs=None)
+    for attempt_id in range(6):
+        harness.dispatch_call(attempt_id)
+    for _ in range(int(QUEUE_TIMEOUT_S) + 2):
+        for attempt_id in range(4):
+            harness.generate_tokens(attempt_id, 100)
+        harness.advance_time(1.0)
+    assert list(harness.open_requests) == [0, 1, 2, 3]
+    assert [result.outcome for result in harness.list_reports(Finished)] == ["aborted"] * 2
+    specs = [status.spec for status in harness.list_reports(EngineStatus) if status.spec]
+    assert specs[-1].max_num_seqs == 4
+
+    harness.advance_time(SLOT_INCREASE_DELAY_S)
+    harness.complete_request(3)
+    harness.dispatch_call(6)
+    harness.generate_tokens(6, 1)
+    harness.advance_time(1.0)
+    assert harness.engine.spec.max_num_seqs == 5
+
+
+def test_faulty_server_keeps_its_open_requests_and_returns_new_calls():
+    harness = Harness(max_num_seqs=2)
+    harness.dispatch_call(0)
+    harness.engine.set_faulty(True, 0.0)
+    harness.dispatch_call(1)
+    harness.advance_time(1.0)
+    assert (list(harness.open_requests), harness.get_result(1).outcome) == ([0], "aborted")
+    harness.advance_time(TOKEN_TIMEOUT_S)
+    assert harness.get_result(0).outcome == "errored"
 
 
 @settings(derandomize=True, deadline=None, max_examples=200)
-@given(st.lists(st.tuples(st.sampled_from("dgtcaw"), st.integers(0, 3)), max_size=60))
-def test_no_attempt_works_past_its_ceiling(events: list[tuple[str, int]]):
-    harness = Harness(concurrency=2)
-    ceilings_us: list[int] = []
+@given(st.lists(st.tuples(st.sampled_from("ddggttcafw"), st.integers(0, 3)), max_size=60))
+def test_no_attempt_is_charged_past_its_ceiling(events):
+    harness = Harness(max_num_seqs=2)
+    engine, ceilings_us = harness.engine, []
     for kind, index in events:
         open_ids = list(harness.open_requests)
         if kind == "d":
             ceilings_us.append(1000)
-            harness.dispatch(len(ceilings_us) - 1, index * 10**6, ceiling_us=1000)
+            harness.dispatch_call(len(ceilings_us) - 1, index * 10**6, ceiling_us=1000)
         elif kind == "g":
-            for progress in harness.engine.snapshot_attempts(harness.now):
+            for progress in engine.snapshot_attempts(harness.now):
                 if progress.needs_grant:
                     ceiling_us = progress.service_us + progress.prefill_us
                     ceilings_us[progress.attempt_id] = ceiling_us
-                    harness.engine.handle_command(
-                        Grant(0, progress.attempt_id, ceiling_us), harness.now
-                    )
+                    engine.handle_command(Grant(0, progress.attempt_id, ceiling_us), harness.now)
         elif kind == "a":
-            harness.engine.handle_command(Abort(0, index), harness.now)
+            engine.handle_command(Abort(0, index), harness.now)
         elif kind == "w":
-            harness.now += THRESHOLD_S
-            harness.engine.advance(harness.now)
+            harness.advance_time(THRESHOLD_S)
         elif open_ids:
             attempt_id = open_ids[index % len(open_ids)]
             body = harness.open_requests[attempt_id]
-            harness.generate(attempt_id, min(QUANTUM_TOKENS, body["max_tokens"]) * (kind == "t"))
-            if harness.open_requests.get(attempt_id) is body and (kind == "c" or index):
-                harness.complete(attempt_id, Usage(2000, body["max_tokens"]))
-        harness.deliver_conversations()
+            if kind == "f":
+                del harness.open_requests[attempt_id]
+                engine.fail_request(attempt_id, "unknown" if index else "none", harness.now)
+                engine.retry_request(attempt_id, harness.now)
+            elif kind == "t" and body["max_tokens"] > QUANTUM_TOKENS:
+                body["max_tokens"] -= QUANTUM_TOKENS
+                harness.generate_tokens(attempt_id, QUANTUM_TOKENS)
+            else:
+                harness.generate_tokens(attempt_id, body["max_tokens"])
+                assert harness.complete_request(attempt_id).output_tokens == 1000
         assert len(harness.open_requests) <= 2
-    harness.engine.abandon_attempts("down", harness.now)
+    engine.abandon_attempts("down", harness.now)
     results = harness.list_reports(Finished)
     assert sorted(result.attempt_id for result in results) == list(range(len(ceilings_us)))
-    assert all(result.service_us <= ceilings_us[result.attempt_id] for result in results)
+    for result in results:
+        assert result.service_us + result.unconfirmed_service_us <= ceilings_us[result.attempt_id]

@@ -22,7 +22,7 @@ from plas.cli.options import (
     parse_speeds,
 )
 from plas.cli.server_options import add_server_arguments, build_server_settings
-from plas.engine.adapter.driver import ServerDriver
+from plas.engine.adapter.driver import FleetModel, ServerDriver
 from plas.engine.clock import ModelClock
 from plas.engine.host.process import run_until_stopped
 from plas.engine.host.server import EngineHost
@@ -130,15 +130,16 @@ def _build_spec(
 
 async def _run_host(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     host = EngineHost(config, arguments.cell, arguments.name, arguments.ledger_dir)
-    drivers = []
+    model, drivers = FleetModel(arguments.server_model), []
     for index, settings in enumerate(build_server_settings(arguments)):
         spec, shard = _build_spec(arguments, index, config.get_shard_count(arguments.cell) or 1)
-        drivers.append(ServerDriver(host, config, spec, settings, shard))
+        driver = ServerDriver(host, config, spec=spec, settings=settings, model=model)
+        drivers.append(driver.run(shard))
     for index in range(0 if drivers else arguments.engines):
         spec, shard = _build_spec(arguments, index, config.get_shard_count(arguments.cell) or 1)
         host.add_engine(SimulatedEngine(spec, config.policy, random.Random()), shard)
     await run_until_stopped(
-        [*(driver.run() for driver in drivers), host.run()],
+        [*drivers, host.run()],
         lambda: host.drain(arguments.drain_timeout_s),
     )
 

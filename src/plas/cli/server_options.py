@@ -6,8 +6,7 @@ from typing import get_args
 from urllib.parse import urlsplit
 
 from plas.cli.options import parse_positive_int
-from plas.engine.adapter.driver import ServerSettings
-from plas.engine.adapter.requests import ServerKind
+from plas.engine.adapter.server_info import ServerKind, ServerSettings
 
 API_KEY_VARIABLE = "PLAS_SERVER_API_KEY"
 
@@ -22,7 +21,6 @@ def parse_server_url(text: str) -> str:
 
 
 def add_server_arguments(parser: argparse.ArgumentParser) -> None:
-    defaults = ServerSettings("")
     add = parser.add_argument_group("real servers, in place of simulated engines").add_argument
     add(
         "--server-url",
@@ -36,22 +34,24 @@ def add_server_arguments(parser: argparse.ArgumentParser) -> None:
     add(
         "--server-kind",
         choices=get_args(ServerKind),
-        default=defaults.kind,
-        help="which extensions the servers have (default: %(default)s, which uses none)",
+        help="which extensions the servers have (default: what each server reports)",
     )
-    add("--server-model", metavar="NAME", help="default: the first model that a server lists")
+    add(
+        "--server-model",
+        metavar="NAME",
+        help="the fleet's one model (default: the first model of the first server that answers)",
+    )
     add(
         "--server-concurrency",
         type=parse_positive_int,
-        default=defaults.concurrency,
         metavar="N",
-        help="open requests per server, at most as many as it runs at once (default: %(default)s)",
+        help="the most open requests per server (default: as many as it is found to run at once)",
     )
     add(
         "--server-cache-tokens",
         type=parse_positive_int,
         metavar="N",
-        help="capacity of each server's KV cache (default: that of --engine-preset)",
+        help="capacity of each server's KV cache (default: what each server reports)",
     )
 
 
@@ -59,10 +59,10 @@ def build_server_settings(arguments: argparse.Namespace) -> list[ServerSettings]
     return [
         ServerSettings(
             url,
-            arguments.server_kind,
-            arguments.server_model,
-            os.environ.get(API_KEY_VARIABLE),
-            arguments.server_concurrency,
+            kind=arguments.server_kind,
+            api_key=os.environ.get(API_KEY_VARIABLE),
+            concurrency=arguments.server_concurrency,
+            cache_tokens=arguments.server_cache_tokens,
         )
         for url in arguments.server_url
     ]

@@ -1,181 +1,184 @@
-"""An attempt on a real server: its requests, its output and its service under the cost model."""
+"""An attempt on a real server: its requests, their service and its reports."""
 
 import math
-from typing import Any, Literal
+from typing import Literal
 
-import msgspec
-
-from plas.engine.adapter.chunks import Chunk, Completion
-from plas.engine.adapter.requests import Conversation
+from plas.engine.adapter.conversation import Conversation
+from plas.engine.adapter.output import Output
 from plas.protocol.chat import build_output_segment
-from plas.protocol.cost_model import compute_service_s
-from plas.protocol.engines import Dispatch, Finished, Progress, Work
+from plas.protocol.cost_model import DEFAULT_COST_MODEL
+from plas.protocol.engines import Dispatch, Finished, Outcome, Progress, Work
 
-Outcome = Literal["completed", "aborted", "failed", "lost"]
+WorkExtent = Literal[
+    "complete",  # The response is complete.
+    "none",  # The server did not receive the request, or rejected it.
+    "elapsed",  # The server failed the request, so it has stopped working on it.
+    "unknown",  # The connection ended, and the server can go on to the end of the output.
+]
+"""How much work a request that has ended can have received."""
 
 
 def compute_call_service_us(prompt_tokens: int, cached_tokens: int, output_tokens: int) -> int:
-    return math.ceil(compute_service_s(prompt_tokens, cached_tokens, output_tokens) * 1e6)
-
-
-class Request(msgspec.Struct):
-    """One HTTP request. An attempt that is preempted makes several."""
-
-    body: dict[str, Any]
-    max_prompt_tokens: int
-    max_tokens: int
-    completion: Completion | None = None
-    """None until the request is sent."""
-
-    def bound_service_us(self) -> int:
-        """Return the service if nothing is cached and the output reaches `max_tokens`."""
-        usage = self.completion and self.completion.usage
-        prompt_tokens = usage.prompt_tokens if usage else self.max_prompt_tokens
-        return compute_call_service_us(prompt_tokens, 0, self.max_tokens)
-
-    def get_stop_sequence(self) -> str | None:
-        """Return the matched string if it is one of `stop`, and not the chat template's own."""
-        stops = self.body.get("stop") or []
-        matched = self.completion.stop_sequence if self.completion else None
-        return matched if matched in ([stops] if isinstance(stops, str) else stops) else None
+    """Return the service of a call as a count of work, which is the same on every server."""
+    service_s = DEFAULT_COST_MODEL.compute_service_s(prompt_tokens, cached_tokens, output_tokens)
+    return math.ceil(service_s * 1e6)
 
 
 class Attempt:
-    def __init__(self, dispatch: Dispatch, can_continue: bool, now: float) -> None:
+    """`context_tokens` is the most that a prompt and its output can have on the server."""
+
+    def __init__(self, dispatch: Dispatch, context_tokens: int, now: float) -> None:
         self.dispatch = dispatch
-        self.can_continue = can_continue
         self.attained_service_us = dispatch.attained_service_us
         self.ceiling_us = dispatch.ceiling_us
         self.is_streaming = dispatch.is_streaming
         self.conversation: Conversation | None = None
-        self.request: Request | None = None
+        self.output = Output(dispatch)
+        self.arrived_at = self.queued_at = self.reported_at = now
         self.progressed_at = now - dispatch.waited_s
-        self.reported_at = now
         self.was_promoted = False
+        self.last_extent: WorkExtent = "none"
         # The totals of the requests that have ended.
-        self.text = dispatch.resumed_text if can_continue else ""
-        self.service_us = self.prefill_tokens = self.decode_tokens = 0
-        self.queue_s = 0.0
-        self._cached_tokens = 0
+        self.service_us = self._unconfirmed_us = self._prefill_tokens = self._decode_tokens = 0
+        self._context_tokens = context_tokens
+        self._bound_us = 0
+        """The most service that the current request can get."""
         self._prompt_tokens: int | None = None
-        self.arrived_at = self._queued_at = now
+        self._cached_tokens = self._reported_tokens = 0
+        self._queue_s = 0.0
         self._max_wait_s = dispatch.waited_s
-        self._reported_length = len(self.text)
-
-    @property
-    def completion(self) -> Completion | None:
-        return self.request.completion if self.request else None
+        self._first_token_s: float | None = None
 
     def count_remaining_tokens(self) -> int:
-        resumed_tokens = self.dispatch.resumed_tokens if self.can_continue else 0
-        return self.dispatch.sampling.max_tokens - resumed_tokens - self.decode_tokens
+        return self.dispatch.sampling.max_tokens - self.output.earlier_tokens
 
-    def compute_missing_grant_us(self) -> int:
-        """Return how far the ceiling is below what the unsent request could cost."""
-        if self.request is None or self.completion is not None:
-            return 0
-        return max(0, self.service_us + self.request.bound_service_us() - self.ceiling_us)
+    def prepare_request(self) -> None:
+        """Bound the service of the next request. The conversation must be loaded."""
+        assert self.conversation is not None
+        max_prompt_tokens = self.conversation.max_prompt_tokens or self._context_tokens
+        max_prompt_tokens += len(self.output.earlier_text.encode())
+        self._bound_us = self._bound_service_us(min(max_prompt_tokens, self._context_tokens))
+
+    def needs_grant(self) -> bool:
+        """Return whether the ceiling is below what the next request could cost."""
+        return self.service_us + self._unconfirmed_us + self._bound_us > self.ceiling_us
 
     def start_request(self, now: float) -> None:
-        assert self.request is not None
-        self.request.completion = Completion()
-        self.queue_s += now - self._queued_at
-
-    def add_chunk(self, chunk: Chunk) -> None:
-        completion = self.completion
-        assert completion is not None
-        completion.add_chunk(chunk)
-        # A continuation would lack the reasoning, and the server could parse its text as such.
-        if completion.has_reasoning and not self._reported_length and not self.text:
-            self.can_continue = False
+        self._queue_s += now - self.queued_at
 
     def record_progress(self, now: float) -> None:
-        self._max_wait_s = max(self._max_wait_s, now - self.progressed_at)
+        if self._first_token_s is None:
+            self._first_token_s = now - self.arrived_at
+        if now - self.progressed_at > self._max_wait_s:
+            self._max_wait_s = now - self.progressed_at
         self.progressed_at = now
 
-    def settle_request(self, is_complete: bool, now: float) -> None:
+    def settle_request(self, extent: WorkExtent, cached_share: float, elapsed_us: int) -> None:
         """Add the request to the totals.
 
-        Only a complete response states the work. A server can work on after a disconnect, so any
-        other request costs its bound.
+        `cached_share` estimates the cached part of the prompt, in case the server reports none.
+        `elapsed_us` is the service that the whole server could give while the request was open.
         """
-        request, completion, self.request = self.request, self.completion, None
-        if request is None or completion is None:
-            return
-        usage, service_us = completion.usage, request.bound_service_us()
-        if usage is not None:
-            cached_tokens = usage.get_cached_tokens()
-            self.prefill_tokens += usage.prompt_tokens - cached_tokens
-            if self._prompt_tokens is None:
-                # The prompt of a continuation ends with the earlier output.
-                earlier_tokens = self.dispatch.sampling.max_tokens - self.count_remaining_tokens()
-                self._prompt_tokens = max(1, usage.prompt_tokens - earlier_tokens)
-                self._cached_tokens = min(cached_tokens, self._prompt_tokens)
-            if is_complete:
-                service_us = compute_call_service_us(
-                    usage.prompt_tokens, cached_tokens, usage.completion_tokens
-                )
-        self.service_us += max(service_us, _estimate_service_us(completion))
-        self.decode_tokens += completion.count_tokens()
-        self.text += completion.text
-        self._queued_at = now
+        completion = self.output.completion
+        usage, token_count = completion.usage, completion.token_count
+        prompt_tokens = usage.prompt_tokens if usage else self.dispatch.prompt_tokens
+        reported_tokens = usage.get_cached_tokens() if usage else None
+        estimated_tokens = int(cached_share * prompt_tokens)
+        cached_tokens = estimated_tokens if reported_tokens is None else reported_tokens
+        if usage is None:
+            bound_us = self._bound_us
+        elif extent == "complete":
+            bound_us = compute_call_service_us(prompt_tokens, reported_tokens or 0, token_count)
+        else:
+            bound_us = min(self._bound_us, self._bound_service_us(prompt_tokens))
+        service_us = 0
+        if token_count or extent == "complete":
+            service_us = compute_call_service_us(prompt_tokens, cached_tokens, token_count)
+            self._prefill_tokens += prompt_tokens - (reported_tokens or 0)
+        elif extent != "unknown":
+            bound_us = min(bound_us, elapsed_us) if extent == "elapsed" else 0
+        self.service_us += service_us
+        self._unconfirmed_us += max(0, bound_us - service_us)
+        self._decode_tokens += token_count
+        self._bound_us, self.last_extent = 0, extent
+        if usage is not None and self._prompt_tokens is None:
+            # The prompt of a continuation ends with the earlier output.
+            self._prompt_tokens = max(1, prompt_tokens - self.output.earlier_tokens)
+            self._cached_tokens = min(reported_tokens or 0, self._prompt_tokens)
 
     def build_work(self) -> Work:
         return Work(*self._get_totals())
 
-    def has_unreported_text(self) -> bool:
-        return len(self._get_checkpoint_text()) > self._reported_length
+    def has_unreported_output(self) -> bool:
+        token_count = self._decode_tokens + self.output.completion.token_count
+        return token_count > self._reported_tokens or self.output.has_unreported_checkpoint()
 
-    def build_progress(self, now: float, has_whole_text: bool = False) -> Progress:
-        text = self._get_checkpoint_text()
-        offset = 0 if has_whole_text else self._reported_length
-        self._reported_length, self.reported_at = len(text), now
-        progress = Progress(*self._get_totals(), offset, text[offset:])
-        if self.request is not None and self.compute_missing_grant_us():
-            progress.needs_grant, progress.prefill_us = True, self.request.bound_service_us()
+    def build_progress(self, now: float, *, from_start: bool = False) -> Progress:
+        output = self.output
+        if from_start:
+            output.rewind_deltas()
+        progress = Progress(*self._get_totals(), *output.take_checkpoint(from_start))
+        self._reported_tokens, self.reported_at = progress.decode_tokens, now
+        progress.output_tokens = output.earlier_tokens + output.completion.checkpoint_tokens
+        if self.is_streaming:
+            progress.deltas = output.take_deltas() or None
+        if self.needs_grant():
+            progress.needs_grant, progress.prefill_us = True, self._unconfirmed_us + self._bound_us
         return progress
 
     def build_finished(self, outcome: Outcome, reason: str, now: float) -> Finished:
-        """Settle the open request, and describe the end of the attempt."""
-        is_complete = outcome == "completed"
-        tool_calls = self.completion.encode_tool_calls() if self.completion and is_complete else b""
-        stop_sequence = self.request.get_stop_sequence() if self.request else None
-        self.settle_request(is_complete, now)
-        text = self.text if is_complete or self.can_continue else ""
+        """Describe the end of the attempt, whose requests have all been settled."""
+        output = self.output
+        text, tool_calls = output.get_text(), output.encode_tool_calls()
         return Finished(
-            *self._get_totals(),
-            outcome,
-            text,
-            build_output_segment(text, tool_calls),
-            "tool_calls" if tool_calls and reason == "stop" else reason,
-            self._cached_tokens,
-            now - self.arrived_at,
-            self.queue_s,
-            max(self._max_wait_s, now - self.progressed_at),
-            self.was_promoted,
-            tool_calls,
-            self._prompt_tokens,
-            None if tool_calls else stop_sequence,
+            engine=self.dispatch.engine,
+            attempt_id=self.dispatch.attempt_id,
+            service_us=self.service_us,
+            prefill_tokens=self._prefill_tokens,
+            decode_tokens=self._decode_tokens,
+            outcome=outcome,
+            text=text,
+            output_segment=build_output_segment(text, tool_calls),
+            finish_reason="tool_calls" if tool_calls and reason == "stop" else reason,
+            cached_tokens=self._cached_tokens,
+            engine_s=now - self.arrived_at,
+            queue_s=self._queue_s,
+            max_wait_s=max(self._max_wait_s, now - self.progressed_at),
+            was_promoted=self.was_promoted,
+            tool_calls=tool_calls,
+            prompt_tokens=self._prompt_tokens,
+            stop_sequence=None if tool_calls else self._get_stop_sequence(),
+            reasoning=output.completion.reasoning,
+            unconfirmed_service_us=self._unconfirmed_us,
+            first_token_s=self._first_token_s,
+            output_tokens=output.earlier_tokens + output.completion.token_count,
         )
 
+    def _bound_service_us(self, prompt_tokens: int) -> int:
+        """Return the service if nothing is cached and the output reaches its limit."""
+        output_tokens = min(self.count_remaining_tokens(), self._context_tokens)
+        return compute_call_service_us(prompt_tokens, 0, output_tokens)
+
     def _get_totals(self) -> tuple[int, int, int, int, int]:
-        """Return the fields of `Work`."""
-        completion = self.completion or Completion()
+        """Return the fields of `Work`, with a lower bound for the open request."""
+        completion = self.output.completion
+        service_us = self.service_us
+        if completion.token_count:
+            prompt_tokens = completion.usage.prompt_tokens if completion.usage else 1
+            service_us += compute_call_service_us(
+                prompt_tokens, prompt_tokens, completion.token_count
+            )
         return (
             self.dispatch.engine,
             self.dispatch.attempt_id,
-            self.service_us + _estimate_service_us(completion),
-            self.prefill_tokens,
-            self.decode_tokens + completion.count_tokens(),
+            service_us,
+            self._prefill_tokens,
+            self._decode_tokens + completion.token_count,
         )
 
-    def _get_checkpoint_text(self) -> str:
-        """Output that a retry could not continue is withheld, so that no stream contradicts it."""
-        if not self.can_continue:
-            return ""
-        return self.text + (self.completion.text if self.completion else "")
-
-
-def _estimate_service_us(completion: Completion) -> int:
-    """Return a lower bound: the decode of the deltas so far, with no prompt."""
-    return compute_call_service_us(0, 0, completion.delta_count) if completion.delta_count else 0
+    def _get_stop_sequence(self) -> str | None:
+        """Return the matched string if it is one of `stop`, and not the chat template's own."""
+        matched = self.output.completion.stop_sequence
+        if matched is None or self.conversation is None:
+            return None
+        return matched if matched in self.conversation.list_stop_sequences() else None

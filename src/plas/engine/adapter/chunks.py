@@ -7,49 +7,62 @@ import msgspec
 from plas.protocol.chat import FunctionCall, ToolCall
 
 
-class FunctionDelta(msgspec.Struct):
+class FunctionDelta(msgspec.Struct, gc=False):
     name: str | None = None
     arguments: str | None = None
 
 
-class ToolCallDelta(msgspec.Struct):
+class ToolCallDelta(msgspec.Struct, gc=False):
     index: int | None = None
     id: str | None = None
     function: FunctionDelta | None = None
 
 
-class Delta(msgspec.Struct):
+class Delta(msgspec.Struct, gc=False, frozen=True):
     content: str | None = None
     tool_calls: list[ToolCallDelta] | None = None
+    # The reasoning, as SGLang and llama.cpp and as vLLM name it.
     reasoning_content: str | None = None
     reasoning: str | None = None
 
 
-class Choice(msgspec.Struct):
-    delta: Delta = msgspec.field(default_factory=Delta)
+class Choice(msgspec.Struct, gc=False):
+    delta: Delta = Delta()
     finish_reason: str | None = None
     # The stop string or the stop token's ID, as vLLM and as SGLang name it.
     stop_reason: Any = None
     matched_stop: Any = None
 
 
-class PromptTokensDetails(msgspec.Struct):
+class PromptTokensDetails(msgspec.Struct, gc=False):
     cached_tokens: int | None = None
 
 
-class Usage(msgspec.Struct):
+class Usage(msgspec.Struct, gc=False):
     prompt_tokens: int
     completion_tokens: int
     prompt_tokens_details: PromptTokensDetails | None = None
 
-    def get_cached_tokens(self) -> int:
+    def get_cached_tokens(self) -> int | None:
+        """Return the cached part of the prompt, or None if the server does not report it."""
         details = self.prompt_tokens_details
-        return min(self.prompt_tokens, (details and details.cached_tokens) or 0)
+        if details is None or details.cached_tokens is None:
+            return None
+        return min(self.prompt_tokens, details.cached_tokens)
 
 
-class Chunk(msgspec.Struct):
+class Timings(msgspec.Struct, gc=False):
+    """The running totals of llama.cpp."""
+
+    predicted_n: int = 0
+    prompt_per_token_ms: float | None = None
+    predicted_per_token_ms: float | None = None
+
+
+class Chunk(msgspec.Struct, gc=False):
     choices: list[Choice] = []
     usage: Usage | None = None
+    timings: Timings | None = None
     error: Any = None
 
 
@@ -57,39 +70,63 @@ class Completion(msgspec.Struct):
     """What one request has returned so far."""
 
     text: str = ""
-    tool_calls: dict[int, ToolCall] = {}
-    delta_count: int = 0
-    has_reasoning: bool = False
+    reasoning: str = ""
+    tool_calls: list[ToolCall] = []
+    has_output: bool = False
+    token_count: int = 0
+    """The server's count. Without one it is the number of deltas, which is a lower bound."""
+    is_continuable: bool = True
+    """The output is only text, and the server has counted its tokens."""
+    checkpoint_length: int = 0
+    checkpoint_tokens: int = 0
+    """The longest prefix of `text` that another request can continue, and its token count. It does
+    not end in whitespace, which a chat template can trim and the model would then repeat."""
     usage: Usage | None = None
+    timings: Timings | None = None
     finish_reason: str | None = None
     stop_sequence: str | None = None
+    _tool_calls_by_index: dict[int | None, ToolCall] = {}
 
     def add_chunk(self, chunk: Chunk) -> None:
-        self.usage = chunk.usage or self.usage
+        reported_tokens = 0
+        if chunk.usage is not None:
+            self.usage, reported_tokens = chunk.usage, chunk.usage.completion_tokens
+        if chunk.timings is not None:
+            self.timings, reported_tokens = chunk.timings, chunk.timings.predicted_n
+        if reported_tokens > self.token_count:
+            self.token_count = reported_tokens
         for choice in chunk.choices:
             delta = choice.delta
-            self.finish_reason = choice.finish_reason or self.finish_reason
-            if isinstance(stop := choice.stop_reason or choice.matched_stop, str):
-                self.stop_sequence = stop
-            self.text += delta.content or ""
-            for tool_call_delta in delta.tool_calls or ():
-                self._add_tool_call_delta(tool_call_delta)
-            is_reasoning = bool(delta.reasoning_content or delta.reasoning)
-            self.has_reasoning |= is_reasoning
-            if delta.content or delta.tool_calls or is_reasoning:
-                self.delta_count += 1
-
-    def count_tokens(self) -> int:
-        """Return the server's count, or the number of deltas until the server has sent one."""
-        return self.usage.completion_tokens if self.usage else self.delta_count
-
-    def encode_tool_calls(self) -> bytes:
-        tool_calls = [self.tool_calls[index] for index in sorted(self.tool_calls)]
-        return msgspec.json.encode(tool_calls) if tool_calls else b""
+            reasoning = delta.reasoning or delta.reasoning_content
+            if delta.content or reasoning or delta.tool_calls:
+                self.has_output = True
+                if not reported_tokens:
+                    self.token_count += 1
+                    self.is_continuable = False
+            if reasoning:
+                self.reasoning += reasoning
+                self.is_continuable = False
+            if delta.tool_calls:
+                for tool_call_delta in delta.tool_calls:
+                    self._add_tool_call_delta(tool_call_delta)
+                self.is_continuable = False
+            if delta.content:
+                if self.is_continuable and (stripped := delta.content.rstrip()):
+                    self.checkpoint_length = len(self.text) + len(stripped)
+                    self.checkpoint_tokens = self.token_count
+                self.text += delta.content
+            if choice.finish_reason:
+                self.finish_reason = choice.finish_reason
+                if isinstance(stop := choice.stop_reason or choice.matched_stop, str):
+                    self.stop_sequence = stop
 
     def _add_tool_call_delta(self, delta: ToolCallDelta) -> None:
-        tool_call = self.tool_calls.setdefault(delta.index or 0, ToolCall("", FunctionCall("", "")))
-        tool_call.id = delta.id or tool_call.id
+        tool_call = self._tool_calls_by_index.get(delta.index)
+        # Some servers send no index, so that only a new ID starts the next call.
+        if tool_call is None or (delta.index is None and delta.id and delta.id != tool_call.id):
+            tool_call = self._tool_calls_by_index[delta.index] = ToolCall("", FunctionCall("", ""))
+            self.tool_calls.append(tool_call)
+        tool_call.id = tool_call.id or delta.id or ""
         if delta.function is not None:
             tool_call.function.name = delta.function.name or tool_call.function.name
             tool_call.function.arguments += delta.function.arguments or ""

@@ -1,171 +1,152 @@
-"""HTTP requests to an OpenAI-compatible server."""
+"""Requests to an OpenAI-compatible server, and the classification of their errors."""
 
 import asyncio
-import io
+import contextlib
 import re
 from collections.abc import Callable
 from typing import Any
 
-import aiohttp
 import msgspec
 
+from plas.engine.adapter.attempt import WorkExtent
 from plas.engine.adapter.chunks import Chunk
+from plas.engine.adapter.connection import ConnectError, ConnectionPool
 
-PROBE_TIMEOUT_S = 3.0
-CONNECT_TIMEOUT_S = 3.0
-READ_TIMEOUT_S = 600.0
-"""Catches a server that answers probes but never a request. A prefill on a CPU takes minutes."""
-BUSY_RETRY_INTERVAL_S = 1.0
-BUSY_STATUSES = (429, 503)
-MAX_BUSY_RESPONSE_COUNT = 30
+FETCH_TIMEOUT_S = 3.0
 INVALID_REQUEST_STATUSES = (400, 413, 422)
 TRUNCATING_FINISH_REASONS = ("abort", "error")
 # The wording of vLLM, SGLang and llama.cpp.
-CONTEXT_OVERFLOW_PATTERN = re.compile(r"context (length|size)|maximum model length")
-MAX_EVENT_BYTES = 1 << 22
+CONTEXT_OVERFLOW_PATTERN = re.compile(
+    r"context (length|size)|maximum (model|allowed) length|max_model_len"
+)
+MAX_BUFFER_BYTES = 1 << 24
 MAX_ERROR_CHARACTERS = 500
 
-_RESPONSE_ERRORS = (
-    aiohttp.ClientError,
-    aiohttp.http.HttpProcessingError,
-    msgspec.DecodeError,
-    TimeoutError,
-    UnicodeError,
-)
-_chunk_decoder = msgspec.json.Decoder(Chunk)
-
-
-class InvalidRequestError(Exception):
-    """The server refuses this request, and would refuse it again."""
-
-    def is_context_overflow(self) -> bool:
-        return CONTEXT_OVERFLOW_PATTERN.search(str(self)) is not None
+_decode_chunk = msgspec.json.Decoder(Chunk).decode
 
 
 class ServerError(Exception):
-    """The server failed to answer. Another attempt may succeed."""
+    """A request failed. `status` is the server's HTTP status, if it preceded all output."""
+
+    def __init__(self, message: str, status: int | None = None) -> None:
+        super().__init__(message[:MAX_ERROR_CHARACTERS])
+        self.status = status
+
+    def is_invalid_request(self) -> bool:
+        """Return whether the server rejects this request, and would reject it again."""
+        return self.status in INVALID_REQUEST_STATUSES
+
+    def is_context_overflow(self) -> bool:
+        return self.is_invalid_request() and CONTEXT_OVERFLOW_PATTERN.search(str(self)) is not None
+
+    def is_unreachable(self) -> bool:
+        return isinstance(self.__cause__, ConnectError)
+
+    def get_work_extent(self) -> WorkExtent:
+        if self.status is None:
+            return "none" if self.is_unreachable() else "unknown"
+        if self.status < 500 or self.status == 503:
+            return "none"
+        # After a proxy's 502 or 504, the server behind it can still be working.
+        return "elapsed" if self.status == 500 else "unknown"
 
 
-class ModelMetadata(msgspec.Struct):
-    n_ctx: int | None = None
+class _Buffer:
+    """Collects the body of a response."""
+
+    def __init__(self) -> None:
+        self.data = bytearray()
+
+    def append(self, _status: int, data: bytes) -> None:
+        self.data += data
+        if len(self.data) > MAX_BUFFER_BYTES:
+            raise ServerError(f"a response or event exceeds {MAX_BUFFER_BYTES} bytes")
 
 
-class Model(msgspec.Struct):
-    id: str
-    max_model_len: int | None = None
-    """The context length, as vLLM and SGLang state it."""
-    meta: ModelMetadata | None = None
-    """Holds the context length of llama.cpp."""
+class _EventParser(_Buffer):
+    """Splits a response into server-sent events. `data` is an incomplete line or an error body."""
 
-    def get_context_tokens(self) -> int | None:
-        return self.max_model_len or (self.meta.n_ctx if self.meta else None)
+    def __init__(self, on_chunk: Callable[[Chunk], None]) -> None:
+        super().__init__()
+        self.is_finished = False
+        self._has_output = False
+        self._on_chunk = on_chunk
 
+    def parse(self, status: int, data: bytes) -> None:
+        if status != 200 or b"\n" not in data:
+            self.append(status, data)
+            return
+        if self.data:
+            data = bytes(self.data) + data
+        lines = data.split(b"\n")
+        self.data[:] = lines.pop()
+        for line in lines:
+            if line.startswith(b"data:") and line[5:14].strip() != b"[DONE]":
+                self._deliver_chunk(_decode_chunk(line[5:]))
 
-class ModelList(msgspec.Struct):
-    data: list[Model]
+    def _deliver_chunk(self, chunk: Chunk) -> None:
+        if chunk.error is not None:
+            # A server can reject a request after it has sent the headers of the stream.
+            code = chunk.error.get("code") if isinstance(chunk.error, dict) else None
+            status = code if isinstance(code, int) and not self._has_output else None
+            raise ServerError(f"error event: {_get_error_message(chunk.error)}", status)
+        for choice in chunk.choices:
+            if choice.finish_reason:
+                if choice.finish_reason in TRUNCATING_FINISH_REASONS:
+                    raise ServerError(f"finish_reason is {choice.finish_reason!r}")
+                self.is_finished = True
+            if not self._has_output:
+                self._has_output = any(msgspec.structs.astuple(choice.delta))
+        self._on_chunk(chunk)
 
 
 class ServerClient:
-    def __init__(self, base_url: str, api_key: str | None) -> None:
-        self._base_url = base_url.rstrip("/").removesuffix("/v1") + "/v1"
-        # A new connection per request cannot race with the server's keep-alive timeout.
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, force_close=True),
-            headers={"Authorization": f"Bearer {api_key}"} if api_key else None,
-            timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S),
-            read_bufsize=MAX_EVENT_BYTES,
-        )
+    """Its methods raise `ServerError`."""
 
-    async def close(self) -> None:
-        await self._session.close()
+    def __init__(self, url: str, api_key: str | None) -> None:
+        headers = {"Authorization": f"Bearer {api_key.strip()}"} if api_key else {}
+        self.pool = ConnectionPool(url.rstrip("/").removesuffix("/v1"), headers)
 
-    async def fetch_model(self, model_id: str | None) -> Model:
-        """Return the model `model_id`, or the server's first. Raises `ServerError`."""
+    async def fetch(self, path: str) -> bytes:
+        buffer = _Buffer()
         try:
-            async with (
-                asyncio.timeout(PROBE_TIMEOUT_S),
-                self._session.get(f"{self._base_url}/models", allow_redirects=False) as response,
-            ):
-                if response.status != 200:
-                    raise ServerError(await _describe_response(response))
-                models = msgspec.json.decode(await response.read(), type=ModelList).data
-        except _RESPONSE_ERRORS as error:
-            raise ServerError(f"{type(error).__name__}: {error}") from error
-        for model in models:
-            if model_id in (None, model.id):
-                return model
-        raise ServerError(f"model {model_id!r} is not among {[model.id for model in models]}")
+            async with asyncio.timeout(FETCH_TIMEOUT_S):
+                status = await self.pool.send_request(path, buffer.append)
+        except TimeoutError as error:
+            raise ServerError(f"{path} did not answer within {FETCH_TIMEOUT_S:g} s") from error
+        except OSError as error:
+            raise ServerError(str(error)) from error
+        if status != 200:
+            raise _build_status_error(status, buffer.data)
+        return bytes(buffer.data)
 
     async def stream_completion(
-        self, body: dict[str, Any], on_chunk: Callable[[Chunk], None]
+        self, body: bytes, on_chunk: Callable[[Chunk], None], headers: dict[str, str] | None = None
     ) -> None:
-        """Return at the end of the stream. Raises `InvalidRequestError` or `ServerError`."""
+        """Pass each chunk to `on_chunk`, and return at the end of a complete stream."""
+        parser = _EventParser(on_chunk)
+        path = "/v1/chat/completions"
         try:
-            await self._repeat_while_busy(body, on_chunk)
-        except InvalidRequestError as error:
-            if not error.is_context_overflow():
-                raise
-            # vLLM and SGLang refuse a `max_tokens` beyond the remaining context, and use the
-            # remaining context by default. It is the smaller of the two, so the grant covers it.
-            unlimited_body = {name: value for name, value in body.items() if name != "max_tokens"}
-            await self._repeat_while_busy(unlimited_body, on_chunk)
-
-    async def _repeat_while_busy(
-        self, body: dict[str, Any], on_chunk: Callable[[Chunk], None]
-    ) -> None:
-        encoded_body = msgspec.json.encode(body)
-        try:
-            for _ in range(MAX_BUSY_RESPONSE_COUNT):
-                if await self._try_completion(encoded_body, on_chunk):
-                    return
-                await asyncio.sleep(BUSY_RETRY_INTERVAL_S)
-        except _RESPONSE_ERRORS as error:
-            raise ServerError(f"{type(error).__name__}: {error}") from error
-        raise ServerError(f"the server was busy for {MAX_BUSY_RESPONSE_COUNT} requests")
-
-    async def _try_completion(self, body: bytes, on_chunk: Callable[[Chunk], None]) -> bool:
-        """Return False if the server was busy, and so did no work."""
-        async with self._session.post(
-            f"{self._base_url}/chat/completions",
-            data=aiohttp.BytesIOPayload(io.BytesIO(body), content_type="application/json"),
-            allow_redirects=False,
-        ) as response:
-            if response.status in BUSY_STATUSES:
-                return False
-            if response.status in INVALID_REQUEST_STATUSES:
-                raise InvalidRequestError(await _describe_response(response))
-            if response.status != 200:
-                raise ServerError(await _describe_response(response))
-            has_started = is_finished = False
-            async for line in response.content:
-                field, _, value = line.partition(b":")
-                if field != b"data":
-                    continue
-                if value.strip() == b"[DONE]":
-                    break
-                chunk = _chunk_decoder.decode(value)
-                if chunk.error is not None:
-                    raise _convert_error_event(chunk.error, has_started)
-                for choice in chunk.choices:
-                    if choice.finish_reason in TRUNCATING_FINISH_REASONS:
-                        raise ServerError(f"finish_reason is {choice.finish_reason!r}")
-                    is_finished |= bool(choice.finish_reason)
-                has_started = True
-                on_chunk(chunk)
-        if not is_finished:
+            status = await self.pool.send_request(path, parser.parse, body, headers)
+        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+            raise ServerError(f"an event of the stream is not valid: {error}") from error
+        except OSError as error:
+            raise ServerError(str(error)) from error
+        if status != 200:
+            raise _build_status_error(status, parser.data)
+        if not parser.is_finished:
             raise ServerError("the stream ended without a finish_reason")
-        return True
 
 
-def _convert_error_event(error: Any, has_started: bool) -> Exception:
-    """A server can validate a request after it has sent the headers of the stream."""
-    message = f"error event: {error}"[:MAX_ERROR_CHARACTERS]
-    status = error.get("code") if isinstance(error, dict) else None
-    if status in INVALID_REQUEST_STATUSES and not has_started:
-        return InvalidRequestError(message)
-    return ServerError(message)
+def _build_status_error(status: int, body: bytearray) -> ServerError:
+    message = body[:MAX_ERROR_CHARACTERS].decode(errors="replace")
+    with contextlib.suppress(msgspec.DecodeError, UnicodeError, RecursionError):
+        message = _get_error_message(msgspec.json.decode(body))
+    return ServerError(f"HTTP {status}: {message}", status)
 
 
-async def _describe_response(response: aiohttp.ClientResponse) -> str:
-    body = await response.content.read(MAX_ERROR_CHARACTERS)
-    return f"HTTP {response.status}: {body.decode(errors='replace')}"
+def _get_error_message(error: Any) -> str:
+    for key in ("error", "message"):
+        if isinstance(error, dict):
+            error = error.get(key, error)
+    return str(error)

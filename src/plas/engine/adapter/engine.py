@@ -1,17 +1,22 @@
 """The queue in front of a real server, as an `Engine`. A sans-I/O state machine.
 
-At most `concurrency` attempts hold a slot; the others wait here, where their order can still
-change. An attempt with a slot loads its prompt, gets a grant for the most that its request could
-cost, and only then is sent, because a server cannot stop at a ceiling (P3).
+An attempt loads its prompt, gets a grant for the most that its request could cost, because a server
+cannot stop at a ceiling (P3), and waits for a slot. Until it is sent, its order can still change,
+and it can move to another engine at no cost.
 """
 
 import math
-from collections.abc import Callable
-from typing import Any, Protocol
+from typing import Protocol
 
-from plas.engine.adapter.attempt import Attempt, Outcome, Request
+import msgspec
+
+from plas.engine.adapter.attempt import Attempt, WorkExtent
 from plas.engine.adapter.chunks import Chunk
-from plas.engine.adapter.requests import Conversation, RequestBuilder, bound_prompt_tokens
+from plas.engine.adapter.conversation import Conversation
+from plas.engine.adapter.kv_events import KvEvent
+from plas.engine.adapter.open_requests import OpenRequest, OpenRequests
+from plas.engine.adapter.requests import Request
+from plas.engine.adapter.server_info import ServerInfo
 from plas.protocol.engines import (
     Abort,
     Dispatch,
@@ -20,149 +25,186 @@ from plas.protocol.engines import (
     EngineSpec,
     EngineStatus,
     Grant,
+    Outcome,
     Progress,
     ReleaseContext,
     SetService,
+    Stream,
     Work,
 )
+from plas.protocol.settings import Limits, PolicySettings
 
 QUANTUM_TOKENS = 256
 """A request is not preempted before it has generated this many tokens."""
+REVIEW_INTERVAL_S = 1.0
+"""Wall seconds between the checks of timeouts."""
+TOKEN_TIMEOUT_S = 600.0
+"""Wall seconds for which one request of a healthy server can be without a token. A server's tool
+call parser can withhold a whole call."""
 
 
 class Server(Protocol):
     """The I/O of a `ServerEngine`. No method calls back into the engine before it returns."""
 
     def load_conversation(self, dispatch: Dispatch) -> None:
-        """Answer with `accept_conversation`."""
+        """Answer with `accept_conversation` or `end_attempt`."""
 
-    def send_request(self, dispatch: Dispatch, body: dict[str, Any]) -> None:
-        """Answer with any number of `accept_chunk`, then `end_attempt`."""
+    def send_request(self, dispatch: Dispatch, request: Request) -> None:
+        """Answer with any number of `accept_chunk`, then `complete_request` or `fail_request`."""
 
     def cancel_operation(self, attempt_id: int) -> None:
         """Stop the attempt's operation, if it has one, and send no more answers for it."""
 
 
 class ServerEngine:
+    """An attempt is waiting, has an open request, or has a failed one whose cause is unknown."""
+
     def __init__(
         self,
         spec: EngineSpec,
+        info: ServerInfo,
         server: Server,
-        builder: RequestBuilder,
-        concurrency: int,
-        context_tokens: int,
-        promotion_threshold_s: float,
-        get_cache_salt: Callable[[str], str | None],
+        *,
+        settings: PolicySettings,
+        limits: Limits,
+        time_scale: float = 1.0,
     ) -> None:
-        self.spec = spec
+        self.spec = info.build_spec(spec)
         self.reports: list[EngineReport] = []
         self.next_event_at = math.inf
+        self.requests = OpenRequests(self.spec, info.max_num_seqs, time_scale)
         self._server = server
-        self._builder = builder
-        self._concurrency = concurrency
-        self._context_tokens = context_tokens
-        self._promotion_threshold_s = promotion_threshold_s
-        self._get_cache_salt = get_cache_salt
+        self._settings = settings
+        self._time_scale = time_scale
+        self._can_continue = info.kind != "generic"
+        self._context_tokens = info.context_tokens or limits.context_tokens
+        self._attempts: dict[int, Attempt] = {}
         self._waiting: dict[int, Attempt] = {}
-        self._running: dict[int, Attempt] = {}
-        self._is_suspended = False
+        self._is_suspended = self._is_faulty = False
+        self._next_review_at = math.inf
         self._status: EngineStatus | None = None
 
     def handle_command(self, command: EngineCommand, now: float) -> None:
         if isinstance(command, ReleaseContext):
-            return  # The server manages its own cache.
+            return  # A stock server has no way to release a context.
         if isinstance(command, Dispatch):
-            can_continue = self._builder.can_continue(command.sampling)
-            self._waiting[command.attempt_id] = Attempt(command, can_continue, now)
-        attempt = self._waiting.get(command.attempt_id) or self._running.get(command.attempt_id)
-        if attempt is None:
+            self._add_attempt(command, now)
+        elif (attempt := self._attempts.get(command.attempt_id)) is None:
             return
-        if isinstance(command, Abort):
+        elif isinstance(command, Abort):
             self._finish_attempt(attempt, "aborted", "aborted", now)
         elif isinstance(command, Grant):
             attempt.ceiling_us = max(attempt.ceiling_us, command.ceiling_us)
         elif isinstance(command, SetService):
             attempt.attained_service_us = command.attained_service_us
-        elif not isinstance(command, Dispatch):
+        elif isinstance(command, Stream):
             attempt.is_streaming = True
+            self.reports.append(attempt.build_progress(now, from_start=True))
         self.advance(now)
 
     def accept_conversation(self, attempt_id: int, conversation: Conversation, now: float) -> None:
-        attempt = self._running[attempt_id]
+        attempt = self._attempts[attempt_id]
         attempt.conversation = conversation
-        self._prepare_request(attempt, now)
+        if not (self._can_continue and conversation.has_continuable_options()):
+            attempt.output.disable_continuation()
+        self._enqueue_attempt(attempt, now)
         self.advance(now)
 
-    def accept_chunk(self, attempt_id: int, chunk: Chunk, now: float) -> None:
-        attempt = self._running[attempt_id]
-        completion = attempt.completion
-        assert completion is not None
-        earlier_token_count = completion.count_tokens()
-        attempt.add_chunk(chunk)
-        if completion.count_tokens() > earlier_token_count:
+    def accept_chunk(self, attempt_id: int, chunk: Chunk, now: float) -> bool:
+        """Return whether `reports` or `next_event_at` can have changed."""
+        request = self.requests.by_attempt[attempt_id]
+        attempt = request.attempt
+        completion = attempt.output.completion
+        earlier_tokens, had_output = completion.token_count, completion.has_output
+        completion.add_chunk(chunk)
+        if completion.token_count > earlier_tokens:
             attempt.record_progress(now)
-            if earlier_token_count < QUANTUM_TOKENS <= completion.count_tokens():
-                self.advance(now)
+            self.requests.record_tokens(request, completion.token_count - earlier_tokens, now)
+        if had_output or not completion.has_output:
+            return False
+        if attempt.is_streaming:  # The first token does not wait for the host's stream interval.
+            self.reports.append(attempt.build_progress(now))
+        if self._waiting:
+            self.next_event_at = now
+        return attempt.is_streaming or bool(self._waiting)
 
-    def end_attempt(self, attempt_id: int, outcome: Outcome, reason: str, now: float) -> None:
-        """For the outcome `completed`, the response has ended, and `reason` is not used."""
-        attempt = self._running[attempt_id]
-        if outcome == "completed":
-            assert attempt.completion is not None
-            reason = attempt.completion.finish_reason or "stop"
-            if reason not in ("length", "content_filter"):
-                reason = "stop"
-        self._finish_attempt(attempt, outcome, reason, now)
+    def accept_kv_events(self, events: list[KvEvent] | None, now: float) -> None:
+        """`events` is None if some have been lost."""
+        if events is None:
+            self.requests.cache.reset_events()
+        else:
+            self.requests.cache.apply_events(events)
+        if self.requests.cache.has_evictions():
+            self._report_status(now)
+
+    def complete_request(self, attempt_id: int, now: float) -> None:
+        request = self.requests.by_attempt[attempt_id]
+        attempt = self._attempts.pop(attempt_id)
+        completion = attempt.output.completion
+        self._settle_request(request, "complete", now)
+        reason = completion.finish_reason
+        finished = attempt.build_finished(
+            "completed", reason if reason in ("length", "content_filter") else "stop", now
+        )
+        self.requests.remove_request(request, finished.output_segment, now)
+        if finished.prompt_tokens is not None:
+            self.requests.cache.record_prompt_tokens(attempt.dispatch, finished.prompt_tokens)
+        self.reports.append(finished)
+        self.advance(now)
+
+    def fail_request(self, attempt_id: int, extent: WorkExtent, now: float) -> None:
+        """Free the slot of a request. `retry_request` or `end_attempt` must follow."""
+        self._close_request(self.requests.by_attempt[attempt_id], extent, now)
+
+    def retry_request(self, attempt_id: int, now: float) -> None:
+        self._enqueue_attempt(self._attempts[attempt_id], now)
+        self.advance(now)
+
+    def end_attempt(
+        self, attempt_id: int, outcome: Outcome, reason: str, now: float, status: int | None = None
+    ) -> None:
+        """End an attempt without a result. `status` is that of the server's rejection."""
+        self._finish_attempt(self._attempts[attempt_id], outcome, reason, now, status)
+        self.advance(now)
+
+    def set_faulty(self, is_faulty: bool, now: float) -> None:
+        """A faulty server gets no new requests, and its open ones go on."""
+        self._is_faulty = is_faulty
         self.advance(now)
 
     def abandon_attempts(self, reason: str, now: float) -> None:
-        """End every attempt. One that has sent no request is retried at no charge."""
-        for attempt in self._list_attempts():
-            outcome: Outcome = "aborted" if attempt.completion is None else "lost"
-            self._finish_attempt(attempt, outcome, reason, now)
+        """End every attempt. One on which the server cannot have worked is not lost."""
+        for attempt_id, attempt in list(self._attempts.items()):
+            is_lost = attempt_id in self.requests.by_attempt or attempt.last_extent == "unknown"
+            self._finish_attempt(attempt, "lost" if is_lost else "aborted", reason, now)
 
     def advance(self, now: float) -> None:
         self.next_event_at = math.inf
         if self._is_suspended:
             return
-        while self._waiting:
-            attempt = min(self._waiting.values(), key=lambda item: self._get_order(item, now))
-            is_promoted = self._is_promoted(attempt, now)
-            if len(self._running) >= self._concurrency and not (
-                is_promoted and self._preempt_attempt(now)
-            ):
-                break
-            attempt.was_promoted |= is_promoted
-            self._assign_slot(attempt, now)
-        for attempt in self._running.values():
-            request = attempt.request
-            if request and request.completion is None and not attempt.compute_missing_grant_us():
-                attempt.start_request(now)
-                self._server.send_request(attempt.dispatch, request.body)
-        for attempt in self._waiting.values():
-            if not self._is_promoted(attempt, now):
-                promotion_at = attempt.progressed_at + self._promotion_threshold_s
-                self.next_event_at = min(self.next_event_at, promotion_at)
+        if now >= self._next_review_at:
+            self._review_timeouts(now)
+        if self._waiting and not self._is_faulty:
+            self._send_requests(now)
+        self.next_event_at = min(self.next_event_at, self._next_review_at)
         self._report_status(now)
 
     def report_progress(self, now: float, min_interval_s: float, streaming_only: bool) -> None:
         self.reports += [
             attempt.build_progress(now)
-            for attempt in self._list_attempts()
+            for attempt in self._attempts.values()
             if (attempt.is_streaming or not streaming_only)
             and now - attempt.reported_at >= min_interval_s
-            and attempt.has_unreported_text()
+            and attempt.has_unreported_output()
         ]
 
     def snapshot_attempts(self, now: float) -> list[Progress]:
         self._status = None  # A new owner has not seen it.
         self._report_status(now)
-        return [
-            attempt.build_progress(now, has_whole_text=True) for attempt in self._list_attempts()
-        ]
+        return [item.build_progress(now, from_start=True) for item in self._attempts.values()]
 
     def get_work(self, now: float) -> list[Work]:
-        return [attempt.build_work() for attempt in self._list_attempts()]
+        return [attempt.build_work() for attempt in self._attempts.values()]
 
     def suspend(self, now: float) -> None:
         """Send no more requests. Open ones cannot be paused, and their grants cover them."""
@@ -173,81 +215,138 @@ class ServerEngine:
         self._is_suspended = False
         self.advance(now)
 
-    def _list_attempts(self) -> list[Attempt]:
-        return [*self._running.values(), *self._waiting.values()]
+    def _add_attempt(self, dispatch: Dispatch, now: float) -> None:
+        attempt = Attempt(dispatch, self._context_tokens, now)
+        self._attempts[dispatch.attempt_id] = self._waiting[dispatch.attempt_id] = attempt
+        self._next_review_at = min(self._next_review_at, now + REVIEW_INTERVAL_S * self._time_scale)
+        self._server.load_conversation(dispatch)
+
+    def _enqueue_attempt(self, attempt: Attempt, now: float) -> None:
+        self._waiting[attempt.dispatch.attempt_id] = attempt
+        attempt.prepare_request()
+        if attempt.count_remaining_tokens() <= 0:
+            self._finish_attempt(attempt, "completed", "length", now)
+        elif attempt.needs_grant():
+            self.reports.append(attempt.build_progress(now))
 
     def _is_promoted(self, attempt: Attempt, now: float) -> bool:
-        return now >= attempt.progressed_at + self._promotion_threshold_s
+        return now >= attempt.progressed_at + self._settings.promotion_threshold_s
 
     def _get_order(self, attempt: Attempt, now: float) -> tuple[int, float]:
         """Rank 0 is promoted. Each further rank holds twice the service of the one before."""
         if self._is_promoted(attempt, now):
             # A wait in the shard's queue beyond the threshold must not starve earlier arrivals.
-            return 0, max(attempt.progressed_at, attempt.arrived_at - self._promotion_threshold_s)
+            threshold_s = self._settings.promotion_threshold_s
+            return 0, max(attempt.progressed_at, attempt.arrived_at - threshold_s)
         service_ms = (attempt.attained_service_us + attempt.service_us) // 1000
         return 1 + service_ms.bit_length(), attempt.progressed_at
 
-    def _assign_slot(self, attempt: Attempt, now: float) -> None:
-        attempt_id = attempt.dispatch.attempt_id
-        self._running[attempt_id] = self._waiting.pop(attempt_id)
-        if attempt.count_remaining_tokens() <= 0:
-            self._finish_attempt(attempt, "completed", "length", now)
-        elif attempt.conversation is None:
-            self._server.load_conversation(attempt.dispatch)
-        else:
-            self._prepare_request(attempt, now)
+    def _send_requests(self, now: float) -> None:
+        for attempt in sorted(self._waiting.values(), key=lambda item: self._get_order(item, now)):
+            is_promoted = self._is_promoted(attempt, now)
+            if attempt.conversation is None or attempt.needs_grant():
+                continue
+            if not (self.requests.has_free_slot() or (is_promoted and self._preempt_request(now))):
+                return
+            attempt.was_promoted |= is_promoted
+            self._send_request(attempt, attempt.conversation, now)
 
-    def _prepare_request(self, attempt: Attempt, now: float) -> None:
-        assert attempt.conversation is not None
+    def _send_request(self, attempt: Attempt, conversation: Conversation, now: float) -> None:
         dispatch = attempt.dispatch
-        max_tokens = min(attempt.count_remaining_tokens(), self._context_tokens)
-        rank, _ = self._get_order(attempt, now)
-        body = self._builder.build_body(
-            attempt.conversation,
-            dispatch.sampling,
-            max_tokens,
-            attempt.text,
-            rank,
-            self._get_cache_salt(dispatch.tenant),
+        del self._waiting[dispatch.attempt_id]
+        attempt.start_request(now)
+        self.requests.add_request(attempt, now)
+        is_limited = dispatch.sampling.max_tokens < self._context_tokens
+        request = Request(
+            conversation=conversation,
+            max_tokens=attempt.count_remaining_tokens() if is_limited else None,
+            partial_text=attempt.output.earlier_text,
+            ignore_eos=dispatch.sampling.ignore_eos,
+            rank=self._get_order(attempt, now)[0],
+            session_id=self.requests.cache.open_session(dispatch),
+            is_streaming=attempt.is_streaming,
         )
-        attempt.request = Request(body, bound_prompt_tokens(body, self._context_tokens), max_tokens)
-        if attempt.compute_missing_grant_us():
-            self.reports.append(attempt.build_progress(now))
+        self._server.send_request(dispatch, request)
 
-    def _preempt_attempt(self, now: float) -> bool:
+    def _preempt_request(self, now: float) -> bool:
         """Free the slot of the most-served attempt whose output can be continued later."""
         candidates = [
-            attempt
-            for attempt in self._running.values()
-            if attempt.can_continue
-            and (completion := attempt.completion) is not None
-            and completion.count_tokens() >= QUANTUM_TOKENS
-            and completion.text
-            and not completion.tool_calls
+            request.attempt
+            for request in self.requests.by_attempt.values()
+            if (completion := request.attempt.output.completion).is_continuable
+            and completion.checkpoint_tokens >= QUANTUM_TOKENS
             and completion.finish_reason is None
         ]
         if not candidates:
             return False
         victim = max(candidates, key=lambda item: item.attained_service_us + item.service_us)
-        attempt_id = victim.dispatch.attempt_id
-        self._server.cancel_operation(attempt_id)
-        victim.settle_request(is_complete=False, now=now)
-        self._waiting[attempt_id] = self._running.pop(attempt_id)
+        self._cancel_operation(victim, now)
+        self._enqueue_attempt(victim, now)
         return True
 
-    def _finish_attempt(self, attempt: Attempt, outcome: Outcome, reason: str, now: float) -> None:
+    def _review_timeouts(self, now: float) -> None:
+        requests = self.requests
+        for request in requests.detect_queued_requests(now):
+            self._finish_attempt(request.attempt, "aborted", "the server queued the request", now)
+        for request in list(requests.by_attempt.values()):
+            if now - request.received_at > TOKEN_TIMEOUT_S * self._time_scale:
+                reason = f"the server sent no token for {TOKEN_TIMEOUT_S:g} s"
+                self._finish_attempt(request.attempt, "errored", reason, now)
+        if self._is_faulty or not requests.has_free_slot():
+            for attempt in list(self._waiting.values()):
+                wait_s = now - attempt.queued_at
+                if self._is_faulty or wait_s >= requests.get_queue_timeout_s(attempt):
+                    self._finish_attempt(attempt, "aborted", "the server has no free slot", now)
+        if not self._attempts:
+            requests.calibration.record_idleness(now)
+        has_timeouts = self._attempts or requests.calibration.is_slow()
+        interval_s = REVIEW_INTERVAL_S * self._time_scale
+        self._next_review_at = now + interval_s if has_timeouts else math.inf
+
+    def _settle_request(self, request: OpenRequest, extent: WorkExtent, now: float) -> None:
+        elapsed_us = math.ceil((now - request.sent_at) * max(self.spec.speed, 1.0) * 1e6)
+        cached_share = request.cached_tokens / request.prompt_tokens
+        request.attempt.settle_request(extent, cached_share, elapsed_us)
+
+    def _close_request(self, request: OpenRequest, extent: WorkExtent, now: float) -> None:
+        """End an incomplete request, and keep its checkpoint."""
+        self._settle_request(request, extent, now)
+        self.requests.remove_request(request, b"", now)
+        request.attempt.output.truncate_to_checkpoint()
+        request.attempt.queued_at = now
+
+    def _cancel_operation(self, attempt: Attempt, now: float) -> None:
         attempt_id = attempt.dispatch.attempt_id
         self._server.cancel_operation(attempt_id)
-        self._waiting.pop(attempt_id, None)
-        self._running.pop(attempt_id, None)
-        self.reports.append(attempt.build_finished(outcome, reason, now))
+        if (request := self.requests.by_attempt.get(attempt_id)) is not None:
+            self._close_request(request, "unknown", now)
+
+    def _finish_attempt(
+        self, attempt: Attempt, outcome: Outcome, reason: str, now: float, status: int | None = None
+    ) -> None:
+        self._cancel_operation(attempt, now)
+        del self._attempts[attempt.dispatch.attempt_id]
+        self._waiting.pop(attempt.dispatch.attempt_id, None)
+        if attempt.output.has_unreported_checkpoint():
+            self.reports.append(attempt.build_progress(now))
+        finished = attempt.build_finished(outcome, reason, now)
+        finished.error_status = status
+        self.reports.append(finished)
 
     def _report_status(self, now: float) -> None:
-        used_cache_tokens = sum(item.dispatch.prompt_tokens for item in self._running.values())
-        status = EngineStatus(
-            self.spec.engine, used_cache_tokens, len(self._running), len(self._waiting)
-        )
+        requests, spec = self.requests, self.spec
+        status = EngineStatus(spec.engine, 0, len(requests.by_attempt), len(self._waiting))
         status.promoted_count = sum(self._is_promoted(item, now) for item in self._waiting.values())
-        if status != self._status:
+        requests.cache.fill_status(status)
+        calibration = requests.calibration
+        slot_count = 1 if self._is_faulty else requests.slot_count
+        if slot_count != spec.max_num_seqs or calibration.speed != spec.speed or not self._status:
+            status.spec = self.spec = msgspec.structs.replace(
+                spec,
+                max_num_seqs=slot_count,
+                speed=calibration.speed,
+                cost_model=calibration.cost_model,
+            )
+        if status != self._status or status.evicted_programs:
             self._status = status
             self.reports.append(status)

@@ -1,141 +1,106 @@
-"""Builds the chat completions request of an attempt, and bounds its token count."""
+"""Encodes a chat completions request with the parameters in which the kinds of servers differ."""
 
-from typing import Any, Literal
+import hashlib
+from typing import Any
 
 import msgspec
 
-from plas.protocol.calls import PromptPart
-from plas.protocol.chat import TOOLS_ROLE, ChatMessage, decode_tool_calls, decompress_content
-from plas.protocol.engines import Sampling
+from plas.engine.adapter.conversation import Conversation, split_messages
+from plas.engine.adapter.server_info import ServerInfo
 
-ServerKind = Literal["vllm", "sglang", "llama.cpp", "generic"]
-
-# What a chat template can add: a default system prompt with instructions for tools, and markers
-# around each message. The JSON punctuation of the messages is counted on top of these.
-TEMPLATE_TOKENS = 2048
-MESSAGE_TEMPLATE_TOKENS = 32
-# A template can print JSON with indentation and with escapes for non-ASCII characters.
-RENDERED_JSON_RATIO = 3
-RENDERED_OPTIONS = ("tools", "response_format", "chat_template_kwargs")
-NESTING_MARGIN = 100
-
-_messages_decoder = msgspec.json.Decoder(list[ChatMessage])
+UNSTREAMED_CHUNK_TOKENS = 16
+"""vLLM sends this many tokens per chunk if no client reads the stream. Chunks are most of the CPU
+time of the adapter and of vLLM's API server."""
 
 
-class Conversation(msgspec.Struct):
-    messages: list[ChatMessage]
-    tools: Any = None
+class Request(msgspec.Struct, gc=False):
+    """One HTTP request of an attempt. An attempt that is preempted makes several."""
+
+    conversation: Conversation
+    max_tokens: int | None
+    """With None, the output can fill the server's context."""
+    partial_text: str = ""
+    """The earlier output, which the request continues."""
+    ignore_eos: bool = False
+    rank: int = 0
+    """A request with a lower rank has the higher priority."""
+    session_id: str = ""
+    is_streaming: bool = False
 
 
-def assemble_conversation(parts: list[PromptPart]) -> Conversation:
-    conversation = Conversation([])
-    for part in parts:
-        content = decompress_content(part.content)
-        for message in _messages_decoder.decode(content):
-            if message.role == TOOLS_ROLE:
-                conversation.tools = message.content
-            else:
-                conversation.messages.append(message)
-        if part.output is not None:
-            tool_calls = decode_tool_calls(part.output.tool_calls) or None
-            conversation.messages.append(ChatMessage("assistant", part.output.text, tool_calls))
-    return conversation
+def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) -> bytes:
+    """Return the JSON body. Requests with different values of `tenant_salt` share no cache."""
+    conversation = request.conversation
+    messages: list[Any] = list(conversation.messages)
+    body: dict[str, Any] = {
+        **conversation.options,
+        "model": info.model,
+        "messages": messages,
+        "stream": True,
+        "stream_options": {"include_usage": True},
+    }
+    if request.max_tokens is not None:
+        body["max_tokens"] = request.max_tokens
+    if request.ignore_eos:
+        body["ignore_eos"] = True
+    if conversation.tools is not None:
+        body["tools"] = conversation.tools
+    else:
+        body.pop("tool_choice", None)
+        body.pop("parallel_tool_calls", None)
+    _add_continuation(body, request.partial_text)
+    if info.priority_sign:
+        body["priority"] = info.priority_sign * request.rank
+    if info.kind == "llama.cpp":
+        body["timings_per_token"] = True
+    elif info.kind != "generic":
+        body["stream_options"]["continuous_usage_stats"] = True
+    if info.kind == "vllm" and request.session_id:
+        body["session_id"] = request.session_id
+        if not request.is_streaming:
+            body["stream_interval"] = UNSTREAMED_CHUNK_TOKENS
+    if tenant_salt is not None:
+        _isolate_cache(body, info, tenant_salt)
+    return msgspec.json.encode(body)
 
 
-def check_nesting(conversation: Conversation, sampling: Sampling) -> None:
-    """Raise `RecursionError` if a deeper call stack could fail to decode or encode the request."""
-    value: Any = (conversation, _decode_options(sampling))
-    for _ in range(NESTING_MARGIN):
-        value = [value]
-    msgspec.json.encode(value)
+def _add_continuation(body: dict[str, Any], partial_text: str) -> None:
+    """Continue the client's final assistant message, if it asks for that, and `partial_text`."""
+    messages = body["messages"]
+    message: dict[str, Any] = {"role": "assistant"}
+    is_requested = bytes(body.pop("continue_final_message", b"")) == b"true" and bool(messages)
+    if is_requested:
+        *earlier_messages, last_message = split_messages(messages[-1])
+        decoded = msgspec.json.decode(last_message)
+        is_requested = decoded["role"] == "assistant" and not decoded.get("tool_calls")
+        if is_requested:
+            message, messages[-1:] = decoded, earlier_messages
+    if partial_text or message.get("content"):
+        message["content"] = _join_text(message.get("content")) + partial_text
+        messages.append(message)
+        body |= {"continue_final_message": True, "add_generation_prompt": False}
 
 
-def bound_prompt_tokens(body: dict[str, Any], context_tokens: int) -> int:
-    """Return an upper bound of the server's prompt token count for the request `body`.
-
-    A token covers at least one byte of text. The size of a media part bounds nothing, so only the
-    server's context length, `context_tokens`, limits a prompt that has one.
-    """
-    messages: list[ChatMessage] = body["messages"]
-    for message in messages:
-        if isinstance(message.content, list) and any(
-            part.get("type") != "text" for part in message.content
-        ):
-            return context_tokens
-    json_values = [body.get(name) for name in RENDERED_OPTIONS]
-    json_values += [message.tool_calls for message in messages if message.tool_calls]
-    text_bytes = len(msgspec.json.encode(messages))
-    text_bytes += RENDERED_JSON_RATIO * len(msgspec.json.encode(json_values))
-    template_tokens = TEMPLATE_TOKENS + MESSAGE_TEMPLATE_TOKENS * len(messages)
-    return min(context_tokens, text_bytes + template_tokens)
-
-
-class RequestBuilder(msgspec.Struct, frozen=True):
-    """Knows the parameters in which the kinds of servers differ."""
-
-    kind: ServerKind
-    model: str
-
-    def can_continue(self, sampling: Sampling) -> bool:
-        """Whether a partial output can be continued. A grammar would restart in its middle."""
-        try:
-            options = _decode_options(sampling)
-        except RecursionError:  # The attempt will fail in `check_nesting`.
-            return False
-        return (
-            self.kind != "generic"
-            and options.get("response_format") in (None, {"type": "text"})
-            and options.get("tool_choice") in (None, "auto", "none")
-        )
-
-    def build_body(
-        self,
-        conversation: Conversation,
-        sampling: Sampling,
-        max_tokens: int,
-        partial_text: str,
-        rank: int,
-        cache_salt: str | None,
-    ) -> dict[str, Any]:
-        """A lower `rank` is more urgent. Requests with different `cache_salt` share no cache."""
-        body: dict[str, Any] = _decode_options(sampling) | {
-            "model": self.model,
-            "messages": list(conversation.messages),
-            "max_tokens": max_tokens,
-            "stream": True,
-            "stream_options": {"include_usage": True},
-        }
-        if conversation.tools:
-            body["tools"] = conversation.tools
+def _isolate_cache(body: dict[str, Any], info: ServerInfo, tenant_salt: str) -> None:
+    if info.kind == "llama.cpp":
+        body["cache_prompt"] = False  # llama.cpp cannot partition its cache.
+        return
+    client_salt = bytes(body.pop("cache_salt", b""))
+    salt = hashlib.sha256(tenant_salt.encode() + client_salt).hexdigest()
+    if info.accepts_cache_salt:
+        body["cache_salt"] = salt
+    if info.needs_tenant_marker:
+        marker = f"[session {salt[:16]}]"
+        first_message, *later_messages = split_messages(body["messages"][0])
+        message = msgspec.json.decode(first_message)
+        if message["role"] in ("system", "developer"):
+            message["content"] = f"{marker}\n{_join_text(message.get('content'))}"
+            body["messages"][:1] = [message, *later_messages]
         else:
-            body.pop("tool_choice", None)
-            body.pop("parallel_tool_calls", None)
-        if sampling.ignore_eos:
-            body["ignore_eos"] = True
-        if body.pop("continue_final_message", False) and self.kind != "generic":
-            partial_text = _pop_assistant_text(body["messages"]) + partial_text
-        if partial_text:
-            body["messages"].append(ChatMessage("assistant", partial_text))
-            body |= {"continue_final_message": True, "add_generation_prompt": False}
-        if self.kind in ("vllm", "sglang"):
-            body["priority"] = rank if self.kind == "vllm" else -rank
-            body["stream_options"]["continuous_usage_stats"] = True
-            if cache_salt is not None:
-                body["cache_salt"] = cache_salt
-        elif self.kind == "llama.cpp" and cache_salt is not None:
-            body["cache_prompt"] = False  # It cannot partition its cache.
-        return body
+            body["messages"].insert(0, {"role": "system", "content": marker})
 
 
-def _pop_assistant_text(messages: list[ChatMessage]) -> str:
-    """Remove a final assistant message that is only text, and return the text."""
-    match messages:
-        case [*_, ChatMessage(role="assistant", content=str(text), tool_calls=None)]:
-            messages.pop()
-            return text
-    return ""
-
-
-def _decode_options(sampling: Sampling) -> dict[str, Any]:
-    """Gateways admit no option, such as `n`, that multiplies the work."""
-    return msgspec.json.decode(sampling.options or b"{}", type=dict[str, Any])
+def _join_text(content: str | list[dict[str, Any]] | None) -> str:
+    if isinstance(content, list):
+        return "".join(str(part.get("text", "")) for part in content)
+    return content or ""

@@ -1,0 +1,187 @@
+"""Fits a server's cost model to the times at which its tokens arrive.
+
+A sample is an interval with a known number of steps, its duration, and the work of all requests in
+it. A ridge regression then gives a factor for each of four terms of the initial cost model.
+"""
+
+from collections import deque
+
+import msgspec
+import numpy as np
+
+from plas.protocol.cost_model import MAX_STEP_TOKENS, PS_PER_S, CostModel
+from plas.protocol.engines import EngineSpec
+
+MAX_SAMPLE_COUNT = 256
+WARMUP_SAMPLE_COUNT = 8
+"""The first samples are shorter and each causes a fit. Later, a fit follows this many."""
+SAMPLE_INTERVAL_S = 2.0
+RIDGE_WEIGHT = 0.02
+MIN_FACTOR_SHARE = 0.25
+"""No term falls below this share of its prior, because noise can make a small term negative."""
+CHANGE_RATIO = 4.0
+"""Earlier samples are dropped after two in a row that miss their prediction by this factor."""
+MIN_ERROR_S = 0.1
+"""A smaller miss can be the latency of the network or of a chunk."""
+PUBLISHED_CHANGE = 0.05
+IDLE_INTERVAL_S = 30.0
+"""An idle server that is slower than its initial model halves the excess at this interval.
+Otherwise a server that was slow once would get no calls, and so no new samples."""
+
+Terms = tuple[float, float, float, float]
+"""Seconds of step overhead, prefill, decoded sequences and their contexts, at the initial speed."""
+
+
+class Mark(msgspec.Struct, gc=False):
+    """The time at which a request had `output_tokens`, and the server's total work by then."""
+
+    time: float
+    output_tokens: int
+    prefill_ps: int
+    decode_tokens: int
+    decode_context_tokens: int
+
+
+class Calibration:
+    """Durations are model seconds, and the constants of this module are wall seconds."""
+
+    def __init__(self, spec: EngineSpec, time_scale: float) -> None:
+        self.cost_model, self.speed = spec.cost_model, spec.speed
+        """The fit. For the observed traffic, its service equals that of the initial model."""
+        self.decode_tokens = self.decode_context_tokens = 0
+        """The output tokens of all requests, and the sum of their contexts. The caller adds."""
+        self.next_sample_at = 0.0
+        self._initial_model, self._initial_speed = spec.cost_model, spec.speed
+        self._time_scale = time_scale
+        self._prefill_ps = 0
+        self._samples: deque[tuple[float, ...]] = deque(maxlen=MAX_SAMPLE_COUNT)
+        self._factors = [1.0] * 4
+        self._unfitted_count = self._outlier_count = 0
+        self._next_prefill_sample_at = self._updated_at = 0.0
+
+    def predict_prefill_s(self, cached_tokens: int, new_tokens: int) -> float:
+        return self.cost_model.compute_prefill_ps(cached_tokens, new_tokens) / PS_PER_S / self.speed
+
+    def build_mark(self, output_tokens: int, now: float) -> Mark:
+        return Mark(
+            now, output_tokens, self._prefill_ps, self.decode_tokens, self.decode_context_tokens
+        )
+
+    def record_prefill(self, cached_tokens: int, new_tokens: int) -> None:
+        self._prefill_ps += self._initial_model.compute_prefill_ps(cached_tokens, new_tokens)
+
+    def sample_prefill(
+        self,
+        *,
+        cached_tokens: int,
+        new_tokens: int,
+        output_tokens: int,
+        batch_size: int,
+        batch_tokens: int,
+        duration_s: float,
+        now: float,
+    ) -> None:
+        """Add the time to the first `output_tokens` of the only request that was prefilling.
+
+        `batch_size` other requests, with `batch_tokens` of context, were decoding.
+        """
+        if now < self._next_prefill_sample_at:
+            return
+        self._next_prefill_sample_at = now + self._get_interval_s()
+        # On average, half of a step that was under way comes first.
+        step_count = new_tokens // MAX_STEP_TOKENS + output_tokens + (0.5 if batch_size else 0)
+        terms = self._compute_terms(
+            step_count,
+            self._initial_model.compute_prefill_ps(cached_tokens, new_tokens),
+            step_count * batch_size + output_tokens - 1,
+            step_count * batch_tokens + (output_tokens - 1) * (cached_tokens + new_tokens),
+        )
+        self._add_sample(terms, duration_s, now)
+
+    def sample_decode(self, start: Mark, output_tokens: int, now: float) -> Mark:
+        """Add the interval from `start` if it is long enough, and return the next start."""
+        if now - start.time < self._get_interval_s():
+            return start
+        end = self.build_mark(output_tokens, now)
+        terms = self._compute_terms(
+            end.output_tokens - start.output_tokens,
+            end.prefill_ps - start.prefill_ps,
+            end.decode_tokens - start.decode_tokens,
+            end.decode_context_tokens - start.decode_context_tokens,
+        )
+        self._add_sample(terms, now - start.time, now)
+        self.next_sample_at = now + self._get_interval_s()
+        return end
+
+    def record_idleness(self, now: float) -> None:
+        if now - self._updated_at >= IDLE_INTERVAL_S * self._time_scale and self.is_slow():
+            self._updated_at = now
+            self._factors = [factor / 2 for factor in self._factors]
+            self.speed *= 2
+            self._samples.clear()
+
+    def is_slow(self) -> bool:
+        """Return whether a step takes at least twice as long as in the initial model."""
+        return self._factors[0] >= 2
+
+    def _get_interval_s(self) -> float:
+        share = min(1.0, (len(self._samples) + 1) / WARMUP_SAMPLE_COUNT)
+        return share * SAMPLE_INTERVAL_S * self._time_scale
+
+    def _compute_terms(
+        self, step_count: float, prefill_ps: int, decode_tokens: float, context_tokens: float
+    ) -> Terms:
+        model, ps_per_s = self._initial_model, PS_PER_S * self._initial_speed
+        return (
+            step_count * model.step_overhead_s / self._initial_speed,
+            prefill_ps / ps_per_s,
+            decode_tokens * model.decode_sequence_ps / ps_per_s,
+            context_tokens * model.decode_context_ps / ps_per_s,
+        )
+
+    def _add_sample(self, terms: Terms, duration_s: float, now: float) -> None:
+        if duration_s <= 0:
+            return
+        predicted_s = sum(term * factor for term, factor in zip(terms, self._factors, strict=True))
+        shorter_s, longer_s = sorted((predicted_s, duration_s))
+        if longer_s > MIN_ERROR_S * self._time_scale:
+            is_outlier = longer_s > CHANGE_RATIO * shorter_s
+            self._outlier_count = self._outlier_count + 1 if is_outlier else 0
+        if self._outlier_count > 1:
+            self._samples.clear()
+            self._outlier_count = 0
+        self._samples.append((*terms, duration_s))
+        self._updated_at = now
+        self._unfitted_count += 1
+        if len(self._samples) <= WARMUP_SAMPLE_COUNT or self._unfitted_count >= WARMUP_SAMPLE_COUNT:
+            self._unfitted_count = 0
+            self._fit_samples()
+
+    def _fit_samples(self) -> None:
+        samples = np.array(self._samples)
+        # Long samples count by their relative error, and short ones by their absolute error.
+        samples /= np.maximum(samples[:, 4:], SAMPLE_INTERVAL_S * self._time_scale)
+        terms, durations = samples[:, :4], samples[:, 4]
+        totals = terms.sum(axis=0)
+        ratio = durations.sum() / totals.sum()
+        # A slow step is no evidence of slow work, and assuming that would reject programs.
+        prior = min(ratio, 1.0)
+        ridge = RIDGE_WEIGHT / ratio**2
+        factors = prior + np.linalg.solve(
+            terms.T @ terms + ridge * np.eye(4), terms.T @ (durations - prior * terms.sum(axis=1))
+        )
+        factors = np.maximum(factors, MIN_FACTOR_SHARE * prior)
+        if np.abs(factors / self._factors - 1).max() < PUBLISHED_CHANGE:
+            return
+        self._factors = factors.tolist()
+        work_factor = float(factors[1:] @ totals[1:] / totals[1:].sum())
+        overhead, prefill, sequence, context = (factor / work_factor for factor in self._factors)
+        model = self._initial_model
+        self.speed = self._initial_speed / work_factor
+        self.cost_model = CostModel(
+            step_overhead_s=overhead * model.step_overhead_s,
+            prefill_token_ps=max(1, round(prefill * model.prefill_token_ps)),
+            prefill_attention_ps=round(prefill * model.prefill_attention_ps),
+            decode_sequence_ps=max(1, round(sequence * model.decode_sequence_ps)),
+            decode_context_ps=round(context * model.decode_context_ps),
+        )

@@ -1,0 +1,126 @@
+"""Assembles the prompt of a call from its stored parts, and bounds its token count.
+
+Messages, tools and options stay encoded, so the server gets every field in the client's order.
+"""
+
+import msgspec
+
+from plas.protocol.calls import Call, PromptPart
+from plas.protocol.chat import TOOLS_ROLE, ChatMessage, decode_tool_calls, decompress_content
+
+# What a chat template can add: a default system prompt with instructions for tools, and markers
+# around each message. The JSON punctuation of the messages is counted on top of these.
+TEMPLATE_TOKENS = 2048
+MESSAGE_TEMPLATE_TOKENS = 32
+RENDERED_JSON_RATIO = 3
+"""A template can print JSON with indentation and with escapes for non-ASCII characters."""
+
+CONTINUABLE_OPTIONS = frozenset(
+    {
+        "chat_template_kwargs",
+        "continue_final_message",
+        "cache_salt",
+        "logit_bias",
+        "min_p",
+        "parallel_tool_calls",
+        "reasoning_effort",
+        "repetition_penalty",
+        "stop",
+        "temperature",
+        "top_k",
+        "top_p",
+        "user",
+    }
+)
+"""These options act on a continuation as on the uninterrupted output. Any other option can have
+state that a new request would reset, as a grammar, a seed and `min_tokens` do."""
+CONTINUABLE_VALUES = {
+    "tool_choice": (b'"auto"', b'"none"'),
+    "response_format": (b'{"type":"text"}',),
+    "presence_penalty": (b"0", b"0.0"),
+    "frequency_penalty": (b"0", b"0.0"),
+}
+
+
+class _MessageOutline(msgspec.Struct, gc=False):
+    role: str
+    content: msgspec.Raw = msgspec.Raw(b"null")
+    tool_calls: msgspec.Raw = msgspec.Raw()
+
+
+class _ContentPart(msgspec.Struct, gc=False):
+    type: object = None
+
+
+_outline_decoder = msgspec.json.Decoder(list[_MessageOutline])
+_array_decoder = msgspec.json.Decoder(list[msgspec.Raw])
+_content_decoder = msgspec.json.Decoder(list[_ContentPart])
+_options_decoder = msgspec.json.Decoder(dict[str, msgspec.Raw])
+
+
+class Conversation(msgspec.Struct, gc=False):
+    messages: list[msgspec.Raw] = []
+    """Each item is one JSON object, or several that are separated by commas."""
+    tools: msgspec.Raw | None = None
+    options: dict[str, msgspec.Raw] = {}
+    max_prompt_tokens: int | None = None
+    """An upper bound of the server's count, or None if the prompt has a media part."""
+
+    def has_continuable_options(self) -> bool:
+        return all(
+            name in CONTINUABLE_OPTIONS or bytes(value) in CONTINUABLE_VALUES.get(name, ())
+            for name, value in self.options.items()
+        )
+
+    def list_stop_sequences(self) -> list[str]:
+        stop = msgspec.json.decode(self.options.get("stop", b"null")) or []
+        return [stop] if isinstance(stop, str) else stop
+
+
+def split_messages(messages: msgspec.Raw) -> list[msgspec.Raw]:
+    """Return the single messages in an item of `Conversation.messages`."""
+    return _array_decoder.decode(b"[%b]" % messages)
+
+
+def assemble_conversation(parts: list[PromptPart], options: bytes) -> Conversation:
+    """Raises `RecursionError` or `msgspec.DecodeError` if a part or `options` is not decodable."""
+    conversation = Conversation(options=_options_decoder.decode(options) if options else {})
+    template_tokens, json_bytes, has_media = TEMPLATE_TOKENS, len(options), False
+    for part in parts:
+        content = decompress_content(part.content).strip()
+        outlines = _outline_decoder.decode(content)
+        has_tools = False
+        for outline in outlines:
+            json_bytes += len(outline.tool_calls)
+            if outline.role == TOOLS_ROLE:
+                has_tools = True
+                is_empty = not _array_decoder.decode(outline.content)
+                conversation.tools = None if is_empty else outline.content
+            elif memoryview(outline.content)[0] == ord("["):
+                content_parts = _content_decoder.decode(outline.content)
+                has_media |= any(content_part.type != "text" for content_part in content_parts)
+        if has_tools:
+            messages = zip(_array_decoder.decode(content), outlines, strict=True)
+            conversation.messages += [raw for raw, item in messages if item.role != TOOLS_ROLE]
+        elif outlines:
+            conversation.messages.append(msgspec.Raw(content[1:-1]))
+        if part.output is not None:
+            conversation.messages.append(_encode_output(part.output))
+            json_bytes += len(part.output.tool_calls)
+        template_tokens += MESSAGE_TEMPLATE_TOKENS * (len(outlines) + 1)
+    # A token covers at least one byte of text. The size of a media part bounds nothing.
+    if not has_media:
+        json_bytes += len(conversation.tools or b"")
+        text_bytes = sum(map(len, conversation.messages)) + RENDERED_JSON_RATIO * json_bytes
+        conversation.max_prompt_tokens = template_tokens + text_bytes
+    return conversation
+
+
+def _encode_output(call: Call) -> msgspec.Raw:
+    message = ChatMessage(
+        "assistant",
+        call.text,
+        decode_tool_calls(call.tool_calls) or None,
+        reasoning_content=call.reasoning or None,
+    )
+    return msgspec.Raw(msgspec.json.encode(message))

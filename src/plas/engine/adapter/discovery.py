@@ -1,0 +1,275 @@
+"""Asks a server what it is, and tests the options that it cannot report."""
+
+import asyncio
+import contextlib
+import secrets
+from typing import Any, TypeVar
+from urllib.parse import urlsplit
+
+import msgspec
+from prometheus_client.parser import text_string_to_metric_families
+
+from plas.engine.adapter.chunks import Completion
+from plas.engine.adapter.client import ServerClient, ServerError
+from plas.engine.adapter.conversation import Conversation
+from plas.engine.adapter.requests import Request, encode_request
+from plas.engine.adapter.server_info import ServerInfo, ServerKind, ServerSettings
+from plas.runtime.ports import join_address
+
+KINDS_BY_OWNER: dict[str | None, ServerKind] = {
+    "vllm": "vllm",
+    "sglang": "sglang",
+    "llamacpp": "llama.cpp",
+}
+CACHE_REPORT_OPTIONS = {"vllm": "--enable-prompt-tokens-details", "sglang": "--enable-cache-report"}
+PROBE_TIMEOUT_S = 120.0
+PROBE_WORD_COUNT = 160
+"""The length of a prompt that tests the cache, which holds only whole blocks."""
+PROBE_TOOLS = msgspec.Raw(
+    b'[{"type":"function","function":{"name":"probe","parameters":{"type":"object"}}}]'
+)
+
+_Document = TypeVar("_Document")
+
+
+class ModelMismatchError(ServerError):
+    """The server does not serve the fleet's model."""
+
+
+class _ModelMetadata(msgspec.Struct):
+    n_ctx: int | None = None
+
+
+class Model(msgspec.Struct):
+    id: str
+    owned_by: str | None = None
+    max_model_len: int | None = None
+    """The context length, as vLLM and SGLang state it."""
+    meta: _ModelMetadata | None = None
+    """Holds the context length of llama.cpp."""
+
+
+class _ModelList(msgspec.Struct):
+    data: list[Model]
+
+
+class _KvEventSource(msgspec.Struct):
+    endpoint: str
+
+
+class _SglangState(msgspec.Struct):
+    effective_max_running_requests_per_dp: int = 0
+
+
+class _SglangInfo(msgspec.Struct):
+    max_total_num_tokens: int = 0
+    internal_states: list[_SglangState] = []
+    enable_priority_scheduling: bool = False
+    schedule_low_priority_values_first: bool = False
+    tool_call_parser: str | None = None
+
+
+class _LlamaProperties(msgspec.Struct):
+    total_slots: int
+
+
+async def fetch_model(client: ServerClient, model_id: str | None) -> Model:
+    """Return the model `model_id`, or the server's first. Raises `ServerError`."""
+    try:
+        models = msgspec.json.decode(await client.fetch("/v1/models"), type=_ModelList).data
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise ServerError(f"/v1/models is not a list of models: {error}") from error
+    for model in models:
+        if model_id in (None, model.id):
+            return model
+    raise ModelMismatchError(
+        f"it serves {[model.id for model in models]}, and the fleet's one model is {model_id!r}; "
+        "--server-model selects the model"
+    )
+
+
+async def discover_server(
+    client: ServerClient, settings: ServerSettings, model: Model, isolates_tenants: bool
+) -> ServerInfo:
+    """Describe the server of `model`, with `settings` as overrides. Raises `ServerError`."""
+    reported_kind = KINDS_BY_OWNER.get(model.owned_by, "generic")
+    info = ServerInfo(
+        kind=settings.kind or reported_kind,
+        model=model.id,
+        context_tokens=model.max_model_len or (model.meta.n_ctx if model.meta else None),
+    )
+    if info.kind == "vllm":
+        await _inspect_vllm(client, info)
+    elif info.kind == "sglang":
+        await _inspect_sglang(client, info)
+    elif info.kind == "llama.cpp":
+        await _inspect_llama_cpp(client, info)
+    elif isolates_tenants:
+        await _test_cache_salt(client, info)
+    if info.kind == reported_kind != "generic":
+        await _test_options(client, info)
+    info.cache_tokens = settings.cache_tokens or info.cache_tokens
+    info.max_num_seqs = settings.concurrency or info.max_num_seqs
+    if info.cache_tokens is None:
+        info.warnings.append("does not report its cache size; set --server-cache-tokens")
+    return info
+
+
+async def send_probe(
+    client: ServerClient,
+    info: ServerInfo,
+    text: str = "Hello",
+    *,
+    max_tokens: int = 1,
+    rank: int = 0,
+    tools: msgspec.Raw | None = None,
+    salt: str | None = None,
+) -> Completion | None:
+    """Return the completion of `text`, or None if it is invalid. Raises `ServerError`."""
+    message = msgspec.Raw(msgspec.json.encode({"role": "user", "content": text}))
+    request = Request(Conversation([message], tools), max_tokens, rank=rank)
+    completion = Completion()
+    try:
+        async with asyncio.timeout(PROBE_TIMEOUT_S):
+            body = encode_request(request, info, salt)
+            await client.stream_completion(body, completion.add_chunk)
+    except TimeoutError as error:
+        raise ServerError(f"no completion within {PROBE_TIMEOUT_S:g} s") from error
+    except ServerError as error:
+        if error.is_invalid_request():
+            return None
+        raise
+    return completion
+
+
+async def _fetch_optional(client: ServerClient, path: str) -> bytes:
+    """Return an empty body if the server, or a proxy in front of it, does not serve `path`."""
+    try:
+        return await client.fetch(path)
+    except ServerError as error:
+        if error.status is None:
+            raise
+        return b""
+
+
+async def _fetch_document(
+    client: ServerClient, path: str, document_type: type[_Document]
+) -> _Document | None:
+    with contextlib.suppress(msgspec.DecodeError, UnicodeError):
+        return msgspec.json.decode(await _fetch_optional(client, path), type=document_type)
+    return None
+
+
+async def _inspect_vllm(client: ServerClient, info: ServerInfo) -> None:
+    info.priority_sign = 1
+    info.cache_tokens = parse_vllm_cache_tokens(await _fetch_optional(client, "/metrics"))
+    sources = await _fetch_document(client, "/kv_event_sources", dict[str, _KvEventSource])
+    if sources and len(sources) > 1:
+        info.warnings.append(
+            "has several data-parallel ranks, so calls cannot be placed by cache; give each rank "
+            "its own URL with --data-parallel-external-lb"
+        )
+        return
+    for source in (sources or {}).values():
+        info.kv_event_endpoint = resolve_event_endpoint(source.endpoint, client.pool.hostname)
+    if info.kv_event_endpoint is None:
+        info.warnings.append(
+            "publishes no KV events over TCP, so its evictions are estimated; start it with "
+            """--kv-events-config '{"enable_kv_cache_events": true, "endpoint": "tcp://*:5557"}'"""
+        )
+
+
+def parse_vllm_cache_tokens(metrics: bytes) -> int | None:
+    """Return the KV cache capacity in the text of vLLM's `/metrics`, if it is there."""
+    lines = [line for line in metrics.splitlines() if line.startswith(b"vllm:cache_config_info")]
+    cache_tokens = 0
+    with contextlib.suppress(KeyError, ValueError):
+        for family in text_string_to_metric_families(b"\n".join(lines).decode()):
+            for sample in family.samples:
+                labels = sample.labels
+                if labels.get("kv_cache_size_tokens", "").isdigit():
+                    cache_tokens += int(labels["kv_cache_size_tokens"])
+                else:
+                    cache_tokens += int(labels["num_gpu_blocks"]) * int(labels["block_size"])
+    return cache_tokens or None
+
+
+def resolve_event_endpoint(endpoint: str, hostname: str) -> str | None:
+    """Return the TCP port of `endpoint` on `hostname`. No other host is ever contacted."""
+    with contextlib.suppress(ValueError):
+        parts = urlsplit(endpoint)
+        if parts.scheme == "tcp" and parts.port:
+            return f"tcp://{join_address(hostname, parts.port)}"
+    return None
+
+
+async def _inspect_sglang(client: ServerClient, info: ServerInfo) -> None:
+    document = await _fetch_document(client, "/server_info", _SglangInfo)
+    if document is None:
+        return
+    states = document.internal_states
+    info.cache_tokens = document.max_total_num_tokens * max(len(states), 1) or None
+    info.max_num_seqs = sum(item.effective_max_running_requests_per_dp for item in states) or None
+    if document.enable_priority_scheduling:
+        info.priority_sign = 1 if document.schedule_low_priority_values_first else -1
+    else:
+        info.warnings.append("ignores priorities; start it with --enable-priority-scheduling")
+    if document.tool_call_parser is None:
+        info.warnings.append("returns tool calls as text; start it with --tool-call-parser NAME")
+
+
+async def _inspect_llama_cpp(client: ServerClient, info: ServerInfo) -> None:
+    if properties := await _fetch_document(client, "/props", _LlamaProperties):
+        info.max_num_seqs = properties.total_slots
+        if info.context_tokens:
+            info.cache_tokens = properties.total_slots * info.context_tokens
+
+
+async def _test_options(client: ServerClient, info: ServerInfo) -> None:
+    if info.kind == "llama.cpp":
+        completion = await send_probe(client, info, _build_uncached_text(), max_tokens=4)
+        if completion is not None and (timings := completion.timings) is not None:
+            info.prefill_token_s = (timings.prompt_per_token_ms or 0) / 1000
+            info.step_s = (timings.predicted_per_token_ms or 0) / 1000
+        return
+    text = _build_uncached_text()
+    await send_probe(client, info, text)
+    if not await _probe_cached_tokens(client, info, text):
+        info.warnings.append(
+            "reports no cached tokens, so programs are charged for whole prompts; start it with "
+            f"prefix caching and {CACHE_REPORT_OPTIONS[info.kind]}"
+        )
+    if info.kind != "vllm":
+        return
+    if await send_probe(client, info, rank=1) is None:
+        info.priority_sign = 0
+        info.warnings.append("rejects priorities; start it with --scheduling-policy priority")
+    if await send_probe(client, info, tools=PROBE_TOOLS) is None:
+        info.warnings.append(
+            "rejects requests with tools; start it with --enable-auto-tool-choice "
+            "--tool-call-parser NAME"
+        )
+
+
+async def _test_cache_salt(client: ServerClient, info: ServerInfo) -> None:
+    """Trust `cache_salt` only if a prompt is cached under the same salt and not under another."""
+    text = _build_uncached_text()
+    info.accepts_cache_salt = await send_probe(client, info, text, salt="a") is not None
+    same_salt_tokens = await _probe_cached_tokens(client, info, text, salt="a")
+    if not same_salt_tokens or await _probe_cached_tokens(client, info, text, salt="b"):
+        info.needs_tenant_marker = True
+        info.warnings.append(
+            "shows no effect of cache_salt, so each system prompt starts with a line that differs "
+            "by tenant; if the server is vLLM, SGLang or llama.cpp, set --server-kind"
+        )
+
+
+async def _probe_cached_tokens(
+    client: ServerClient, info: ServerInfo, text: str, **options: Any
+) -> int | None:
+    completion = await send_probe(client, info, text, **options)
+    return completion.usage.get_cached_tokens() if completion and completion.usage else None
+
+
+def _build_uncached_text() -> str:
+    return secrets.token_hex(8) + " word" * PROBE_WORD_COUNT

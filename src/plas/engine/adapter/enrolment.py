@@ -1,0 +1,189 @@
+"""Performs the I/O of a `ServerEngine` from the enrolment of its server to its removal."""
+
+import asyncio
+import hmac
+import logging
+from collections import Counter
+from collections.abc import Callable, Coroutine
+from functools import partial
+from typing import Any
+
+import msgspec
+
+from plas.engine.adapter.chunks import Chunk
+from plas.engine.adapter.client import ServerClient, ServerError
+from plas.engine.adapter.conversation import assemble_conversation
+from plas.engine.adapter.engine import ServerEngine
+from plas.engine.adapter.health import CircuitBreaker
+from plas.engine.adapter.kv_events import KvEvent
+from plas.engine.adapter.requests import Request, encode_request
+from plas.engine.adapter.server_info import ServerInfo
+from plas.engine.adapter.subscriber import receive_kv_events
+from plas.engine.host.server import EngineHost
+from plas.protocol.calls import PromptPart
+from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, Dispatch, EngineSpec, Outcome
+from plas.runtime.config import ClusterConfig
+
+BUSY_STATUSES = (429, 503)
+BUSY_RETRY_INTERVAL_S = 0.5
+MAX_BUSY_RETRY_COUNT = 2
+
+logger = logging.getLogger(__name__)
+_decode_prompt_parts = msgspec.msgpack.Decoder(list[PromptPart]).decode
+
+
+class Enrolment:
+    """Implements the `Server` of `engine`."""
+
+    def __init__(
+        self,
+        host: EngineHost,
+        config: ClusterConfig,
+        client: ServerClient,
+        *,
+        spec: EngineSpec,
+        info: ServerInfo,
+        stall_timeout_s: float,
+    ) -> None:
+        self.engine = ServerEngine(
+            spec,
+            info,
+            self,
+            settings=config.policy,
+            limits=config.limits,
+            time_scale=config.time_scale,
+        )
+        self._host = host
+        self._config = config
+        self._client = client
+        self._info = info
+        self._breaker = CircuitBreaker(host, self.engine, client, info, stall_timeout_s)
+        self._tasks: dict[int, asyncio.Task[None]] = {}
+        self._busy_counts: Counter[int] = Counter()
+        self._task_group = asyncio.TaskGroup()
+
+    async def serve(self, shard: int) -> tuple[int, ServerError]:
+        """Join `shard` and serve until a fault. Return the engine's last shard and the fault."""
+        async with self._task_group:
+            self._host.add_engine(self.engine, shard)
+            subscription = self._task_group.create_task(self._subscribe_to_events())
+            fault = await self._breaker.wait_for_fault()
+            subscription.cancel()
+            reason = f"the server failed: {fault}"
+            self.engine.abandon_attempts(reason, self._host.clock.get_time())
+            return self._host.remove_engine(self.engine, reason), fault
+
+    def load_conversation(self, dispatch: Dispatch) -> None:
+        self._start_operation(dispatch, self._load_conversation(dispatch))
+
+    def send_request(self, dispatch: Dispatch, request: Request) -> None:
+        self._start_operation(dispatch, self._send_request(dispatch, request))
+
+    def cancel_operation(self, attempt_id: int) -> None:
+        self._busy_counts.pop(attempt_id, None)
+        if (task := self._tasks.pop(attempt_id, None)) is not None:
+            task.cancel()
+
+    def _start_operation(self, dispatch: Dispatch, operation: Coroutine[Any, Any, None]) -> None:
+        self._tasks[dispatch.attempt_id] = self._task_group.create_task(operation)
+
+    def _end_operation(self, attempt_id: int, answer: Callable[[float], None]) -> None:
+        def deliver_answer(now: float) -> None:
+            # The host first advances the engine, which can cancel the operation.
+            if self._tasks.get(attempt_id) is asyncio.current_task():
+                del self._tasks[attempt_id]
+                answer(now)
+
+        self._host.update_engine(self.engine, deliver_answer)
+
+    def _end_attempt(
+        self, attempt_id: int, outcome: Outcome, reason: str, status: int | None = None
+    ) -> None:
+        answer = partial(self.engine.end_attempt, attempt_id, outcome, reason, status=status)
+        self._end_operation(attempt_id, answer)
+
+    async def _subscribe_to_events(self) -> None:
+        def deliver_events(events: list[KvEvent] | None) -> None:
+            self._host.update_engine(self.engine, partial(self.engine.accept_kv_events, events))
+
+        if self._info.kv_event_endpoint is not None:
+            await receive_kv_events(self._info.kv_event_endpoint, deliver_events)
+
+    async def _load_conversation(self, dispatch: Dispatch) -> None:
+        attempt_id = dispatch.attempt_id
+        if dispatch.prompt_parts:
+            parts = _decode_prompt_parts(dispatch.prompt_parts)
+            dispatch.prompt_parts = b""  # The host keeps the dispatch until it is acknowledged.
+        else:
+            parts = (await self._host.fetch_prompt(dispatch)).parts
+        try:
+            conversation = assemble_conversation(parts, dispatch.sampling.options)
+        except (RecursionError, msgspec.DecodeError, UnicodeError) as error:
+            self._reject_json(attempt_id, error)
+        else:
+            answer = partial(self.engine.accept_conversation, attempt_id, conversation)
+            self._end_operation(attempt_id, answer)
+
+    async def _send_request(self, dispatch: Dispatch, request: Request) -> None:
+        attempt_id = dispatch.attempt_id
+        try:
+            await self._stream_completion(dispatch, request)
+        except (RecursionError, msgspec.DecodeError, UnicodeError) as error:
+            self.engine.fail_request(attempt_id, "none", self._host.clock.get_time())
+            self._reject_json(attempt_id, error)
+        except ServerError as error:
+            extent = error.get_work_extent()
+            self.engine.fail_request(attempt_id, extent, self._host.clock.get_time())
+            await self._handle_error(attempt_id, error)
+        else:
+            self._busy_counts.pop(attempt_id, None)
+            self._end_operation(attempt_id, partial(self.engine.complete_request, attempt_id))
+
+    async def _stream_completion(self, dispatch: Dispatch, request: Request) -> None:
+        engine, attempt_id, task = self.engine, dispatch.attempt_id, asyncio.current_task()
+        get_time, sampling = self._host.clock.get_time, dispatch.sampling
+
+        def deliver_chunk(chunk: Chunk) -> None:
+            # A cancelled request stays open until its task runs again.
+            is_current = self._tasks.get(attempt_id) is task
+            if is_current and engine.accept_chunk(attempt_id, chunk, get_time()):
+                self._host.update_engine(engine, engine.advance)
+
+        body = encode_request(request, self._info, self._get_tenant_salt(dispatch.tenant))
+        headers = {"X-Request-Id": sampling.request_id, "traceparent": sampling.traceparent}
+        try:
+            await self._client.stream_completion(body, deliver_chunk, headers)
+        except ServerError as error:
+            if request.max_tokens is None or not error.is_context_overflow():
+                raise
+            # vLLM and SGLang reject a `max_tokens` beyond the remaining context, and use the
+            # remaining context by default. It is the smaller of the two, so the grant covers it.
+            request.max_tokens = None
+            await self._stream_completion(dispatch, request)
+
+    def _reject_json(self, attempt_id: int, error: Exception) -> None:
+        cause = "nested too deeply" if isinstance(error, RecursionError) else f"invalid: {error}"
+        self._end_attempt(attempt_id, "failed", f"the JSON of the request is {cause}", 400)
+
+    async def _handle_error(self, attempt_id: int, error: ServerError) -> None:
+        if error.is_invalid_request():
+            prefix = CONTEXT_OVERFLOW_PREFIX if error.is_context_overflow() else ""
+            reason = f"{prefix}the server rejected the request: {error}"
+            self._end_attempt(attempt_id, "failed", reason, error.status)
+            return
+        # The message of a server can quote the prompt, so only the status is logged.
+        logger.info("a request to %s failed, with status %s", self.engine.spec.name, error.status)
+        is_healthy = await self._breaker.check_health()
+        is_busy = is_healthy and error.status in BUSY_STATUSES
+        if is_busy and self._busy_counts[attempt_id] < MAX_BUSY_RETRY_COUNT:
+            self._busy_counts[attempt_id] += 1
+            await asyncio.sleep(BUSY_RETRY_INTERVAL_S)
+            self._end_operation(attempt_id, partial(self.engine.retry_request, attempt_id))
+        else:
+            outcome: Outcome = "errored" if is_healthy and error.status != 429 else "aborted"
+            self._end_attempt(attempt_id, outcome, f"the server failed: {error}")
+
+    def _get_tenant_salt(self, tenant: str) -> str | None:
+        if not self._config.auth.api_keys:
+            return None
+        return hmac.digest(self._config.secret.encode(), tenant.encode(), "sha256").hex()

@@ -1,0 +1,112 @@
+"""The circuit breaker of one enrolment of a server.
+
+A failed request, a failed probe of `/v1/models` or a stall only raises a suspicion. A completion of
+one token, the canary, then decides. No client's request can therefore remove a healthy server, and
+no probe aborts a request that gets tokens.
+"""
+
+import asyncio
+import contextlib
+import logging
+from functools import partial
+
+from plas.engine.adapter.client import ServerClient, ServerError
+from plas.engine.adapter.discovery import ModelMismatchError, fetch_model, send_probe
+from plas.engine.adapter.engine import ServerEngine
+from plas.engine.adapter.server_info import ServerInfo
+from plas.engine.host.server import EngineHost
+
+PROBE_INTERVAL_S = 0.5
+STALL_TIMEOUT_S = 8.0
+"""The first timeout of a stall, and then of the canary, in wall seconds."""
+
+logger = logging.getLogger(__name__)
+
+
+class StallError(ServerError):
+    """Neither the canary nor any other request got a token."""
+
+
+class CircuitBreaker:
+    def __init__(
+        self,
+        host: EngineHost,
+        engine: ServerEngine,
+        client: ServerClient,
+        info: ServerInfo,
+        stall_timeout_s: float,
+    ) -> None:
+        self._host = host
+        self._engine = engine
+        self._client = client
+        self._info = info
+        self._stall_timeout_s = stall_timeout_s
+        self._is_open = False
+        self._healthy_until = 0.0
+        self._has_failure = asyncio.Event()
+        self._verdict: asyncio.Future[bool] = asyncio.Future()
+
+    async def check_health(self) -> bool:
+        """Return whether the server is healthy after a request has failed.
+
+        Does not return if `wait_for_fault` does.
+        """
+        self._has_failure.set()
+        return await asyncio.shield(self._verdict)
+
+    async def wait_for_fault(self) -> ServerError:
+        """Return the fault once the server has one, and none of its requests makes progress."""
+        while True:
+            try:
+                await self._wait_for_suspicion()
+            except ModelMismatchError as error:
+                return error
+            self._has_failure.clear()
+            verdict, self._verdict = self._verdict, asyncio.Future()
+            fault = await self._send_canary()
+            if fault is None:
+                self._healthy_until = asyncio.get_running_loop().time() + self._stall_timeout_s
+            elif not self._engine.requests.by_attempt or self._is_stalled():
+                return fault
+            elif not self._is_open:
+                logger.warning("%s gets no new requests: %s", self._engine.spec.name, fault)
+            self._is_open = fault is not None
+            self._host.update_engine(self._engine, partial(self._engine.set_faulty, self._is_open))
+            verdict.set_result(fault is None)
+
+    async def _wait_for_suspicion(self) -> None:
+        while True:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(PROBE_INTERVAL_S):
+                    await self._has_failure.wait()
+            if self._has_failure.is_set() or self._is_open:
+                return
+            is_trusted = asyncio.get_running_loop().time() < self._healthy_until
+            if not is_trusted and self._is_stalled():
+                return
+            try:
+                await fetch_model(self._client, self._info.model)
+            except ModelMismatchError:
+                raise
+            except ServerError as error:
+                if not is_trusted or error.is_unreachable():
+                    return
+
+    async def _send_canary(self) -> ServerError | None:
+        """Return the server's fault, if it has one."""
+        started_at = self._host.clock.get_time()
+        try:
+            async with asyncio.timeout(self._stall_timeout_s):
+                await send_probe(self._client, self._info)
+        except ServerError as error:
+            return error
+        except TimeoutError:
+            # A server whose slots are all in use queues the canary.
+            if self._engine.requests.received_at < started_at:
+                return StallError(f"no token for a test request in {self._stall_timeout_s:g} s")
+        return None
+
+    def _is_stalled(self) -> bool:
+        clock = self._host.clock
+        timeout_s = self._stall_timeout_s * clock.time_scale
+        return self._engine.requests.is_stalled(timeout_s, clock.get_time())

@@ -1,0 +1,153 @@
+"""The requests that a server holds, and what their chunks show of its capacity and its health."""
+
+import math
+
+import msgspec
+
+from plas.engine.adapter.attempt import Attempt
+from plas.engine.adapter.cache_model import CacheModel
+from plas.engine.adapter.calibration import Calibration, Mark
+from plas.engine.simulated.prefix_cache import Node
+from plas.protocol.engines import EngineSpec
+
+QUEUE_TIMEOUT_S = 5.0
+"""Wall seconds for which a call waits for a slot before it returns to its shard."""
+SLOT_INCREASE_DELAY_S = 30.0
+"""Wall seconds from a decrease of the slot count to the first increase."""
+SLOT_INCREASE_RATIO = 1.25
+PREFILL_MARGIN = 4.0
+"""A prefill can take this many times its predicted duration before it counts as a wait."""
+
+
+class OpenRequest(msgspec.Struct):
+    attempt: Attempt
+    node: Node
+    prompt_tokens: int
+    cached_tokens: int
+    """Estimates of the server's counts."""
+    sent_at: float
+    received_at: float
+    """The time of the latest token, or `sent_at`."""
+    is_first_prefill: bool
+    """No other request was waiting for its first token when this one was sent."""
+    mark: Mark | None = None
+    """None until the first token."""
+
+
+class OpenRequests:
+    def __init__(self, spec: EngineSpec, max_slot_count: int | None, time_scale: float) -> None:
+        self.by_attempt: dict[int, OpenRequest] = {}
+        self.prefilling: dict[int, OpenRequest] = {}
+        """The part of `by_attempt` that has no token yet."""
+        self.slot_count = spec.max_num_seqs
+        """How many requests the server runs at once, as far as that has been observed."""
+        self.cache = CacheModel(spec.cache_tokens)
+        self.calibration = Calibration(spec, time_scale)
+        self.received_at = -math.inf
+        """The time of the latest token of any request."""
+        self.decoding_prompt_tokens = 0
+        self._max_slot_count = max_slot_count or math.inf
+        self._time_scale = time_scale
+        self._slots_decreased_at = -math.inf
+        self._silence_started_at: float | None = None
+
+    def count_decoding(self) -> int:
+        return len(self.by_attempt) - len(self.prefilling)
+
+    def has_free_slot(self) -> bool:
+        return len(self.by_attempt) < self.slot_count
+
+    def add_request(self, attempt: Attempt, now: float) -> None:
+        dispatch, ratio = attempt.dispatch, self.cache.token_ratio
+        cached_tokens, _ = self.cache.match_prefix(dispatch)
+        prompt_tokens = math.ceil(ratio * dispatch.prompt_tokens) or 1
+        request = OpenRequest(
+            attempt=attempt,
+            node=self.cache.pin_prompt(dispatch),
+            prompt_tokens=prompt_tokens,
+            cached_tokens=min(int(ratio * cached_tokens), prompt_tokens - 1),
+            sent_at=now,
+            received_at=now,
+            is_first_prefill=not self.prefilling,
+        )
+        self.by_attempt[dispatch.attempt_id] = self.prefilling[dispatch.attempt_id] = request
+        if self._silence_started_at is None:
+            self._silence_started_at = now
+
+    def record_tokens(self, request: OpenRequest, new_tokens: int, now: float) -> None:
+        completion, calibration = request.attempt.output.completion, self.calibration
+        output_tokens = completion.token_count
+        self.received_at = self._silence_started_at = request.received_at = now
+        calibration.decode_tokens += new_tokens
+        calibration.decode_context_tokens += new_tokens * (request.prompt_tokens + output_tokens)
+        if request.mark is None:
+            self._record_first_tokens(request, output_tokens, now)
+        elif now >= calibration.next_sample_at:
+            request.mark = calibration.sample_decode(request.mark, output_tokens, now)
+
+    def remove_request(self, request: OpenRequest, output_segment: bytes, now: float) -> None:
+        """`output_segment` is empty unless the output is complete."""
+        dispatch = request.attempt.dispatch
+        del self.by_attempt[dispatch.attempt_id]
+        if self.prefilling.pop(dispatch.attempt_id, None) is None:
+            self.decoding_prompt_tokens -= request.prompt_tokens
+        self.cache.unpin_prompt(dispatch, request.node, output_segment, now)
+        if not self.by_attempt:
+            self._silence_started_at = None
+
+    def is_stalled(self, timeout_s: float, now: float) -> bool:
+        """Return whether no open request has had a token for `timeout_s` beyond any prefill."""
+        if self._silence_started_at is None or now - self._silence_started_at < timeout_s:
+            return False
+        prefill_s = max(map(self.predict_prefill_s, self.prefilling.values()), default=0.0)
+        return now - self._silence_started_at >= timeout_s + PREFILL_MARGIN * prefill_s
+
+    def detect_queued_requests(self, now: float) -> list[OpenRequest]:
+        """Return the requests that the server queues while it runs others, and lower the slots."""
+        if not self.prefilling or not self.count_decoding():
+            return []
+        queued, prefill_s = [], 0.0
+        for request in self.prefilling.values():
+            prefill_s += self.predict_prefill_s(request)
+            timeout_s = self.get_queue_timeout_s(request.attempt) + PREFILL_MARGIN * prefill_s
+            if self.received_at - request.sent_at > timeout_s:
+                queued.append(request)
+                prefill_s = 0.0  # It has delayed no later prefill.
+        if queued:
+            self.slot_count, self._slots_decreased_at = self.count_decoding(), now
+        return queued
+
+    def get_queue_timeout_s(self, attempt: Attempt) -> float:
+        """The timeout doubles with each attempt, so a call does not circle among full servers."""
+        return math.ldexp(QUEUE_TIMEOUT_S * self._time_scale, min(attempt.dispatch.attempt - 1, 6))
+
+    def predict_prefill_s(self, request: OpenRequest) -> float:
+        cached_tokens = request.cached_tokens
+        return self.calibration.predict_prefill_s(
+            cached_tokens, request.prompt_tokens - cached_tokens
+        )
+
+    def _record_first_tokens(self, request: OpenRequest, output_tokens: int, now: float) -> None:
+        calibration, new_tokens = self.calibration, request.prompt_tokens - request.cached_tokens
+        # A request that is sent into the last slots can have waited inside the server.
+        if request.is_first_prefill and 2 * self.count_decoding() <= self.slot_count:
+            calibration.sample_prefill(
+                cached_tokens=request.cached_tokens,
+                new_tokens=new_tokens,
+                output_tokens=output_tokens,
+                batch_size=self.count_decoding(),
+                batch_tokens=self.decoding_prompt_tokens,
+                duration_s=now - request.sent_at,
+                now=now,
+            )
+        calibration.record_prefill(request.cached_tokens, new_tokens)
+        request.mark = calibration.build_mark(output_tokens, now)
+        del self.prefilling[request.attempt.dispatch.attempt_id]
+        self.decoding_prompt_tokens += request.prompt_tokens
+        self.cache.record_prefill(request.node)
+        if (
+            self.count_decoding() >= self.slot_count
+            and now - self._slots_decreased_at >= SLOT_INCREASE_DELAY_S * self._time_scale
+        ):
+            slot_count = math.ceil(SLOT_INCREASE_RATIO * self.slot_count)
+            self.slot_count = int(min(slot_count, self._max_slot_count))

@@ -1,0 +1,59 @@
+"""What is known about a real server when it is enrolled."""
+
+from typing import Literal
+
+import msgspec
+
+from plas.protocol.cost_model import PS_PER_S
+from plas.protocol.engines import EngineSpec
+
+ServerKind = Literal["vllm", "sglang", "llama.cpp", "generic"]
+
+
+class ServerSettings(msgspec.Struct, frozen=True):
+    """The operator's options. A value that is None is taken from the server."""
+
+    url: str
+    kind: ServerKind | None = None
+    api_key: str | None = None
+    concurrency: int | None = None
+    cache_tokens: int | None = None
+
+
+class ServerInfo(msgspec.Struct, kw_only=True):
+    """The result of discovery. A value that is None is unknown."""
+
+    kind: ServerKind
+    model: str
+    context_tokens: int | None = None
+    cache_tokens: int | None = None
+    max_num_seqs: int | None = None
+    prefill_token_s: float | None = None
+    step_s: float | None = None
+    """The server's own timing of a prompt token and of a decode step, in wall seconds."""
+    priority_sign: int = 0
+    """A request's `priority` is its rank times this. With 0, requests have no priority."""
+    accepts_cache_salt: bool = True
+    needs_tenant_marker: bool = False
+    """`cache_salt` has no verified effect, so only different prompts separate tenants' caches."""
+    kv_event_endpoint: str | None = None
+    warnings: list[str] = []
+    """Each names an option that the server lacks, and the consequence."""
+
+    def build_spec(self, default_spec: EngineSpec) -> EngineSpec:
+        """Return the engine's first specification, with unknown values from `default_spec`."""
+        spec = msgspec.structs.replace(
+            default_spec,
+            cache_tokens=self.cache_tokens or default_spec.cache_tokens,
+            max_num_seqs=self.max_num_seqs or default_spec.max_num_seqs,
+            model=self.model,
+            context_tokens=self.context_tokens,
+            host_tier=None,
+            is_server=True,
+        )
+        if self.prefill_token_s and self.step_s:
+            spec.speed = spec.cost_model.prefill_token_ps / PS_PER_S / self.prefill_token_s
+            spec.cost_model = msgspec.structs.replace(
+                spec.cost_model, step_overhead_s=self.step_s * spec.speed
+            )
+        return spec

@@ -1,0 +1,57 @@
+"""Receives the KV events that vLLM publishes over ZeroMQ."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+import msgspec
+import zmq
+
+from plas.engine.adapter.kv_events import KvEvent, KvEventBatch
+
+POLL_INTERVAL_S = 0.05
+"""vLLM publishes once per step. Reading several batches at a time saves a wakeup for each."""
+MAX_BATCHES_PER_POLL = 1000
+MAX_BATCH_BYTES = 1 << 26
+
+logger = logging.getLogger(__name__)
+_decode_batch = msgspec.msgpack.Decoder(KvEventBatch).decode
+
+
+async def receive_kv_events(endpoint: str, deliver: Callable[[list[KvEvent] | None], None]) -> None:
+    """Pass events to `deliver`, and None where some are missing.
+
+    Runs until it is cancelled, or until the publisher uses an unknown format.
+    """
+    context: zmq.SyncContext = zmq.Context.instance()
+    with context.socket(zmq.SUB) as socket:
+        socket.setsockopt(zmq.LINGER, 0)
+        socket.setsockopt(zmq.IPV6, "[" in endpoint)
+        socket.setsockopt(zmq.TCP_KEEPALIVE, 1)
+        socket.setsockopt(zmq.MAXMSGSIZE, MAX_BATCH_BYTES)
+        socket.setsockopt(zmq.SUBSCRIBE, b"")
+        socket.connect(endpoint)
+        expected_number = 0
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            events: list[KvEvent] = []
+            try:
+                for _ in range(MAX_BATCHES_PER_POLL):
+                    _topic, encoded_number, payload = socket.recv_multipart(zmq.NOBLOCK)
+                    if (number := int.from_bytes(encoded_number)) != expected_number:
+                        events.clear()
+                        deliver(None)
+                    expected_number = number + 1
+                    events += _decode_batch(payload).events
+            except zmq.Again:
+                pass
+            except (msgspec.DecodeError, ValueError) as error:
+                logger.warning(
+                    "the KV events of %s have an unknown format, so evictions are estimated: %s",
+                    endpoint,
+                    error,
+                )
+                deliver(None)
+                return
+            if events:
+                deliver(events)
