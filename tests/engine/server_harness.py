@@ -15,7 +15,7 @@ from plas.protocol.engines import Dispatch, EngineSpec, Finished, Sampling
 from plas.protocol.segments import count_tokens, pack_segment
 from plas.protocol.settings import Limits, PolicySettings
 
-THRESHOLD_S = 3.0
+THRESHOLD_S = 120.0
 CONTEXT_TOKENS = 100_000
 PROMPT_TOKENS = 10
 LARGE_CEILING_US = 10**10

@@ -8,8 +8,9 @@ from hypothesis import strategies as st
 
 from plas.engine.adapter.attempt import compute_call_service_us
 from plas.engine.adapter.chunks import Delta, FunctionDelta, ToolCallDelta, Usage
-from plas.engine.adapter.engine import QUANTUM_TOKENS, TOKEN_TIMEOUT_S
+from plas.engine.adapter.engine import TOKEN_TIMEOUT_S
 from plas.engine.adapter.open_requests import QUEUE_TIMEOUT_S, SLOT_INCREASE_DELAY_S
+from plas.policy.batching import PROMOTION_QUANTUM_TOKENS as QUANTUM_TOKENS
 from plas.protocol.engines import (
     REASONING_CHANNEL,
     TEXT_CHANNEL,
@@ -23,7 +24,10 @@ from plas.protocol.engines import (
     SetService,
     Stream,
 )
+from plas.protocol.priority import WAIT_TIMEOUT_CAUSE, Priority
 from tests.engine.server_harness import CONTEXT_TOKENS, PROMPT_TOKENS, THRESHOLD_S, Harness
+
+PROMOTED = Priority(overdue_in_s=10.0)
 
 
 def take_progress(harness):
@@ -51,7 +55,7 @@ def test_waiting_calls_start_in_order_of_attained_service():
 @pytest.mark.parametrize("sign", [1, -1])
 def test_priority_follows_the_direction_of_the_server(sign):
     harness = Harness(max_num_seqs=3, priority_sign=sign)
-    harness.dispatch_call(0, 9_000_000, waited_s=THRESHOLD_S)
+    harness.dispatch_call(0, 9_000_000, priority=PROMOTED)
     harness.dispatch_call(1, 0)
     harness.dispatch_call(2, 9_000_000)
     first, second, third = (sign * body["priority"] for body in harness.open_requests.values())
@@ -80,9 +84,9 @@ def test_call_without_an_output_limit_sends_none():
 def test_promoted_call_preempts_after_a_quantum_and_the_output_continues_exactly():
     harness = Harness()
     harness.dispatch_call(0)
-    harness.dispatch_call(1, 9_000_000)
+    harness.dispatch_call(1, 9_000_000, priority=PROMOTED)
     harness.generate_tokens(0, QUANTUM_TOKENS - 1)
-    harness.advance_time(THRESHOLD_S)
+    harness.advance_time(1.0)
     assert list(harness.open_requests) == [0]
     harness.send_delta(0, Delta("):"))
     harness.send_delta(0, Delta("\n   "))
@@ -115,7 +119,7 @@ def test_output_that_cannot_be_continued_is_streamed_and_not_preempted(kind, opt
     harness = Harness(kind)
     sampling = Sampling(1000, options=json.dumps(options).encode())
     harness.dispatch_call(0, sampling=sampling, is_streaming=True)
-    harness.dispatch_call(1, waited_s=THRESHOLD_S)
+    harness.dispatch_call(1, priority=PROMOTED)
     harness.send_delta(0, Delta("a"), token_count)
     assert harness.list_reports(Progress)[0].deltas == [OutputDelta(TEXT_CHANNEL, 0, "a")]
     for _ in range(QUANTUM_TOKENS):
@@ -210,6 +214,14 @@ def test_call_without_a_slot_returns_to_its_shard_at_no_charge():
     assert result.service_us + result.unconfirmed_service_us == 0
 
 
+def test_call_returns_for_promotion_at_the_threshold():
+    harness = Harness()
+    harness.dispatch_call(0)
+    harness.dispatch_call(1, waited_s=THRESHOLD_S - 1)
+    harness.advance_time(1.0)
+    assert harness.get_result(1).finish_reason == WAIT_TIMEOUT_CAUSE
+
+
 def test_slot_count_is_measured_from_the_requests_that_get_tokens():
     harness = Harness(max_num_seqs=None)
     for attempt_id in range(6):
@@ -251,7 +263,12 @@ def test_no_attempt_is_charged_past_its_ceiling(events):
         open_ids = list(harness.open_requests)
         if kind == "d":
             ceilings_us.append(1000)
-            harness.dispatch_call(len(ceilings_us) - 1, index * 10**6, ceiling_us=1000)
+            harness.dispatch_call(
+                len(ceilings_us) - 1,
+                index * 10**6,
+                ceiling_us=1000,
+                priority=PROMOTED if index % 2 else Priority(),
+            )
         elif kind == "g":
             for progress in engine.snapshot_attempts(harness.now):
                 if progress.needs_grant:
@@ -261,7 +278,7 @@ def test_no_attempt_is_charged_past_its_ceiling(events):
         elif kind == "a":
             engine.handle_command(Abort(0, index), harness.now)
         elif kind == "w":
-            harness.advance_time(THRESHOLD_S)
+            harness.advance_time(index)
         elif open_ids:
             attempt_id = open_ids[index % len(open_ids)]
             body = harness.open_requests[attempt_id]

@@ -5,8 +5,9 @@ from typing import Literal
 
 from plas.engine.adapter.conversation import Conversation
 from plas.engine.adapter.output import Output
+from plas.policy import batching
 from plas.protocol.chat import build_output_segment
-from plas.protocol.cost_model import DEFAULT_COST_MODEL
+from plas.protocol.cost_model import DEFAULT_COST_MODEL, CostModel
 from plas.protocol.engines import Dispatch, Finished, Outcome, Progress, Work
 
 WorkExtent = Literal[
@@ -27,8 +28,18 @@ def compute_call_service_us(prompt_tokens: int, cached_tokens: int, output_token
 class Attempt:
     """`context_tokens` is the most that a prompt and its output can have on the server."""
 
-    def __init__(self, dispatch: Dispatch, context_tokens: int, now: float) -> None:
+    def __init__(
+        self, dispatch: Dispatch, cost_model: CostModel, context_tokens: int, now: float
+    ) -> None:
         self.dispatch = dispatch
+        self.scheduling = batching.create_request(
+            dispatch.attempt_id,
+            dispatch.priority,
+            attained_service_us=dispatch.attained_service_us,
+            prompt_tokens=dispatch.prompt_tokens,
+            cost_model=cost_model,
+            now=now,
+        )
         self.attained_service_us = dispatch.attained_service_us
         self.ceiling_us = dispatch.ceiling_us
         self.is_streaming = dispatch.is_streaming
@@ -36,7 +47,6 @@ class Attempt:
         self.output = Output(dispatch)
         self.arrived_at = self.queued_at = self.reported_at = now
         self.progressed_at = now - dispatch.waited_s
-        self.was_promoted = False
         self.last_extent: WorkExtent = "none"
         # The totals of the requests that have ended.
         self.service_us = self._unconfirmed_us = self._prefill_tokens = self._decode_tokens = 0
@@ -48,6 +58,16 @@ class Attempt:
         self._queue_s = 0.0
         self._max_wait_s = dispatch.waited_s
         self._first_token_s: float | None = None
+
+    def update_level(self) -> int:
+        """Recompute and return the attempt's level in `policy.batching`."""
+        self.scheduling.level = batching.compute_level(
+            self.scheduling, self.attained_service_us + self.service_us, self.count_decode_tokens()
+        )
+        return self.scheduling.level
+
+    def count_decode_tokens(self) -> int:
+        return self._decode_tokens + self.output.completion.token_count
 
     def count_remaining_tokens(self) -> int:
         return self.dispatch.sampling.max_tokens - self.output.earlier_tokens
@@ -110,8 +130,10 @@ class Attempt:
         return Work(*self._get_totals())
 
     def has_unreported_output(self) -> bool:
-        token_count = self._decode_tokens + self.output.completion.token_count
-        return token_count > self._reported_tokens or self.output.has_unreported_checkpoint()
+        return (
+            self.count_decode_tokens() > self._reported_tokens
+            or self.output.has_unreported_checkpoint()
+        )
 
     def build_progress(self, now: float, *, from_start: bool = False) -> Progress:
         output = self.output
@@ -144,7 +166,7 @@ class Attempt:
             engine_s=now - self.arrived_at,
             queue_s=self._queue_s,
             max_wait_s=max(self._max_wait_s, now - self.progressed_at),
-            was_promoted=self.was_promoted,
+            was_promoted=self.dispatch.priority.overdue_in_s is not None,
             tool_calls=tool_calls,
             prompt_tokens=self._prompt_tokens,
             stop_sequence=None if tool_calls else self._get_stop_sequence(),
@@ -173,7 +195,7 @@ class Attempt:
             self.dispatch.attempt_id,
             service_us,
             self._prefill_tokens,
-            self._decode_tokens + completion.token_count,
+            self.count_decode_tokens(),
         )
 
     def _get_stop_sequence(self) -> str | None:

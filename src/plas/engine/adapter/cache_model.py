@@ -53,6 +53,10 @@ class CacheModel:
         """Return how many leading tokens of the prompt are cached, and how many are in use."""
         return self._cache.match_prefix(dispatch.prompt)
 
+    def count_pinned_tokens(self) -> int:
+        """Return the server's count of the cache tokens that open requests use."""
+        return int(self._cache.pinned_tokens * self.token_ratio)
+
     def pin_prompt(self, dispatch: Dispatch) -> Node:
         """Reserve the prompt of a request that is being sent."""
         owner = (dispatch.tenant, dispatch.program_id)
@@ -102,7 +106,7 @@ class CacheModel:
 
     def fill_status(self, status: EngineStatus) -> None:
         """Set the fields of `status` that describe the cache. Each eviction is reported once."""
-        status.used_cache_tokens = int(self._cache.pinned_tokens * self.token_ratio)
+        status.used_cache_tokens = self.count_pinned_tokens()
         if self._context_tokens:
             status.unshared_ratio = status.used_cache_tokens / self._context_tokens
         if self.has_evictions():

@@ -45,9 +45,13 @@ class Mark(msgspec.Struct, gc=False):
 class Calibration:
     """Durations are model seconds, and the constants of this module are wall seconds."""
 
+    timing_model: CostModel
+    """The fit, in seconds of the server."""
+    cost_model: CostModel
+    """The fit times `speed`, which gives the observed traffic its service in the initial model."""
+
     def __init__(self, spec: EngineSpec, time_scale: float) -> None:
-        self.cost_model, self.speed = spec.cost_model, spec.speed
-        """The fit. For the observed traffic, its service equals that of the initial model."""
+        self.speed = spec.speed
         self.decode_tokens = self.decode_context_tokens = 0
         """The output tokens of all requests, and the sum of their contexts. The caller adds."""
         self.next_sample_at = 0.0
@@ -58,9 +62,10 @@ class Calibration:
         self._factors = [1.0] * 4
         self._unfitted_count = self._outlier_count = 0
         self._next_prefill_sample_at = self._updated_at = 0.0
+        self._build_models()
 
     def predict_prefill_s(self, cached_tokens: int, new_tokens: int) -> float:
-        return self.cost_model.compute_prefill_ps(cached_tokens, new_tokens) / PS_PER_S / self.speed
+        return self.timing_model.compute_prefill_ps(cached_tokens, new_tokens) / PS_PER_S
 
     def build_mark(self, output_tokens: int, now: float) -> Mark:
         return Mark(
@@ -119,6 +124,7 @@ class Calibration:
             self._factors = [factor / 2 for factor in self._factors]
             self.speed *= 2
             self._samples.clear()
+            self._build_models()
 
     def is_slow(self) -> bool:
         """Return whether a step takes at least twice as long as in the initial model."""
@@ -175,10 +181,17 @@ class Calibration:
             return
         self._factors = factors.tolist()
         work_factor = float(factors[1:] @ totals[1:] / totals[1:].sum())
-        overhead, prefill, sequence, context = (factor / work_factor for factor in self._factors)
-        model = self._initial_model
         self.speed = self._initial_speed / work_factor
-        self.cost_model = CostModel(
+        self._build_models()
+
+    def _build_models(self) -> None:
+        self.cost_model = self._scale_initial_model(self.speed / self._initial_speed)
+        self.timing_model = self._scale_initial_model(1 / self._initial_speed)
+
+    def _scale_initial_model(self, scale: float) -> CostModel:
+        overhead, prefill, sequence, context = (scale * factor for factor in self._factors)
+        model = self._initial_model
+        return CostModel(
             step_overhead_s=overhead * model.step_overhead_s,
             prefill_token_ps=max(1, round(prefill * model.prefill_token_ps)),
             prefill_attention_ps=round(prefill * model.prefill_attention_ps),

@@ -6,6 +6,7 @@ the CPU time (journal/real-servers.md).
 
 import asyncio
 import ssl
+import time
 from collections.abc import Callable
 from typing import cast
 from urllib.parse import urlsplit
@@ -30,14 +31,16 @@ class _Connection(asyncio.Protocol):
 
     def __init__(self) -> None:
         self._parser: httptools.HttpResponseParser | None = httptools.HttpResponseParser(self)
-        self._status = 0
+        self.status = 0
         self._handle_body: BodyHandler | None = None
         self._response: asyncio.Future[int] | None = None
 
-    def send_request(self, head: bytes, body: bytes, handler: BodyHandler) -> asyncio.Future[int]:
-        self._status, self._handle_body = 0, handler
+    def send_request(
+        self, request: tuple[bytes, bytes], handler: BodyHandler
+    ) -> asyncio.Future[int]:
+        self.status, self._handle_body = 0, handler
         self._response = asyncio.get_running_loop().create_future()
-        self.transport.writelines((head, body))
+        self.transport.writelines(request)
         return self._response
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -46,7 +49,7 @@ class _Connection(asyncio.Protocol):
     def connection_lost(self, error: Exception | None) -> None:
         self._parser = None  # The parser refers to this object.
         # The caller detects a truncated body by its content.
-        is_delimited_by_close = error is None and self._status >= 200
+        is_delimited_by_close = error is None and self.status >= 200
         self._end_response(
             None if is_delimited_by_close else ConnectionError("the server closed the connection")
         )
@@ -62,20 +65,20 @@ class _Connection(asyncio.Protocol):
 
     def on_headers_complete(self) -> None:
         assert self._parser is not None
-        self._status = self._parser.get_status_code()
+        self.status = self._parser.get_status_code()
 
     def on_body(self, body: bytes) -> None:
         if self._handle_body is not None:
             try:
-                self._handle_body(self._status, body)
+                self._handle_body(self.status, body)
             except Exception as error:
                 self._end_response(error)
 
     def on_message_complete(self) -> None:
         assert self._parser is not None
-        if self._status >= 200:
+        if self.status >= 200:
             self._end_response(None)
-            if not self._parser.should_keep_alive() or self._status != 200:
+            if not self._parser.should_keep_alive() or self.status != 200:
                 self.transport.abort()
 
     def _end_response(self, error: Exception | None) -> None:
@@ -83,7 +86,7 @@ class _Connection(asyncio.Protocol):
         if response is None or response.done():
             return
         if error is None:
-            response.set_result(self._status)
+            response.set_result(self.status)
         else:
             response.set_exception(error)
 
@@ -99,6 +102,7 @@ class ConnectionPool:
         self._path_prefix = parts.path
         self._headers = _format_headers({"Host": parts.netloc, **headers})
         self._idle: dict[_Connection, None] = {}
+        self._reuses_connections = True
 
     async def send_request(
         self,
@@ -113,9 +117,32 @@ class ConnectionPool:
             head += f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n"
         if headers:
             head += _format_headers(headers)
-        connection = self._take_idle_connection() or await self._connect()
+        request = (f"{head}\r\n".encode(), body)
+        if (connection := self._take_idle_connection()) is None:
+            return await self._exchange(await self._connect(), request, handle_body)
+        sent_at = time.monotonic()
         try:
-            status = await connection.send_request(f"{head}\r\n".encode(), body, handle_body)
+            return await self._exchange(connection, request, handle_body)
+        except ConnectionError as error:
+            if connection.status or time.monotonic() - sent_at > IDLE_TIMEOUT_S:
+                raise
+            # llama.cpp announces keep-alive, and then closes the connection after a stream.
+            try:
+                connection = await self._connect()
+            except ConnectError:
+                raise error from None  # The server has crashed, and can have begun the request.
+        self._reuses_connections = False
+        return await self._exchange(connection, request, handle_body)
+
+    def close(self) -> None:
+        for connection in list(self._idle):
+            self._close_connection(connection)
+
+    async def _exchange(
+        self, connection: _Connection, request: tuple[bytes, bytes], handle_body: BodyHandler
+    ) -> int:
+        try:
+            status = await connection.send_request(request, handle_body)
         except BaseException:
             connection.transport.abort()
             raise
@@ -125,12 +152,8 @@ class ConnectionPool:
         )
         return status
 
-    def close(self) -> None:
-        for connection in list(self._idle):
-            self._close_connection(connection)
-
     def _take_idle_connection(self) -> _Connection | None:
-        while self._idle:
+        while self._idle and self._reuses_connections:
             connection, _ = self._idle.popitem()
             connection.idle_timer.cancel()
             if not connection.transport.is_closing():

@@ -15,8 +15,10 @@ from plas.engine.adapter.chunks import Chunk
 from plas.engine.adapter.conversation import Conversation
 from plas.engine.adapter.kv_events import KvEvent
 from plas.engine.adapter.open_requests import OpenRequest, OpenRequests
+from plas.engine.adapter.pacing import Pacer
 from plas.engine.adapter.requests import Request
 from plas.engine.adapter.server_info import ServerInfo
+from plas.policy import batching
 from plas.protocol.engines import (
     Abort,
     Dispatch,
@@ -32,10 +34,11 @@ from plas.protocol.engines import (
     Stream,
     Work,
 )
+from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
 from plas.protocol.settings import Limits, PolicySettings
 
-QUANTUM_TOKENS = 256
-"""A request is not preempted before it has generated this many tokens."""
+PACING_INTERVAL_S = 0.1
+"""Model seconds between the decisions about a request that pacing holds."""
 REVIEW_INTERVAL_S = 1.0
 """Wall seconds between the checks of timeouts."""
 TOKEN_TIMEOUT_S = 600.0
@@ -56,6 +59,10 @@ class Server(Protocol):
         """Stop the attempt's operation, if it has one, and send no more answers for it."""
 
 
+def _get_rank(attempt: Attempt) -> tuple[int, float]:
+    return attempt.scheduling.level, attempt.arrived_at
+
+
 class ServerEngine:
     """An attempt is waiting, has an open request, or has a failed one whose cause is unknown."""
 
@@ -73,6 +80,7 @@ class ServerEngine:
         self.reports: list[EngineReport] = []
         self.next_event_at = math.inf
         self.requests = OpenRequests(self.spec, info.max_num_seqs, time_scale)
+        self._pacer = Pacer(self.requests, self.spec.cache_tokens)
         self._server = server
         self._settings = settings
         self._time_scale = time_scale
@@ -97,6 +105,7 @@ class ServerEngine:
             attempt.ceiling_us = max(attempt.ceiling_us, command.ceiling_us)
         elif isinstance(command, SetService):
             attempt.attained_service_us = command.attained_service_us
+            attempt.update_level()
         elif isinstance(command, Stream):
             attempt.is_streaming = True
             self.reports.append(attempt.build_progress(now, from_start=True))
@@ -135,7 +144,7 @@ class ServerEngine:
         else:
             self.requests.cache.apply_events(events)
         if self.requests.cache.has_evictions():
-            self._report_status(now)
+            self._report_status()
 
     def complete_request(self, attempt_id: int, now: float) -> None:
         request = self.requests.by_attempt[attempt_id]
@@ -187,7 +196,7 @@ class ServerEngine:
         if self._waiting and not self._is_faulty:
             self._send_requests(now)
         self.next_event_at = min(self.next_event_at, self._next_review_at)
-        self._report_status(now)
+        self._report_status()
 
     def report_progress(self, now: float, min_interval_s: float, streaming_only: bool) -> None:
         self.reports += [
@@ -200,7 +209,7 @@ class ServerEngine:
 
     def snapshot_attempts(self, now: float) -> list[Progress]:
         self._status = None  # A new owner has not seen it.
-        self._report_status(now)
+        self._report_status()
         return [item.build_progress(now, from_start=True) for item in self._attempts.values()]
 
     def get_work(self, now: float) -> list[Work]:
@@ -216,7 +225,9 @@ class ServerEngine:
         self.advance(now)
 
     def _add_attempt(self, dispatch: Dispatch, now: float) -> None:
-        attempt = Attempt(dispatch, self._context_tokens, now)
+        attempt = Attempt(
+            dispatch, self.requests.calibration.timing_model, self._context_tokens, now
+        )
         self._attempts[dispatch.attempt_id] = self._waiting[dispatch.attempt_id] = attempt
         self._next_review_at = min(self._next_review_at, now + REVIEW_INTERVAL_S * self._time_scale)
         self._server.load_conversation(dispatch)
@@ -229,26 +240,17 @@ class ServerEngine:
         elif attempt.needs_grant():
             self.reports.append(attempt.build_progress(now))
 
-    def _is_promoted(self, attempt: Attempt, now: float) -> bool:
-        return now >= attempt.progressed_at + self._settings.promotion_threshold_s
-
-    def _get_order(self, attempt: Attempt, now: float) -> tuple[int, float]:
-        """Rank 0 is promoted. Each further rank holds twice the service of the one before."""
-        if self._is_promoted(attempt, now):
-            # A wait in the shard's queue beyond the threshold must not starve earlier arrivals.
-            threshold_s = self._settings.promotion_threshold_s
-            return 0, max(attempt.progressed_at, attempt.arrived_at - threshold_s)
-        service_ms = (attempt.attained_service_us + attempt.service_us) // 1000
-        return 1 + service_ms.bit_length(), attempt.progressed_at
-
     def _send_requests(self, now: float) -> None:
-        for attempt in sorted(self._waiting.values(), key=lambda item: self._get_order(item, now)):
-            is_promoted = self._is_promoted(attempt, now)
+        requests = self.requests
+        for attempt in sorted(self._waiting.values(), key=_get_rank):
             if attempt.conversation is None or attempt.needs_grant():
                 continue
-            if not (self.requests.has_free_slot() or (is_promoted and self._preempt_request(now))):
+            is_promoted = attempt.scheduling.level == batching.PROMOTED_LEVEL
+            if not (requests.has_free_slot() or (is_promoted and self._preempt_request(now))):
                 return
-            attempt.was_promoted |= is_promoted
+            if not self._pacer.admit_request(attempt, now):
+                self.next_event_at = now + PACING_INTERVAL_S
+                return
             self._send_request(attempt, attempt.conversation, now)
 
     def _send_request(self, attempt: Attempt, conversation: Conversation, now: float) -> None:
@@ -262,7 +264,7 @@ class ServerEngine:
             max_tokens=attempt.count_remaining_tokens() if is_limited else None,
             partial_text=attempt.output.earlier_text,
             ignore_eos=dispatch.sampling.ignore_eos,
-            rank=self._get_order(attempt, now)[0],
+            rank=attempt.scheduling.level - batching.PROMOTED_LEVEL,
             session_id=self.requests.cache.open_session(dispatch),
             is_streaming=attempt.is_streaming,
         )
@@ -274,12 +276,12 @@ class ServerEngine:
             request.attempt
             for request in self.requests.by_attempt.values()
             if (completion := request.attempt.output.completion).is_continuable
-            and completion.checkpoint_tokens >= QUANTUM_TOKENS
+            and completion.checkpoint_tokens >= batching.PROMOTION_QUANTUM_TOKENS
             and completion.finish_reason is None
         ]
         if not candidates:
             return False
-        victim = max(candidates, key=lambda item: item.attained_service_us + item.service_us)
+        victim = max(candidates, key=Attempt.update_level)
         self._cancel_operation(victim, now)
         self._enqueue_attempt(victim, now)
         return True
@@ -292,16 +294,28 @@ class ServerEngine:
             if now - request.received_at > TOKEN_TIMEOUT_S * self._time_scale:
                 reason = f"the server sent no token for {TOKEN_TIMEOUT_S:g} s"
                 self._finish_attempt(request.attempt, "errored", reason, now)
-        if self._is_faulty or not requests.has_free_slot():
-            for attempt in list(self._waiting.values()):
-                wait_s = now - attempt.queued_at
-                if self._is_faulty or wait_s >= requests.get_queue_timeout_s(attempt):
-                    self._finish_attempt(attempt, "aborted", "the server has no free slot", now)
+        for attempt in list(self._waiting.values()):
+            if cause := self._find_return_cause(attempt, now):
+                self._finish_attempt(attempt, "aborted", cause, now)
         if not self._attempts:
             requests.calibration.record_idleness(now)
         has_timeouts = self._attempts or requests.calibration.is_slow()
         interval_s = REVIEW_INTERVAL_S * self._time_scale
         self._next_review_at = now + interval_s if has_timeouts else math.inf
+
+    def _find_return_cause(self, attempt: Attempt, now: float) -> str | None:
+        """Return why the waiting `attempt` must return to its shard, if it must."""
+        if self._is_faulty:
+            return "the server is faulty"
+        if (
+            now - attempt.progressed_at >= self._settings.promotion_threshold_s
+            and attempt.scheduling.level != batching.PROMOTED_LEVEL
+        ):
+            return WAIT_TIMEOUT_CAUSE
+        is_late = now - attempt.queued_at >= self.requests.get_queue_timeout_s(attempt)
+        return (
+            "the server has no free slot" if is_late and not self.requests.has_free_slot() else None
+        )
 
     def _settle_request(self, request: OpenRequest, extent: WorkExtent, now: float) -> None:
         elapsed_us = math.ceil((now - request.sent_at) * max(self.spec.speed, 1.0) * 1e6)
@@ -333,10 +347,12 @@ class ServerEngine:
         finished.error_status = status
         self.reports.append(finished)
 
-    def _report_status(self, now: float) -> None:
+    def _report_status(self) -> None:
         requests, spec = self.requests, self.spec
         status = EngineStatus(spec.engine, 0, len(requests.by_attempt), len(self._waiting))
-        status.promoted_count = sum(self._is_promoted(item, now) for item in self._waiting.values())
+        status.promoted_count = sum(
+            item.scheduling.level == batching.PROMOTED_LEVEL for item in self._waiting.values()
+        )
         requests.cache.fill_status(status)
         calibration = requests.calibration
         slot_count = 1 if self._is_faulty else requests.slot_count

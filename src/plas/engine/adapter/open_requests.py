@@ -45,7 +45,8 @@ class OpenRequests:
         self.calibration = Calibration(spec, time_scale)
         self.received_at = -math.inf
         """The time of the latest token of any request."""
-        self.decoding_prompt_tokens = 0
+        self.prompt_tokens = 0
+        self._last_sent: OpenRequest | None = None
         self._max_slot_count = max_slot_count or math.inf
         self._time_scale = time_scale
         self._slots_decreased_at = -math.inf
@@ -71,6 +72,8 @@ class OpenRequests:
             is_first_prefill=not self.prefilling,
         )
         self.by_attempt[dispatch.attempt_id] = self.prefilling[dispatch.attempt_id] = request
+        self.prompt_tokens += prompt_tokens
+        self._last_sent = request
         if self._silence_started_at is None:
             self._silence_started_at = now
 
@@ -89,8 +92,8 @@ class OpenRequests:
         """`output_segment` is empty unless the output is complete."""
         dispatch = request.attempt.dispatch
         del self.by_attempt[dispatch.attempt_id]
-        if self.prefilling.pop(dispatch.attempt_id, None) is None:
-            self.decoding_prompt_tokens -= request.prompt_tokens
+        self.prefilling.pop(dispatch.attempt_id, None)
+        self.prompt_tokens -= request.prompt_tokens
         self.cache.unpin_prompt(dispatch, request.node, output_segment, now)
         if not self.by_attempt:
             self._silence_started_at = None
@@ -129,21 +132,21 @@ class OpenRequests:
 
     def _record_first_tokens(self, request: OpenRequest, output_tokens: int, now: float) -> None:
         calibration, new_tokens = self.calibration, request.prompt_tokens - request.cached_tokens
+        is_only_prefill = request.is_first_prefill and self._last_sent is request
         # A request that is sent into the last slots can have waited inside the server.
-        if request.is_first_prefill and 2 * self.count_decoding() <= self.slot_count:
+        if is_only_prefill and 2 * self.count_decoding() <= self.slot_count:
             calibration.sample_prefill(
                 cached_tokens=request.cached_tokens,
                 new_tokens=new_tokens,
                 output_tokens=output_tokens,
                 batch_size=self.count_decoding(),
-                batch_tokens=self.decoding_prompt_tokens,
+                batch_tokens=self.prompt_tokens - request.prompt_tokens,
                 duration_s=now - request.sent_at,
                 now=now,
             )
         calibration.record_prefill(request.cached_tokens, new_tokens)
         request.mark = calibration.build_mark(output_tokens, now)
         del self.prefilling[request.attempt.dispatch.attempt_id]
-        self.decoding_prompt_tokens += request.prompt_tokens
         self.cache.record_prefill(request.node)
         if (
             self.count_decoding() >= self.slot_count

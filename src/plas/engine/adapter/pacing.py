@@ -1,0 +1,82 @@
+"""Applies the prefill budget and the cache reserve of `policy.batching` from outside a server.
+
+A stock server prefills a request at full speed once it has it, so the budget per step is saved up
+as credit, and a request is sent when the credit covers its whole prefill.
+"""
+
+import math
+
+from plas.engine.adapter.attempt import Attempt
+from plas.engine.adapter.open_requests import OpenRequests
+from plas.policy import batching
+from plas.protocol.cost_model import PS_PER_S
+
+ADVANCE_STEPS = 16
+"""A prefill can use the budget of this many future steps."""
+
+
+class Pacer:
+    def __init__(self, requests: OpenRequests, cache_tokens: int) -> None:
+        self._requests = requests
+        self._cache_tokens = cache_tokens
+        self._credit_s = 0.0
+        self._credit_limit_s = 0.0
+        """The prefill time of the request that is being held, so that idle time saves nothing."""
+        self._credit_rate = 0.0
+        self._updated_at = 0.0
+
+    def admit_request(self, attempt: Attempt, now: float) -> bool:
+        """Return whether `attempt`, which is the first in rank order, can be sent now."""
+        requests, request = self._requests, attempt.scheduling
+        if not requests.by_attempt or request.token_interval_s < math.inf:
+            return True
+        if batching.is_overdue(request, now):
+            return True
+        cached_tokens, pinned_tokens = requests.cache.match_prefix(attempt.dispatch)
+        ratio = requests.cache.token_ratio
+        if request.level != batching.PROMOTED_LEVEL:
+            reserved_tokens = batching.compute_reserved_tokens(
+                request.level, request.level, self._cache_tokens
+            )
+            new_tokens = ratio * (request.prompt_tokens - pinned_tokens)
+            if (
+                requests.cache.count_pinned_tokens() + new_tokens
+                > self._cache_tokens - reserved_tokens
+            ):
+                return False
+        step_s = self._predict_decode_step_s()
+        _, budget_s = batching.plan_prefill([request], self._find_step_limit_s(now), step_s, now)
+        self._credit_s += self._credit_rate * (now - self._updated_at)
+        self._credit_s, self._updated_at = min(self._credit_s, self._credit_limit_s), now
+        if budget_s == math.inf:
+            self._credit_s = self._credit_limit_s = 0.0
+            return True
+        self._credit_rate = budget_s / (step_s + budget_s)
+        prefill_s = requests.calibration.predict_prefill_s(
+            int(ratio * cached_tokens), int(ratio * (request.prompt_tokens - cached_tokens))
+        )
+        if not budget_s or self._credit_s + ADVANCE_STEPS * budget_s < prefill_s:
+            self._credit_limit_s = prefill_s
+            return False
+        self._credit_s -= prefill_s
+        self._credit_limit_s = max(self._credit_s, 0.0)
+        return True
+
+    def _predict_decode_step_s(self) -> float:
+        requests, model = self._requests, self._requests.calibration.timing_model
+        decode_ps = model.compute_decode_ps(requests.prompt_tokens, 1, len(requests.by_attempt))
+        return model.step_overhead_s + decode_ps / PS_PER_S
+
+    def _find_step_limit_s(self, now: float) -> float:
+        limit_s = math.inf
+        for request in self._requests.by_attempt.values():
+            attempt = request.attempt
+            if attempt.scheduling.token_interval_s < math.inf and request.mark is not None:
+                # Tokens arrive in chunks, so a count is exact only at the time of its chunk.
+                limit_s = min(
+                    limit_s,
+                    batching.compute_step_limit_s(
+                        attempt.scheduling, attempt.count_decode_tokens(), request.received_at
+                    ),
+                )
+        return limit_s
