@@ -44,8 +44,7 @@ class Session(abc.ABC):
         self.program = program
         self.program_id = program_id
         self.history = history
-        prefix_tokens = sum(part.tokens for part in program.prefix)
-        self._context_tokens: dict[str | None, int] = {None: prefix_tokens}
+        self._context_tokens: dict[str, int] = {}
         self._sequences: dict[str, int] = {}
 
     @abc.abstractmethod
@@ -62,7 +61,7 @@ class Session(abc.ABC):
         key = (program.tenant, self.program_id, call.call_id)
         messages = [{"role": "user", "content": generate_text("\x1f".join(key), call.new_tokens)}]
         if call.parent is None:
-            messages[:0] = map(_build_prefix_message, program.prefix)
+            messages[:0] = map(_build_prefix_message, program.get_call_prefix(call))
         if history is None:
             answer = await self.send_call(call, messages)
         else:
@@ -95,7 +94,11 @@ class Session(abc.ABC):
 
     def _check_answer(self, call: WorkloadCall, answer: Answer) -> None:
         usage = answer.usage
-        prompt_tokens = self._context_tokens[call.parent] + call.new_tokens
+        if call.parent is None:
+            context_tokens = sum(part.tokens for part in self.program.get_call_prefix(call))
+        else:
+            context_tokens = self._context_tokens[call.parent]
+        prompt_tokens = context_tokens + call.new_tokens
         text_tokens = -(-len(answer.text.encode()) // BYTES_PER_TOKEN)
         actual = (answer.status, usage.prompt_tokens, usage.output_tokens, text_tokens)
         expected = ("completed", prompt_tokens, call.output_tokens, call.output_tokens)
