@@ -1,0 +1,180 @@
+"""A live cluster in front of several mock servers, of which one differs or fails."""
+
+import time
+from collections import Counter
+from contextlib import ExitStack
+
+import httpx
+import pytest
+
+from plas.client import Client
+from plas.engine.adapter.attempt import compute_call_service_us
+from plas.engine.adapter.health import PROBE_INTERVAL_S
+from tests.engine.helpers import TIMEOUT_S, build_request, wait_until
+from tests.engine.mock_server import CACHED_TOKENS, CONTEXT_TOKENS, build_text, run_mock_server
+
+
+class Fleet(ExitStack):
+    def __init__(self, start_cluster):
+        super().__init__()
+        self._start_cluster = start_cluster
+
+    def create_servers(self, count):
+        self.servers = [self.enter_context(run_mock_server()) for _ in range(count)]
+        return self.servers
+
+    def start(self, *options, engine_count=None):
+        urls = [f"--server-url={server.url}" for server in self.servers]
+        self.cluster = self._start_cluster(*urls, *options)
+        self.client = self.enter_context(Client(self.cluster.url))
+        self.wait_for_engines(engine_count or len(self.servers))
+
+    def wait_for_engines(self, count):
+        wait_until(lambda: self.client.get_cluster().engine_count == count)
+
+    def submit_calls(self, count, prefix="", max_tokens=4):
+        for index in range(count):
+            request = build_request(f"task {index}", max_tokens)
+            request.messages[:0] = [{"role": "system", "content": prefix}] if prefix else []
+            self.client.submit_call(f"p{index}", "c0", request)
+
+    def wait_for_calls(self, count):
+        calls = [self.client.wait_for_call(f"p{index}", "c0") for index in range(count)]
+        assert Counter(call.status for call in calls) == {"completed": count}
+        return calls
+
+    def read_engine_log(self):
+        return "".join(path.read_text() for path in self.cluster.data_dir.rglob("engine*.log"))
+
+
+@pytest.fixture
+def fleet(start_cluster):
+    with Fleet(start_cluster) as fleet:
+        yield fleet
+
+
+def test_server_with_another_model_is_not_enrolled(fleet):
+    first, second = fleet.create_servers(2)
+    first.model["id"], second.model["id"] = "A", "B"
+    fleet.start(engine_count=1)
+    wait_until(lambda: f"{second.url} is not enrolled: it serves ['B']" in fleet.read_engine_log())
+    (model,) = httpx.get(f"{fleet.cluster.url}/v1/models").json()["data"]
+    assert (model["id"], model["max_model_len"]) == ("A", CONTEXT_TOKENS)
+    for index in range(20):
+        body = {
+            "model": "B",
+            "messages": [{"role": "user", "content": f"{index}"}],
+            "max_tokens": 2,
+        }
+        reply = httpx.post(f"{fleet.cluster.url}/v1/chat/completions", json=body, timeout=TIMEOUT_S)
+        assert reply.json()["model"] == "A"
+    assert not second.requests
+
+
+def test_shared_prefix_does_not_concentrate_calls_beyond_the_slots(fleet):
+    servers = fleet.create_servers(4)
+    fleet.start("--server-concurrency=4")
+    for server in servers:
+        server.token_limit = 1
+    fleet.submit_calls(12, prefix="x" * 99_000)
+    wait_until(lambda: sum(server.open_request_count for server in servers) == 12)
+    for server in servers:
+        server.token_limit = None
+    assert {call.attempt_count for call in fleet.wait_for_calls(12)} == {1}
+
+
+def test_calls_that_share_a_prompt_count_it_once_against_the_cache(fleet):
+    (server,) = fleet.create_servers(1)
+    server.model["max_model_len"], server.token_limit = 200_000, 1
+    fleet.start("--server-cache-tokens=200000")
+    fleet.submit_calls(24, prefix="x" * 120_000)
+    wait_until(lambda: server.open_request_count == 24)
+    server.token_limit = None
+    assert not any(call.timing.was_promoted for call in fleet.wait_for_calls(24))
+
+
+def test_slow_server_gets_few_calls(fleet):
+    slow, fast = fleet.create_servers(2)
+    slow.token_interval_s, fast.token_interval_s = 0.2, 0.01
+    fleet.start()
+    for index in range(180):
+        fleet.client.submit_call(f"p{index}", "c0", build_request(f"task {index}", 20))
+        wait_until(lambda index=index: len(slow.requests + fast.requests) > index)
+        wait_until(lambda: slow.open_request_count + fast.open_request_count < 12)
+    fleet.wait_for_calls(180)
+    assert len(slow.requests) <= 18
+
+
+@pytest.mark.parametrize("prompt_bytes", [60_000, 240_000])
+def test_long_prompt_runs_on_the_server_that_can_hold_it(fleet, prompt_bytes):
+    small, large = fleet.create_servers(2)
+    small.model["max_model_len"], large.model["max_model_len"] = 32_000, 250_000
+    fleet.start()
+    for index in range(4):
+        fleet.client.submit_call(f"p{index}", "c0", build_request(str(index) * prompt_bytes, 4))
+    fleet.wait_for_calls(4)
+
+
+def test_server_that_fails_all_completions_leaves_until_it_recovers(fleet):
+    faulty, *_ = fleet.create_servers(4)
+    fleet.start()
+    faulty.completion_status = 500
+    fleet.submit_calls(100)
+    assert max(call.attempt_count for call in fleet.wait_for_calls(100)) == 2
+    fleet.wait_for_engines(3)
+    faulty.completion_status = 200
+    fleet.wait_for_engines(4)
+
+
+def test_calls_of_a_hung_server_run_elsewhere(fleet):
+    hung, *_ = fleet.create_servers(4)
+    fleet.start()
+    hung.token_limit = 0
+    fleet.submit_calls(20, max_tokens=50)
+    calls = fleet.wait_for_calls(20)
+    assert sum(call.attempt_count - 1 for call in calls) == len(hung.requests) > 0
+    assert "no token for a test request in 8 s" in fleet.read_engine_log()
+
+
+def test_waiting_calls_leave_a_server_that_has_become_slow(fleet):
+    slow, *_ = fleet.create_servers(4)
+    fleet.start("--server-concurrency=4")
+    slow.token_limit = 1
+    fleet.submit_calls(100)
+
+    def count_open_calls():
+        return sum(fleet.client.get_call(f"p{i}", "c0").status != "completed" for i in range(100))
+
+    wait_until(lambda: count_open_calls() == slow.open_request_count <= 4)
+
+
+def test_failed_probe_aborts_no_working_request(fleet):
+    (server,) = fleet.create_servers(1)
+    fleet.start()
+    server.token_limit = 2
+    fleet.submit_calls(1)
+    wait_until(lambda: server.open_request_count)
+    server.models_status = 500
+    time.sleep(4 * PROBE_INTERVAL_S)
+    server.token_limit = None
+    (call,) = fleet.wait_for_calls(1)
+    assert (call.text, call.attempt_count) == (build_text(0, 4), 1)
+
+
+def test_error_that_follows_a_request_fails_only_that_request(fleet):
+    servers = fleet.create_servers(4)
+    fleet.start()
+    call = fleet.client.run_call("poison", "c0", build_request("error", 4))
+    assert (call.status, call.attempt_count) == ("failed", 3)
+    assert sorted(len(server.requests) for server in servers) == [0, 1, 1, 1]
+    assert "has left" not in fleet.read_engine_log()
+
+
+def test_work_that_never_began_is_not_charged(fleet):
+    fleet.create_servers(1)
+    fleet.start()
+    for program_id in ("invalid", "unavailable"):
+        call = fleet.client.run_call(program_id, "c0", build_request(program_id, 200))
+        expected_us = compute_call_service_us(call.usage.prompt_tokens, CACHED_TOKENS, 200)
+        service_us = fleet.client.get_program(program_id).attained_service.service_us
+        assert service_us == (0 if program_id == "invalid" else expected_us)

@@ -1,0 +1,102 @@
+"""The body that a server receives."""
+
+import json
+
+import pytest
+import zstandard
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from plas.engine.adapter.conversation import assemble_conversation
+from plas.engine.adapter.requests import Request, encode_request
+from plas.engine.adapter.server_info import ServerInfo
+from plas.protocol.calls import Call, PromptPart, Timing
+
+USER = {"role": "user", "content": "hello"}
+TOOLS = [{"type": "function", "function": {"name": "f", "parameters": {"z": 1, "a": 2}}}]
+
+
+def build_conversation(*message_lists, output=None, **options):
+    parts = [PromptPart(json.dumps(messages).encode(), None) for messages in message_lists]
+    parts[0] = PromptPart(zstandard.compress(parts[0].content), output)
+    return assemble_conversation(parts, json.dumps(options).encode())
+
+
+def build_body(conversation, partial_text="", salt=None, kind="vllm", **fields):
+    info = ServerInfo(kind=kind, model="m", **fields)
+    return json.loads(encode_request(Request(conversation, 5, partial_text), info, salt))
+
+
+def test_unknown_fields_and_key_order_are_kept():
+    message = {"role": "user", "content": [{"type": "text", "text": "a"}], "z": 1, "a": 2}
+    options = {
+        "response_format": {"schema": {"properties": {"reasoning": {}, "answer": {}}}},
+        "structured_outputs": {"regex": "a"},
+    }
+    body = build_body(build_conversation([{"role": "tools", "content": TOOLS}, message], **options))
+    for name, expected in {"messages": [message], "tools": TOOLS, **options}.items():
+        assert json.dumps(body[name]) == json.dumps(expected)
+
+
+def test_history_has_the_reasoning_of_outputs_and_the_last_tools():
+    output = Call("c", "completed", 1, 1, 0, 1, 1, 1, Timing(), text="yes", reasoning="hmm")
+    conversation = build_conversation(
+        [{"role": "tools", "content": TOOLS}, USER],
+        [],
+        [{"role": "tools", "content": []}, USER],
+        output=output,
+        tool_choice="auto",
+    )
+    body = build_body(conversation)
+    assistant = {"role": "assistant", "content": "yes", "reasoning_content": "hmm"}
+    assert body["messages"] == [USER, assistant, USER]
+    assert not body.keys() & {"tools", "tool_choice"}
+
+
+@pytest.mark.parametrize("content", ["1 2", [{"type": "text", "text": "1 2"}]])
+def test_continuation_extends_the_final_message_of_the_client(content):
+    messages = [USER, {"role": "assistant", "content": content}]
+    body = build_body(build_conversation(messages, continue_final_message=True), " 3")
+    assert body["messages"] == [USER, {"role": "assistant", "content": "1 2 3"}]
+    assert (body["continue_final_message"], body["add_generation_prompt"]) == (True, False)
+
+
+@pytest.mark.parametrize("kind", ["vllm", "sglang", "generic"])
+def test_client_cannot_choose_the_cache_salt_of_another_tenant(kind):
+    def get_salt(tenant_salt, **options):
+        body = build_body(build_conversation([USER], **options), salt=tenant_salt, kind=kind)
+        return body["cache_salt"]
+
+    assert get_salt("a") == get_salt("a")
+    assert len({get_salt("a"), get_salt("b"), get_salt("b", cache_salt=get_salt("a"))}) == 3
+
+
+def test_llama_cpp_caches_no_prompt_of_a_tenant():
+    body = build_body(build_conversation([USER], cache_prompt=True), salt="a", kind="llama.cpp")
+    assert body["cache_prompt"] is False
+
+
+@pytest.mark.parametrize("system_messages", [[], [{"role": "system", "content": "Be brief."}]])
+def test_tenant_marker_is_the_start_of_the_only_system_message(system_messages):
+    conversation = build_conversation([*system_messages, USER])
+    (first, user), (second, _) = (
+        build_body(conversation, salt=salt, kind="generic", needs_tenant_marker=True)["messages"]
+        for salt in "ab"
+    )
+    assert (first["role"], user) == ("system", USER)
+    assert first["content"][:20] != second["content"][:20]
+    assert first["content"].endswith("Be brief.") == bool(system_messages)
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.lists(st.text(), min_size=1, max_size=5))
+def test_prompt_bound_covers_a_token_per_byte(texts):
+    messages = [{"role": "user", "content": text} for text in texts]
+    conversation = build_conversation(messages)
+    assert build_body(conversation)["messages"] == messages
+    assert conversation.max_prompt_tokens >= sum(len(text.encode()) + 32 for text in texts)
+
+
+def test_size_of_a_prompt_with_an_image_bounds_nothing():
+    content = [{"type": "image_url", "image_url": {"url": "data:,"}}]
+    assert build_conversation([{"role": "user", "content": content}]).max_prompt_tokens is None
