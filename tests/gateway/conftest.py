@@ -1,6 +1,7 @@
 from contextlib import ExitStack
 
 import httpx
+import openai
 import pytest
 
 from plas.deploy.local import LocalCluster
@@ -30,4 +31,10 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def http(cluster):
     with httpx.Client(base_url=cluster.url, timeout=60, trust_env=False) as client:
+        yield client
+
+
+@pytest.fixture
+def openai_client(cluster):
+    with openai.OpenAI(base_url=f"{cluster.url}/v1", api_key="unused") as client:
         yield client

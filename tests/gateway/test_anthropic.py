@@ -98,4 +98,4 @@ def test_errors_have_the_anthropic_format(client):
 
 
 def test_models_are_listed(client):
-    assert [model.id for model in client.models.list()] == ["plas"]
+    assert [model.id for model in client.models.list()] == ["simulated"]

@@ -18,14 +18,13 @@ SHORT_OUTPUT = {"simulation": {"output_tokens": 40}}
 
 
 @pytest.fixture
-def client(cluster):
-    with openai.OpenAI(base_url=f"{cluster.url}/v1", api_key="unused") as client:
-        yield client
+def client(openai_client):
+    return openai_client
 
 
 @pytest.fixture
 def task(request):
-    """A first user message that no other test has, and thereby a program of its own."""
+    """A first user message that no other test has."""
     return {"role": "user", "content": request.node.name + "x" * 2000}
 
 
@@ -90,10 +89,10 @@ def test_resubmitted_stream_replays_from_the_start(client, task):
     assert len(texts) == 1
 
 
-def test_equal_requests_without_a_call_id_are_separate_calls_of_one_program(client, task):
+def test_equal_requests_without_a_call_id_are_separate_programs(client, task):
     create = client.chat.completions.with_raw_response.create
     first, second = (create(model="any", messages=[task], max_tokens=5) for _ in range(2))
-    assert first.headers["X-Program-Id"] == second.headers["X-Program-Id"]
+    assert first.headers["X-Program-Id"] != second.headers["X-Program-Id"]
     assert first.headers["X-Call-Id"] != second.headers["X-Call-Id"]
 
 
@@ -188,7 +187,7 @@ def test_response_needs_no_input(client, task):
 
 
 def test_models_are_listed(client):
-    assert [model.id for model in client.models.list()] == ["plas"]
+    assert [model.id for model in client.models.list()] == ["simulated"]
 
 
 def test_conversation_can_start_like_one_whose_program_has_ended(client, http, task):

@@ -46,7 +46,7 @@ def decode_content(submit):
 
 
 @pytest.mark.parametrize("encoding", ENCODINGS)
-@pytest.mark.parametrize("headers", [{}, {"X-Program-Id": "p"}])
+@pytest.mark.parametrize("headers", [{"X-Session-Id": "s"}, {"X-Program-Id": "p"}])
 def test_turns_add_up_to_the_whole_prompt(scripted, build_body, encoding, headers):
     def submit_turn(turn_count):
         path, body = build_body(turn_count)

@@ -1,5 +1,6 @@
 """The HTTP form of schedulers' errors and of invalid bodies."""
 
+from codecs import BOM_UTF8, BOM_UTF16_BE, BOM_UTF16_LE
 from typing import TypeVar
 
 import msgspec
@@ -39,9 +40,22 @@ def build_request_error(message: str) -> HttpError:
 
 
 def decode_json(
-    decoder: msgspec.json.Decoder[T], data: bytes | memoryview | msgspec.Raw, name: str
+    decoder: msgspec.json.Decoder[T],
+    data: bytes | memoryview | msgspec.Raw,
+    name: str,
+    index: int | None = None,
 ) -> T:
+    """Decode `data`, which an error calls `name`, or the element `index` of the array `name`."""
     try:
         return decoder.decode(data)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-        raise build_request_error(f"invalid {name}: {error}") from None
+        subject = name if index is None else f"`{name}[{index}]`"
+        raise build_request_error(
+            f"invalid {subject}: {_find_encoding_error(data) or error}"
+        ) from None
+
+
+def _find_encoding_error(data: bytes | memoryview | msgspec.Raw) -> str | None:
+    if bytes(memoryview(data)[:3]).startswith((BOM_UTF8, BOM_UTF16_LE, BOM_UTF16_BE)):
+        return "it starts with a byte order mark; send UTF-8 without one"
+    return None

@@ -1,33 +1,40 @@
-"""Validation of tenant, program and call IDs, and their sources in the compatible APIs."""
+"""Tenant, program and call IDs, and the tags by which tool call IDs carry their program."""
 
+import base64
 import os
 import re
 
+from xxhash import xxh3_64_hexdigest
+
 from plas.gateway.http.exchange import HttpError
+from plas.protocol.chat import ChatMessage
+from plas.protocol.routing import SUCCESSOR_SEPARATOR
 
 MAX_ID_LENGTH = 256
 ID_PATTERN = r"^[^\x00-\x1f\x7f-\x9f]+$"
 
-PROGRAM_ID_HEADERS = (
-    b"x-program-id",
-    b"x-claude-code-prompt-id",  # One per user request, so it is narrower than the session.
-    b"x-claude-code-session-id",
-    b"session-id",  # Codex
-    b"x-session-affinity",  # OpenCode
-    b"x-session-id",
-    b"x-litellm-session-id",
-)
+DERIVED_ID_PREFIX = "prompt-"
+TAG_PREFIX = "plas_"
+PROGRAM_ID_HEADERS = (b"x-program-id",)
 CALL_ID_HEADERS = (b"x-call-id", b"idempotency-key")
 
 # Surrogates stand for bytes that are not UTF-8.
 _find_invalid_character = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]").search
+_TAG = re.compile(TAG_PREFIX + r"[A-Za-z0-9_-]{22}_")
+_SUCCESSOR_ID = re.compile(
+    f"(?:{DERIVED_ID_PREFIX}([0-9a-f]{{16}})|(.+)){SUCCESSOR_SEPARATOR}([0-9a-f]{{16}})"
+)
+
+
+def is_valid_id(value: str) -> bool:
+    return 0 < len(value) <= MAX_ID_LENGTH and (
+        value.isprintable() or not _find_invalid_character(value)
+    )
 
 
 def check_id(value: str, name: str) -> str:
     """Return `value`. IDs become parts of store keys and of response headers."""
-    if not 0 < len(value) <= MAX_ID_LENGTH or (
-        not value.isprintable() and _find_invalid_character(value)
-    ):
+    if not is_valid_id(value):
         raise HttpError(
             400,
             "invalid_id",
@@ -51,3 +58,42 @@ def is_sdk_retry(headers: dict[bytes, bytes]) -> bool:
 
 def generate_call_id() -> str:
     return os.urandom(12).hex()
+
+
+def build_program_tag(program_id: str) -> str:
+    """Return the prefix of the tool call IDs of an inferred program.
+
+    The first program of a session has none, because the session header names it.
+    """
+    if not (match := _SUCCESSOR_ID.fullmatch(program_id)):
+        return ""
+    opening_hash, session_root, suffix = match.groups()
+    data = bytes.fromhex((opening_hash or xxh3_64_hexdigest(session_root.encode())) + suffix)
+    return f"{TAG_PREFIX}{base64.urlsafe_b64encode(data).decode().rstrip('=')}_"
+
+
+def decode_program_tag(tag: str, session_root: str | None) -> str:
+    """Return the ID of the program of `tag`, or `session_root` if it is not of that session."""
+    data = base64.urlsafe_b64decode(tag[len(TAG_PREFIX) : -1] + "==").hex()
+    root_hash, suffix = data[:16], data[16:]
+    if session_root is not None and root_hash != xxh3_64_hexdigest(session_root.encode()):
+        return session_root
+    return f"{session_root or DERIVED_ID_PREFIX + root_hash}{SUCCESSOR_SEPARATOR}{suffix}"
+
+
+def find_program_tag(message: ChatMessage) -> str:
+    """Return the tag of an assistant message, or "". A handoff can quote tool calls as text."""
+    text = message.tool_calls[-1].id if message.tool_calls else message.content
+    tags = _TAG.findall(text) if isinstance(text, str) and TAG_PREFIX in text else None
+    return tags[-1] if tags else ""
+
+
+def remove_program_tags(message: ChatMessage) -> bool:
+    """Restore the server's tool call IDs, which some models need. Return whether any changed."""
+    has_changed = False
+    if match := _TAG.match(message.tool_call_id or ""):
+        message.tool_call_id, has_changed = match.string[match.end() :], True
+    for tool_call in message.tool_calls or ():
+        if match := _TAG.match(tool_call.id):
+            tool_call.id, has_changed = match.string[match.end() :], True
+    return has_changed

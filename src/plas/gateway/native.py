@@ -18,7 +18,7 @@ from plas.gateway.native_bodies import (
     build_program_response,
 )
 from plas.gateway.pending import Operation
-from plas.gateway.prompts import CallInput, encode_messages, encode_tools
+from plas.gateway.prompts import NO_TOOLS_MESSAGE, CallInput, encode_messages, encode_tools
 from plas.protocol import calls
 from plas.protocol.calls import Wait
 
@@ -85,14 +85,16 @@ class NativeApi:
         if len(depends_on) > (limit := self._gateway.config.limits.dependencies_per_call):
             message = f"`depends_on` has {len(depends_on)} entries; the limit is {limit}"
             raise HttpError(413, "too_many_dependencies", message)
-        call = CallInput(
-            encode_messages(body.messages), encode_tools(body.tools), body, body.parent, depends_on
-        )
+        tools = NO_TOOLS_MESSAGE if body.parent and body.tools == [] else encode_tools(body.tools)
+        call = CallInput(encode_messages(body.messages), tools, body, body.parent, depends_on)
+        call.retains_prompt = True
         submit = self._gateway.prompts.build_submit(
             tenant, program_id, check_id(call_id, "call_id"), call, is_incremental=False
         )
         submit.wait = Wait.ADMISSION_AND_FINAL if wait_s else Wait.NONE
-        self._start(exchange, submit, wait_s, len(submit.content))
+        sampling = submit.sampling
+        sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
+        self._start(exchange, submit, wait_s, len(exchange.body))
 
     def _get_call(self, exchange: Exchange, program_id: str, call_id: str) -> None:
         tenant = self._authorize(exchange, program_id)

@@ -26,6 +26,9 @@ class Output(msgspec.Struct, gc=False, omit_defaults=True):
     role: Literal["assistant"]
     content: str
     tool_calls: list[ToolCall] | None = None
+    reasoning_content: str | None = None
+    reasoning: str | None = None
+    """Equals `reasoning_content`. Clients know one name or the other."""
 
 
 class Usage(msgspec.Struct, gc=False):
@@ -95,7 +98,8 @@ def build_timing(timing: calls.Timing) -> Timing:
 
 
 def build_output(call: calls.Call) -> Output:
-    return Output("assistant", call.text, decode_tool_calls(call.tool_calls) or None)
+    tool_calls, reasoning = decode_tool_calls(call.tool_calls) or None, call.reasoning or None
+    return Output("assistant", call.text, tool_calls, reasoning, reasoning)
 
 
 def build_call_response(program_id: str, call: calls.Call) -> CallResponse:

@@ -8,9 +8,10 @@ from typing import Any
 import msgspec
 
 from plas.gateway import native, native_bodies
-from plas.gateway.compatible import chat, messages, models, responses
+from plas.gateway.compatible import chat, messages, models
 from plas.gateway.compatible.errors import select_error_type
 from plas.gateway.compatible.messages_request import InputMessage, MessagesRequest
+from plas.gateway.compatible.responses_bodies import Response
 from plas.gateway.compatible.responses_request import InputItem, ResponsesRequest
 from plas.gateway.identifiers import ID_PATTERN, MAX_ID_LENGTH
 from plas.gateway.native import CALL_PATH, PROGRAM_PATH
@@ -92,7 +93,7 @@ def _list_endpoints() -> list[Endpoint]:
             chat.ChatCompletion,
         ),
         _describe_completion(
-            "/v1/responses", "create_response", ResponsesRequest[InputItem], responses.Response
+            "/v1/responses", "create_response", ResponsesRequest[InputItem], Response
         ),
         _describe_completion(
             "/v1/messages",
@@ -109,7 +110,9 @@ def _list_endpoints() -> list[Endpoint]:
             (*_COMMON_ERRORS, 413),
             MessagesRequest[InputMessage],
         ),
-        Endpoint("get", "/v1/models", "list_models", "List models", models.ModelList, (400, 401)),
+        Endpoint(
+            "get", "/v1/models", "list_models", "List models", models.ModelList, _COMMON_ERRORS
+        ),
         Endpoint("get", "/v1/cluster", "get_cluster", "Get the status", ClusterStatus, (400, 401)),
         Endpoint("get", "/metrics", "get_metrics", "Get Prometheus metrics", None, (401, 403)),
         Endpoint("get", "/health", "check_health", "Check the shards' owners", Health, (503,)),

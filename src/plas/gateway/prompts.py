@@ -9,11 +9,20 @@ from collections.abc import Sequence
 
 import msgspec
 import zstandard
-from xxhash import xxh3_64, xxh3_64_intdigest
+from xxhash import xxh3_64_intdigest
 
 from plas.gateway.errors import build_request_error, decode_json
+from plas.gateway.hashing import EncodedMessage, KeyedHash, PromptHasher
 from plas.gateway.http.exchange import HttpError
-from plas.gateway.sampling import Parameters, Tool, build_sampling, decode_tools_message
+from plas.gateway.identifiers import find_program_tag, remove_program_tags
+from plas.gateway.sampling import (
+    JsonObject,
+    Parameters,
+    Tool,
+    build_sampling,
+    decode_tools_message,
+    encode_canonical_options,
+)
 from plas.protocol.calls import Submit
 from plas.protocol.chat import TOOLS_ROLE, ChatMessage, build_message_segment
 from plas.protocol.segments import build_namespace_segment, count_tokens, find_context_overflow
@@ -21,19 +30,21 @@ from plas.protocol.settings import Limits
 
 MAX_MESSAGE_COUNT = 20_000
 COMPRESSION_LEVEL = 1
-DERIVED_ID_PREFIX = "prompt-"
-
-EncodedMessage = bytes | memoryview | msgspec.Raw
+SYSTEM_SEPARATOR = "\n\n"
 
 _message_decoder = msgspec.json.Decoder(ChatMessage)
 _json_encoder = msgspec.json.Encoder()
 _msgpack_encoder = msgspec.msgpack.Encoder()
 
+NO_TOOLS_MESSAGE = _json_encoder.encode({"role": TOOLS_ROLE, "content": []})
+"""Withdraws the tools of the parent's prompt."""
+
 
 class PromptKeys(msgspec.Struct, gc=False):
-    base_key: int
-    """Of the prompt without its last `new_count` messages, or 0 if all are new."""
-    prompt_key: int
+    base_key: bytes
+    """The key of the prompt without its last `new_count` messages, or empty if all are new."""
+    prompt_key: bytes
+    checksum: int
     new_count: int
 
 
@@ -50,13 +61,26 @@ class CallInput(msgspec.Struct, gc=False):
     separator: bytes = b","
     """Joins `messages` for hashing, so that a span of the body can stand for several of them."""
     keys: PromptKeys | None = None
-    """Replaces the hashes of `messages`, if those were translated from another API."""
+    """Replaces the hashes of `messages`, which can then omit the messages of the base."""
+    extensions: JsonObject | None = None
+    """Further fields of the server's request. They override `parameters`."""
+    retains_prompt: bool = False
+    merges_system_messages: bool = False
+    program_tag: str = ""
+    """`build_submit` sets this to the program tag of the last assistant message."""
+
+    def offers_tools(self) -> bool:
+        return self.tools_message not in (None, NO_TOOLS_MESSAGE)
 
 
 class PromptEncoder:
-    def __init__(self, limits: Limits, is_private: bool, min_compressed_bytes: int) -> None:
+    def __init__(
+        self, limits: Limits, is_private: bool, min_compressed_bytes: int, secret: str = ""
+    ) -> None:
         """With `is_private`, no two tenants' prompts have a common prefix."""
-        self._limits = limits
+        self.hash = KeyedHash(secret)
+        self._context_tokens = limits.context_tokens
+        self._default_max_tokens = limits.default_max_tokens or limits.context_tokens
         self._is_private = is_private
         self._min_compressed_bytes = min_compressed_bytes
         self._compressor = zstandard.ZstdCompressor(COMPRESSION_LEVEL)
@@ -65,68 +89,87 @@ class PromptEncoder:
         self, tenant: str, program_id: str, call_id: str, call: CallInput, is_incremental: bool
     ) -> Submit:
         """If `is_incremental`, replace the messages before the last assistant message by a key."""
-        encoded_messages, keys = _list_messages(call), call.keys
-        start = len(encoded_messages)
-        first_index = start - keys.new_count if keys and keys.base_key and is_incremental else 0
-        segments = []
-        while start > first_index:
-            start -= 1
-            message = _decode_message(encoded_messages, start, call)
-            segments.append(build_message_segment(message))
-            if is_incremental and message.role == "assistant" and not keys:
-                break
-        separator = call.separator
-        content = separator.join(encoded_messages[start:])
-        if keys:
-            base_key, prompt_hash = keys.base_key, keys.prompt_key
-        else:
-            hasher = xxh3_64()
-            for encoded_message in encoded_messages[:start]:
-                hasher.update(encoded_message)
-                hasher.update(separator)
-            base_key = hasher.intdigest()
-            hasher.update(content)
-            hasher.update(separator)
-            prompt_hash = hasher.intdigest()
-        submit = self._build_request(tenant, program_id, call_id, call, prompt_hash)
-        if call.parent is None:  # Otherwise the hash covers only a part of the prompt.
-            submit.prompt_key, submit.base_key = prompt_hash, base_key if start else 0
-        self._set_content(submit, b"".join(reversed(segments)), b"[%b]" % content)
+        messages = _decode_new_messages(call, is_incremental)
+        start = len(call.messages) - len(messages)
+        keys = call.keys or self._compute_keys(call, start)
+        submit = self._build_request(tenant, program_id, call_id, call, keys)
+        if call.parent is None:  # Otherwise the key covers only a part of the prompt.
+            submit.prompt_key = keys.prompt_key
+            submit.base_key = (is_incremental and keys.base_key) or 0
+        encoded_messages = list(call.messages[start:])
+        for index, message in enumerate(messages):
+            if message.role == "assistant":
+                call.program_tag = find_program_tag(message)
+            if (message.tool_calls or message.tool_call_id) and remove_program_tags(message):
+                encoded_messages[index] = _json_encoder.encode(message)
+        is_opening = call.parent is None and not submit.base_key
+        if call.merges_system_messages and _merge_system_messages(messages, is_opening):
+            encoded_messages[:] = encode_messages(messages)
+        if call.tools_message and not (call.has_parent_tools or submit.base_key):
+            messages.insert(0, _decode_tools(call.tools_message))
+            encoded_messages.insert(0, call.tools_message)
+        self._set_segments(submit, messages, is_opening)
+        content = b"[%b]" % call.separator.join(encoded_messages)
+        is_short = len(content) < self._min_compressed_bytes
+        submit.content = content if is_short else self._compressor.compress(content)
         return submit
+
+    def start_hasher(self, retains_prompt: bool) -> PromptHasher:
+        """The salt keeps a retained prompt from extending one whose text will be dropped."""
+        return PromptHasher(self.hash, b"r" if retains_prompt else b"t")
+
+    def _compute_keys(self, call: CallInput, start: int) -> PromptKeys:
+        hasher, separator = self.start_hasher(call.retains_prompt), call.separator
+        if call.tools_message and not call.has_parent_tools:
+            hasher.add_bytes(call.tools_message + separator)
+        base_key = b""
+        if start:
+            hasher.add_messages(call.messages[:start], separator)
+            base_key = hasher.compute_key()
+        new_messages = call.messages[start:]
+        hasher.add_messages(new_messages, separator)
+        checksum = hasher.checksum.intdigest()
+        return PromptKeys(base_key, hasher.compute_key(), checksum, len(new_messages))
 
     def _build_request(
-        self, tenant: str, program_id: str, call_id: str, call: CallInput, prompt_hash: int
+        self, tenant: str, program_id: str, call_id: str, call: CallInput, keys: PromptKeys
     ) -> Submit:
-        default_max_tokens = self._limits.default_max_tokens
-        parent, depends_on = call.parent, call.depends_on
-        seed = xxh3_64_intdigest(parent.encode(), prompt_hash) if parent else prompt_hash
-        sampling = build_sampling(call.parameters, call.tools_message, default_max_tokens, seed)
-        # The default of `max_tokens` is left out, so that a change of it breaks no resubmission.
-        definition = (
-            depends_on,
-            call.parameters.max_tokens,
-            sampling.simulated_output_tokens,
-            sampling.ignore_eos,
-            sampling.options,
-            sampling.simulated_tool_calls,
+        parameters, parent = call.parameters, call.parent
+        seed = xxh3_64_intdigest(parent.encode(), keys.checksum) if parent else keys.checksum
+        sampling = build_sampling(
+            parameters, call.tools_message, self._default_max_tokens, seed, call.extensions
         )
-        body_hash = xxh3_64_intdigest(_msgpack_encoder.encode(definition), seed)
+        # Stored calls have a `body_hash` of this form, so changing it breaks their resubmission.
+        # It omits the default of `max_tokens`, which the configuration can change.
+        definition = _msgpack_encoder.encode(
+            (
+                call.depends_on,
+                parameters.max_tokens,
+                sampling.simulated_output_tokens,
+                sampling.ignore_eos,
+                sampling.options and encode_canonical_options(parameters),
+                sampling.simulated_tool_calls,
+            )
+        )
+        body = _msgpack_encoder.encode((keys.prompt_key, parent, sampling.options, definition))
+        body_hash = xxh3_64_intdigest(definition, seed)
         submit = Submit(0, 0, tenant, program_id, call_id, body_hash, b"", b"", sampling)
-        submit.parent, submit.depends_on = parent, depends_on
+        submit.parent, submit.depends_on = parent, call.depends_on
+        submit.body_mac = self.hash.key_id + self.hash.compute_digest(body)
+        submit.retains_prompt = call.retains_prompt
         return submit
 
-    def _set_content(self, submit: Submit, segments: bytes, content: bytes) -> None:
+    def _set_segments(self, submit: Submit, messages: list[ChatMessage], is_opening: bool) -> None:
+        segments = b"".join(map(build_message_segment, messages))
         token_count = count_tokens(segments)
-        if message := find_context_overflow(token_count, self._limits.context_tokens):
+        if message := find_context_overflow(token_count, self._context_tokens):
             raise HttpError(413, "context_limit_exceeded", message)
-        if submit.parent is None and not submit.base_key:
+        if is_opening:
             if not token_count:
                 raise build_request_error("the prompt is empty: no message has content")
             if self._is_private:
                 segments = build_namespace_segment(submit.tenant) + segments
         submit.segments = segments
-        is_short = len(content) < self._min_compressed_bytes
-        submit.content = content if is_short else self._compressor.compress(content)
 
 
 def encode_messages(messages: list[ChatMessage]) -> list[bytes]:
@@ -141,26 +184,15 @@ def encode_tools(tools: list[Tool] | msgspec.Raw | None) -> bytes | None:
     return _json_encoder.encode({"role": TOOLS_ROLE, "content": tools})
 
 
-def build_prompt_segments(call: CallInput) -> bytes:
-    encoded_messages = _list_messages(call)
-    return b"".join(
-        build_message_segment(_decode_message(encoded_messages, index, call))
-        for index in range(len(encoded_messages))
-    )
+def decode_message(messages: Sequence[EncodedMessage], index: int) -> ChatMessage:
+    return decode_json(_message_decoder, messages[index], "messages", index)
 
 
 def count_prompt_tokens(call: CallInput) -> int:
-    return count_tokens(build_prompt_segments(call))
-
-
-def derive_program_id(tenant: str, call: CallInput) -> str:
-    """Hash the tenant and the messages up to the first user message."""
-    hasher = xxh3_64(tenant.encode())
-    for index, encoded_message in enumerate(call.messages[:MAX_MESSAGE_COUNT]):
-        hasher.update(encoded_message)
-        if decode_json(_message_decoder, encoded_message, f"`messages[{index}]`").role == "user":
-            break
-    return DERIVED_ID_PREFIX + hasher.hexdigest()
+    messages = _decode_new_messages(call, is_incremental=False)
+    if call.tools_message:
+        messages.insert(0, _decode_tools(call.tools_message))
+    return count_tokens(b"".join(map(build_message_segment, messages)))
 
 
 def check_message_count(message_count: int) -> None:
@@ -169,20 +201,43 @@ def check_message_count(message_count: int) -> None:
         raise HttpError(413, "too_many_messages", message)
 
 
-def _list_messages(call: CallInput) -> Sequence[EncodedMessage]:
-    check_message_count(len(call.messages))
-    if call.tools_message is None or call.has_parent_tools:
-        return call.messages
-    return [call.tools_message, *call.messages]
+def _decode_new_messages(call: CallInput, is_incremental: bool) -> list[ChatMessage]:
+    """Return the messages after the base if `is_incremental`, and otherwise all of them."""
+    end, keys = len(call.messages), call.keys
+    check_message_count(end)
+    start = end - keys.new_count if keys and keys.base_key and is_incremental else 0
+    messages = []
+    for index in range(end - 1, start - 1, -1):
+        message = decode_json(_message_decoder, call.messages[index], "messages", index)
+        messages.append(message)
+        if is_incremental and not keys and message.role == "assistant":
+            break
+    messages.reverse()
+    return messages
 
 
-def _decode_message(
-    encoded_messages: Sequence[EncodedMessage], index: int, call: CallInput
-) -> ChatMessage:
-    message_index = index - len(encoded_messages) + len(call.messages)
-    if message_index >= 0:
-        return decode_json(
-            _message_decoder, encoded_messages[index], f"`messages[{message_index}]`"
-        )
-    decode_tools_message(encoded_messages[index])
-    return decode_json(_message_decoder, encoded_messages[index], "`tools`")
+def _decode_tools(tools_message: bytes) -> ChatMessage:
+    decode_tools_message(tools_message)
+    return decode_json(_message_decoder, tools_message, "`tools`")
+
+
+def _merge_system_messages(messages: list[ChatMessage], is_opening: bool) -> bool:
+    """Leave at most one system message, at the start of the prompt, as many templates require.
+
+    Leading system messages are joined, and later ones become user messages, so that the cached
+    prefix stays valid. Return whether `messages` changed.
+    """
+    start = int(is_opening)
+    if "system" not in [message.role for message in messages[start:]]:
+        return False
+    texts = []
+    for message in messages if is_opening else ():
+        if message.role != "system" or not isinstance(message.content, str):
+            break
+        texts.append(message.content)
+    if texts:
+        messages[: len(texts)] = [ChatMessage("system", SYSTEM_SEPARATOR.join(texts))]
+    for message in messages[start:]:
+        if message.role == "system":
+            message.role = "user"
+    return True

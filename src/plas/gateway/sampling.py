@@ -91,11 +91,16 @@ _EXAMPLE_VALUES: JsonObject = {
     "object": {},
 }
 _tools_message_decoder = msgspec.json.Decoder(_ToolsMessage)
-_encoder = msgspec.json.Encoder(order="deterministic")
+_encoder = msgspec.json.Encoder()
+_canonical_encoder = msgspec.json.Encoder(order="deterministic")
 
 
 def build_sampling(
-    parameters: Parameters, tools_message: bytes | None, default_max_tokens: int, seed: int
+    parameters: Parameters,
+    tools_message: bytes | None,
+    default_max_tokens: int,
+    seed: int,
+    extensions: JsonObject | None = None,
 ) -> Sampling:
     """`seed` makes the IDs of simulated tool calls unique in a conversation."""
     simulation = parameters.simulation
@@ -103,9 +108,8 @@ def build_sampling(
     max_tokens = parameters.max_tokens or max(default_max_tokens, output_tokens or 0)
     sampling = Sampling(max_tokens, output_tokens, parameters.ignore_eos)
     tool_calls = simulation.tool_calls if simulation else None
-    if (values := _get_options(parameters)) != _NO_OPTIONS:
-        options = zip(_OPTION_NAMES, values, strict=True)
-        sampling.options = _encoder.encode({k: v for k, v in options if v is not None})
+    if extensions or _get_options(parameters) != _NO_OPTIONS:
+        sampling.options = _encoder.encode(_collect_options(parameters) | (extensions or {}))
         if tool_calls is None and parameters.tool_choice not in (None, "none", "auto"):
             tool_calls = _simulate_required_call(parameters.tool_choice, tools_message)
     if tool_calls:
@@ -113,7 +117,7 @@ def build_sampling(
             [
                 ToolCall(
                     f"call_{seed:016x}{index}",
-                    FunctionCall(call.name, _encoder.encode(call.arguments).decode()),
+                    FunctionCall(call.name, _canonical_encoder.encode(call.arguments).decode()),
                 )
                 for index, call in enumerate(tool_calls)
             ]
@@ -123,8 +127,19 @@ def build_sampling(
     return sampling
 
 
+def encode_canonical_options(parameters: Parameters) -> bytes:
+    """Return the options with sorted keys, for `Submit.body_hash`. Servers get them unsorted."""
+    options = _collect_options(parameters)
+    return _canonical_encoder.encode(options) if options else b""
+
+
 def decode_tools_message(tools_message: bytes | memoryview | msgspec.Raw) -> list[Tool]:
     return decode_json(_tools_message_decoder, tools_message, "`tools`").content
+
+
+def _collect_options(parameters: Parameters) -> JsonObject:
+    options = zip(_OPTION_NAMES, _get_options(parameters), strict=True)
+    return {name: value for name, value in options if value is not None}
 
 
 def _simulate_required_call(
@@ -138,6 +153,8 @@ def _simulate_required_call(
         if name in (None, tool.function.name):
             arguments = _build_example_arguments(tool.function.parameters or {})
             return [SimulatedToolCall(tool.function.name, arguments)]
+    if name is None:
+        raise build_request_error("`tool_choice` requires a tool, but `tools` is empty")
     raise build_request_error(f"`tool_choice` names {name!r}, which is not in `tools`")
 
 

@@ -39,6 +39,8 @@ class ChatMessage(msgspec.Struct, gc=False, omit_defaults=True):
     tool_call_id: str | None = None
     name: str | None = None
     reasoning_content: str | None = None
+    reasoning: str | None = None
+    """The name of `reasoning_content` in vLLM."""
 
 
 _tool_calls_decoder = msgspec.json.Decoder(list[ToolCall])

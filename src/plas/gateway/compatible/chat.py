@@ -1,12 +1,12 @@
 """`POST /v1/chat/completions`."""
 
 import time
-from typing import Annotated, Generic, Literal, TypeVar
+from typing import Annotated, Any, Generic, Literal, TypeVar
 
 import msgspec
 
-from plas.gateway.compatible.delivery import CompletionRequest, Renderer
 from plas.gateway.compatible.errors import encode_openai_error
+from plas.gateway.compatible.extensions import BodyDecoder
 from plas.gateway.compatible.history import (
     ASSISTANT_FIELD,
     HistorySearch,
@@ -14,15 +14,15 @@ from plas.gateway.compatible.history import (
     restore_history,
 )
 from plas.gateway.compatible.models import DEFAULT_MODEL, ModelName
-from plas.gateway.compatible.submission import submit_request
+from plas.gateway.compatible.rendering import Renderer
+from plas.gateway.compatible.submission import CompletionRequest, submit_request
 from plas.gateway.context import Gateway
-from plas.gateway.errors import decode_json
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.native_bodies import Output, Timing, build_output, build_timing
-from plas.gateway.prompts import CallInput, encode_tools
-from plas.gateway.sampling import JsonObject, Parameters, TokenCount
+from plas.gateway.prompts import CallInput, PromptEncoder, encode_tools
+from plas.gateway.sampling import Parameters, TokenCount
 from plas.protocol.calls import Admitted, Call
-from plas.protocol.chat import decode_tool_calls
+from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
 
 MessageT = TypeVar("MessageT")
 ToolsT = TypeVar("ToolsT")
@@ -35,7 +35,7 @@ class StreamOptions(msgspec.Struct, gc=False):
 
 
 class ChatRequest(Parameters, Generic[MessageT, ToolsT], kw_only=True):
-    """Other fields are ignored."""
+    """Other fields are forwarded to the server."""
 
     messages: Annotated[list[MessageT], msgspec.Meta(min_length=1)]
     model: ModelName = DEFAULT_MODEL
@@ -45,6 +45,17 @@ class ChatRequest(Parameters, Generic[MessageT, ToolsT], kw_only=True):
     stream_options: StreamOptions | None = None
     prompt_cache_key: str | None = None
     n: Annotated[int, msgspec.Meta(ge=1, le=1)] | None = None
+    modalities: list[Literal["text"]] | None = None
+    user: str | None = None
+    # These fields do not affect the output, and are ignored.
+    metadata: Any = None
+    store: Any = None
+    service_tier: Any = None
+    safety_identifier: Any = None
+
+
+class _RawChatRequest(ChatRequest[msgspec.Raw, msgspec.Raw], forbid_unknown_fields=True):
+    """Messages stay encoded, because most of them are only hashed."""
 
 
 class PromptTokensDetails(msgspec.Struct, gc=False):
@@ -75,8 +86,8 @@ class ChatCompletion(msgspec.Struct, gc=False):
     object: Literal["chat.completion"] = "chat.completion"
 
 
-# Messages stay encoded, because most of them are only hashed.
-_request_decoder = msgspec.json.Decoder(ChatRequest[msgspec.Raw, msgspec.Raw])
+_TEXT_CHUNK = b'%b[{"index":0,"delta":{"content":%b},"finish_reason":null}]}\n\n'
+_request_decoder = BodyDecoder(_RawChatRequest)
 _encode = msgspec.json.Encoder().encode
 
 
@@ -84,16 +95,20 @@ class ChatRenderer(Renderer):
     _chunk_start = b""
 
     def __init__(self, model: str, includes_usage: bool) -> None:
+        super().__init__()
         self._model = model
         self._includes_usage = includes_usage
 
     def render_response(self, call: Call) -> bytes:
+        output = build_output(call)
+        if output.tool_calls:
+            output.tool_calls = self._decode_tool_calls(call)
         return _encode(
             ChatCompletion(
                 f"chatcmpl-{call.call_id}",
                 int(time.time()),
-                self._model,
-                [Choice(build_output(call), call.finish_reason)],
+                call.model or self._model,
+                [Choice(output, call.finish_reason)],
                 _build_usage(call),
                 build_timing(call.timing),
             )
@@ -102,33 +117,41 @@ class ChatRenderer(Renderer):
     def render_stream_start(self, call: Admitted | Call) -> bytes:
         self._chunk_start = (
             b'data: {"id":%b,"object":"chat.completion.chunk","created":%d,"model":%b,"choices":'
-            % (_encode(f"chatcmpl-{call.call_id}"), time.time(), _encode(self._model))
+            % (_encode(f"chatcmpl-{call.call_id}"), time.time(), _encode(call.model or self._model))
         )
         return self._render_chunk(b'{"role":"assistant","content":""}')
-
-    def render_text(self, text: str) -> bytes:
-        return self._render_chunk(b'{"content":%b}' % _encode(text))
 
     def render_keep_alive(self) -> bytes:
         return b": keep-alive\n\n"
 
-    def render_stream_end(self, call: Call) -> bytes:
-        events = b""
-        for index, tool_call in enumerate(decode_tool_calls(call.tool_calls)):
-            delta: JsonObject = {"index": index, **msgspec.structs.asdict(tool_call)}
-            events += self._render_chunk(_encode({"tool_calls": [delta]}))
+    def render_stream_error(self, error: HttpError) -> bytes:
+        return b"data: %b\n\n" % encode_openai_error(error)
+
+    def _render_tool_start(self, channel: int, tool_call_id: str, name: str) -> bytes:
+        function = {"name": name, "arguments": ""}
+        delta = {"index": channel, "id": tool_call_id, "type": "function", "function": function}
+        return self._render_chunk(_encode({"tool_calls": [delta]}))
+
+    def _render_delta(self, channel: int, text: str) -> bytes:
+        value = _encode(text)
+        if channel == TEXT_CHANNEL:
+            return _TEXT_CHUNK % (self._chunk_start, value)
+        if channel == REASONING_CHANNEL:
+            return self._render_chunk(b'{"reasoning_content":%b,"reasoning":%b}' % (value, value))
+        return self._render_chunk(
+            b'{"tool_calls":[{"index":%d,"function":{"arguments":%b}}]}' % (channel, value)
+        )
+
+    def _render_final_events(self, call: Call) -> bytes:
         finish_reason = _encode(call.finish_reason)
         timing = b',"timing":%b' % _encode(build_timing(call.timing))
         if self._includes_usage:
-            events += self._render_chunk(b"{}", finish_reason)
+            events = self._render_chunk(b"{}", finish_reason)
             usage = _encode(_build_usage(call))
             events += b'%b[],"usage":%b%b}\n\n' % (self._chunk_start, usage, timing)
         else:
-            events += self._render_chunk(b"{}", finish_reason, timing)
+            events = self._render_chunk(b"{}", finish_reason, timing)
         return events + b"data: [DONE]\n\n"
-
-    def render_stream_error(self, error: HttpError) -> bytes:
-        return b"data: %b\n\n" % encode_openai_error(error)
 
     def _render_chunk(
         self, delta: bytes, finish_reason: bytes = b"null", extra_fields: bytes = b""
@@ -140,11 +163,14 @@ class ChatRenderer(Renderer):
 def decode_chat_request(
     data: bytes,
 ) -> tuple[ChatRequest[msgspec.Raw, msgspec.Raw], CallInput, ChatRenderer]:
-    body = decode_json(_request_decoder, data, "request body")
+    body, extensions = _request_decoder.decode(data)
+    if body.user is not None:
+        extensions["user"] = body.user
     body.max_tokens = body.max_completion_tokens or body.max_tokens
     call = CallInput(
         body.messages, encode_tools(body.tools), body, separator=detect_separator(data)
     )
+    call.extensions = extensions
     includes_usage = bool(body.stream_options and body.stream_options.include_usage)
     return body, call, ChatRenderer(body.model, includes_usage)
 
@@ -154,11 +180,11 @@ def create_chat_completion(gateway: Gateway, exchange: Exchange) -> None:
 
 
 def _decode_request(
-    data: bytes, history: memoryview | None, _is_whole: bool
-) -> tuple[CompletionRequest, str | None]:
+    _prompts: PromptEncoder, data: bytes, history: memoryview | None, _is_whole: bool
+) -> CompletionRequest:
     body, call, renderer = decode_chat_request(data)
     call.messages = restore_history(call.messages, history)
-    return CompletionRequest(call, renderer, bool(body.stream)), body.prompt_cache_key
+    return CompletionRequest(call, renderer, bool(body.stream), None, body.prompt_cache_key)
 
 
 def _build_usage(call: Call) -> ChatUsage:

@@ -15,15 +15,25 @@ def join_parts(parts: list[Part]) -> str | list[JsonObject]:
     return [{"type": "text", "text": part} if isinstance(part, str) else part for part in parts]
 
 
-def build_image_part(url: str) -> JsonObject:
-    return {"type": "image_url", "image_url": {"url": url}}
+def build_image_part(url: str, detail: str | None = None) -> JsonObject:
+    image = {"url": url} if detail in (None, "auto") else {"url": url, "detail": detail}
+    return {"type": "image_url", "image_url": image}
+
+
+def _open_output(messages: list[ChatMessage]) -> ChatMessage:
+    """Return the last message if it is the assistant's, and otherwise append an empty one."""
+    if not messages or messages[-1].role != "assistant":
+        messages.append(ChatMessage("assistant", ""))
+    return messages[-1]
 
 
 def append_tool_call(messages: list[ChatMessage], call_id: str, name: str, arguments: str) -> None:
-    """Add the call to the last message if that is the assistant's, as one output holds both."""
-    if not messages or messages[-1].role != "assistant":
-        messages.append(ChatMessage("assistant", ""))
-    message = messages[-1]
+    message = _open_output(messages)
     if message.tool_calls is None:
         message.tool_calls = []
     message.tool_calls.append(ToolCall(call_id, FunctionCall(name, arguments)))
+
+
+def append_reasoning(messages: list[ChatMessage], text: str) -> None:
+    message = _open_output(messages)
+    message.reasoning = message.reasoning_content = (message.reasoning or "") + text

@@ -1,14 +1,11 @@
 """Delivers the result of a call of a compatible API, whole or as a stream."""
 
-from abc import ABC, abstractmethod
 from collections.abc import Callable
 
-import msgspec
-
+from plas.gateway.compatible.rendering import Renderer
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.pending import Operation
-from plas.gateway.prompts import CallInput
 from plas.protocol import calls
 from plas.protocol.calls import Admitted, Call
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX
@@ -16,70 +13,41 @@ from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX
 MAX_STREAM_START_DELAY_S = 0.25
 """The start of a stream waits this long for the first text, with which it then shares a write."""
 
-# A retry by an SDK would join the same final call.
+_CLIENT_ERROR_STATUSES = (400, 413, 415, 422)
+"""A server's other statuses, such as 401 and 404, are not caused by the client's request."""
+# The scheduler has already retried whatever a retry could fix.
 _NO_RETRY = b"x-should-retry: false\r\n"
 
 
-class Renderer(ABC):
-    """Encodes one response in the format of one API."""
-
-    @abstractmethod
-    def render_response(self, call: Call) -> bytes: ...
-
-    @abstractmethod
-    def render_stream_start(self, call: Admitted | Call) -> bytes: ...
-
-    @abstractmethod
-    def render_text(self, text: str) -> bytes: ...
-
-    @abstractmethod
-    def render_keep_alive(self) -> bytes: ...
-
-    @abstractmethod
-    def render_stream_end(self, call: Call) -> bytes:
-        """Encode everything that follows the text of the completed `call`."""
-
-    @abstractmethod
-    def render_stream_error(self, error: HttpError) -> bytes: ...
-
-    def set_program_id(self, program_id: str) -> None:  # noqa: B027
-        """Called before rendering, for a format whose response names the program."""
-
-    def translate_error(self, error: HttpError) -> HttpError:
-        return error
-
-
-class CompletionRequest(msgspec.Struct, gc=False):
-    call: CallInput
-    renderer: Renderer
-    is_streaming: bool
-
-
 class Completion(Operation):
-    __slots__ = ("_exchange", "_gateway", "_renderer")
+    __slots__ = ("_exchange", "_gateway", "_id_headers", "_renderer")
 
     def __init__(self, gateway: Gateway, exchange: Exchange, renderer: Renderer) -> None:
         self._gateway = gateway
         self._exchange = exchange
         self._renderer = renderer
+        self._id_headers = b""
 
     def handle_reply(self, reply: calls.AnyReply) -> None:
         assert isinstance(reply, calls.CallState)
         call = reply.call
+        if not self._id_headers:
+            self._identify_call(reply.program_id, call.call_id)
         if call.status == "completed":
             self._deliver_result(call)
-            return
-        message = f"call {call.call_id!r} has status {call.status}: {call.error}"
-        status, code = 502 if call.status == "failed" else 422, f"call_{call.status}"
-        if call.error and call.error.startswith(CONTEXT_OVERFLOW_PREFIX):
-            status, code = 413, "context_limit_exceeded"
-        self.handle_error(HttpError(status, code, message, headers=_NO_RETRY))
+        else:
+            self.handle_error(_build_call_error(call))
+
+    def handle_progress(self, reply: Admitted | calls.TextDelta) -> None:
+        if isinstance(reply, Admitted):
+            self._identify_call(reply.program_id, reply.call_id)
+            self._exchange.early_start_headers = self._id_headers
 
     def handle_error(self, error: HttpError) -> None:
-        request = self.request
-        assert isinstance(request, calls.Submit | calls.GetCall)
+        if isinstance(self.request, calls.Submit | calls.GetCall) and not self._id_headers:
+            self._identify_call("", self.request.call_id)
         error = self._renderer.translate_error(error)
-        error.headers += self._build_id_headers(request.call_id)
+        error.headers += self._id_headers
         self._gateway.send_error(self._exchange, error)
 
     def handle_disconnect(self) -> None:
@@ -87,25 +55,22 @@ class Completion(Operation):
 
     def _deliver_result(self, call: Call) -> None:
         body = self._renderer.render_response(call)
-        self._exchange.respond(200, body, headers=self._build_id_headers(call.call_id))
+        self._exchange.respond(200, body, headers=self._id_headers)
 
-    def _build_id_headers(self, call_id: str) -> bytes:
+    def _identify_call(self, program_id: str, call_id: str) -> None:
+        """An empty `program_id` stands for that of the request."""
         assert isinstance(self.request, calls.Request)
-        return f"X-Program-Id: {self.request.program_id}\r\nX-Call-Id: {call_id}\r\n".encode()
+        program_id = self._renderer.program_id = program_id or self.request.program_id
+        self._id_headers = f"X-Program-Id: {program_id}\r\nX-Call-Id: {call_id}\r\n".encode()
 
 
 class StreamedCompletion(Completion):
-    """Starts once the call is admitted, so that a refusal is an HTTP status.
+    """The stream starts once the call is admitted, so that a rejection is an HTTP status."""
 
-    After a failover the owner replays the output from offset 0, and a new attempt continues from
-    its checkpoint. Text that was sent is compared and skipped.
-    """
-
-    __slots__ = ("_is_start_sent", "_keep_alive_slot", "_sent_text")
+    __slots__ = ("_is_start_sent", "_keep_alive_slot")
 
     def __init__(self, gateway: Gateway, exchange: Exchange, renderer: Renderer) -> None:
         super().__init__(gateway, exchange, renderer)
-        self._sent_text = ""
         self._is_start_sent = False
         self._keep_alive_slot: set[Callable[[], None]] | None = None
         """Set when the stream starts."""
@@ -113,17 +78,10 @@ class StreamedCompletion(Completion):
     def handle_progress(self, reply: Admitted | calls.TextDelta) -> None:
         if isinstance(reply, Admitted):
             if self._keep_alive_slot is None:
+                self._identify_call(reply.program_id, reply.call_id)
                 self._start_stream(reply)
-            return
-        overlap = len(self._sent_text) - reply.offset
-        # After a gap, the final result supplies the remaining text.
-        if self._keep_alive_slot is None or overlap < 0:
-            return
-        if overlap and not self._sent_text.startswith(reply.text[:overlap], reply.offset):
-            self._gateway.owners.fail(self, _build_divergence_error())
-        elif new_text := reply.text[overlap:]:
-            self._sent_text += new_text
-            self._exchange.write(self._renderer.render_text(new_text))
+        elif self._keep_alive_slot is not None and (events := self._renderer.render_preview(reply)):
+            self._exchange.write(events)
 
     def handle_error(self, error: HttpError) -> None:
         if self._keep_alive_slot is None:
@@ -137,19 +95,13 @@ class StreamedCompletion(Completion):
         self._cancel_keep_alive()
 
     def _deliver_result(self, call: Call) -> None:
-        if not call.text.startswith(self._sent_text):
-            self.handle_error(_build_divergence_error())
-            return
         if self._keep_alive_slot is None:
             self._start_stream(call)
         self._cancel_keep_alive()
-        new_text = call.text[len(self._sent_text) :]
-        events = self._renderer.render_text(new_text) if new_text else b""
-        self._exchange.end_stream(events + self._renderer.render_stream_end(call))
+        self._exchange.end_stream(self._renderer.render_stream_end(call))
 
     def _start_stream(self, call: Admitted | Call) -> None:
-        headers = self._build_id_headers(call.call_id)
-        self._exchange.start_stream(headers, self._renderer.render_stream_start(call))
+        self._exchange.start_stream(self._id_headers, self._renderer.render_stream_start(call))
         self._keep_alive_slot = self._gateway.timers.add(
             self._send_keep_alive, MAX_STREAM_START_DELAY_S
         )
@@ -166,10 +118,13 @@ class StreamedCompletion(Completion):
             self._keep_alive_slot.discard(self._send_keep_alive)
 
 
-def _build_divergence_error() -> HttpError:
-    return HttpError(
-        503,
-        "stream_diverged",
-        "a failure lost output that this stream had already sent; discard the streamed text and "
-        "resubmit the same call ID",
-    )
+def _build_call_error(call: Call) -> HttpError:
+    cause = call.error or ""
+    if cause.startswith(CONTEXT_OVERFLOW_PREFIX):
+        message = cause.removeprefix(CONTEXT_OVERFLOW_PREFIX)
+        return HttpError(413, "context_limit_exceeded", message, headers=_NO_RETRY)
+    if call.error_status in _CLIENT_ERROR_STATUSES:
+        return HttpError(call.error_status, "invalid_request", cause, headers=_NO_RETRY)
+    message = f"call {call.call_id!r} has status {call.status}: {cause}"
+    status = 502 if call.status == "failed" else 422
+    return HttpError(status, f"call_{call.status}", message, headers=_NO_RETRY)

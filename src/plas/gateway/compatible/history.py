@@ -10,7 +10,7 @@ from collections.abc import Sequence
 import msgspec
 
 from plas.gateway.errors import build_request_error
-from plas.gateway.prompts import EncodedMessage
+from plas.gateway.hashing import EncodedMessage
 
 MIN_BODY_BYTES = 32 * 1024
 """Below this, the search saves nothing."""

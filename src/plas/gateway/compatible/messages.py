@@ -4,8 +4,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from plas.gateway.compatible.delivery import CompletionRequest, Renderer
 from plas.gateway.compatible.errors import encode_anthropic_error
+from plas.gateway.compatible.extensions import BodyDecoder
 from plas.gateway.compatible.history import detect_separator, restore_history
 from plas.gateway.compatible.messages_request import (
     HISTORY_SEARCH,
@@ -13,15 +13,19 @@ from plas.gateway.compatible.messages_request import (
     MessagesRequest,
     translate_request,
 )
-from plas.gateway.compatible.submission import submit_request
+from plas.gateway.compatible.rendering import Renderer
+from plas.gateway.compatible.submission import CompletionRequest, submit_request
 from plas.gateway.compatible.turns import Conversation
 from plas.gateway.context import Gateway
-from plas.gateway.errors import decode_json
 from plas.gateway.http.exchange import Exchange, HttpError
-from plas.gateway.prompts import count_prompt_tokens
+from plas.gateway.prompts import PromptEncoder, count_prompt_tokens
 from plas.gateway.sampling import JsonObject
 from plas.protocol.calls import Admitted, Call
-from plas.protocol.chat import decode_tool_calls
+from plas.protocol.chat import ToolCall
+from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
+
+SIGNATURE = "unsigned"
+"""Clients drop a thinking block without a signature from the history. It is never verified."""
 
 _STOP_REASONS: dict[str | None, str] = {
     "length": "max_tokens",
@@ -32,6 +36,11 @@ _STOP_REASONS: dict[str | None, str] = {
 
 class TextBlock(msgspec.Struct, gc=False, tag="text"):
     text: str
+
+
+class ThinkingBlock(msgspec.Struct, gc=False, tag="thinking"):
+    thinking: str
+    signature: str
 
 
 class ToolUseBlock(msgspec.Struct, gc=False, tag="tool_use"):
@@ -53,7 +62,7 @@ class MessageUsage(msgspec.Struct, gc=False):
 class MessageResponse(msgspec.Struct, gc=False):
     id: str
     model: str
-    content: list[TextBlock | ToolUseBlock]
+    content: list[ThinkingBlock | TextBlock | ToolUseBlock]
     stop_reason: str | None
     usage: MessageUsage
     stop_sequence: str | None = None
@@ -65,22 +74,41 @@ class TokenCountResponse(msgspec.Struct, gc=False):
     input_tokens: int
 
 
-_request_decoder = msgspec.json.Decoder(MessagesRequest[msgspec.Raw])
+class _RawMessagesRequest(MessagesRequest[msgspec.Raw], forbid_unknown_fields=True):
+    """Messages stay encoded, because most of them are only hashed."""
+
+
+_DELTA_EVENT = (
+    b'event: content_block_delta\ndata: {"type":"content_block_delta","index":%d,'
+    b'"delta":{%b:%b}}\n\n'
+)
+_DELTA_FIELDS = {
+    TEXT_CHANNEL: b'"type":"text_delta","text"',
+    REASONING_CHANNEL: b'"type":"thinking_delta","thinking"',
+}
+_ARGUMENTS_FIELDS = b'"type":"input_json_delta","partial_json"'
+_SIGNATURE_FIELDS = b'"type":"signature_delta","signature"'
+
+_request_decoder = BodyDecoder(_RawMessagesRequest)
 _arguments_decoder = msgspec.json.Decoder(JsonObject)
 _encode = msgspec.json.Encoder().encode
 
 
 class MessageRenderer(Renderer):
-    _has_text_block = False
-
     def __init__(self, model: str) -> None:
+        super().__init__()
         self._model = model
+        self._block_count = 0
+        self._block_indexes: dict[int, int] = {}
+        """The index of the last block of each channel."""
 
     def render_response(self, call: Call) -> bytes:
         message = self._build_empty_message(call, _build_usage(call))
+        if call.reasoning:
+            message.content.append(ThinkingBlock(call.reasoning, SIGNATURE))
         if call.text:
             message.content.append(TextBlock(call.text))
-        message.content += _build_tool_uses(call)
+        message.content += map(_build_tool_use, self._decode_tool_calls(call))
         message.stop_reason, message.stop_sequence = _get_stop_reason(call), call.stop_sequence
         return _encode(message)
 
@@ -88,37 +116,47 @@ class MessageRenderer(Renderer):
         message = self._build_empty_message(call, MessageUsage(call.prompt_tokens, 0, 0))
         return _render_event("message_start", message=message)
 
-    def render_text(self, text: str) -> bytes:
-        event = _render_event(
-            "content_block_delta", index=0, delta={"type": "text_delta", "text": text}
-        )
-        if self._has_text_block:
-            return event
-        self._has_text_block = True
-        return _render_event("content_block_start", index=0, content_block=TextBlock("")) + event
-
     def render_keep_alive(self) -> bytes:
         return _render_event("ping")
-
-    def render_stream_end(self, call: Call) -> bytes:
-        events = [_render_event("content_block_stop", index=0)] if self._has_text_block else []
-        for index, block in enumerate(_build_tool_uses(call), len(events)):
-            delta = {"type": "input_json_delta", "partial_json": bytes(block.input).decode()}
-            block.input = msgspec.Raw(b"{}")
-            events += (
-                _render_event("content_block_start", index=index, content_block=block),
-                _render_event("content_block_delta", index=index, delta=delta),
-                _render_event("content_block_stop", index=index),
-            )
-        stop = {"stop_reason": _get_stop_reason(call), "stop_sequence": call.stop_sequence}
-        events.append(_render_event("message_delta", delta=stop, usage=_build_usage(call)))
-        return b"".join(events) + _render_event("message_stop")
 
     def render_stream_error(self, error: HttpError) -> bytes:
         return b"event: error\ndata: %b\n\n" % encode_anthropic_error(error)
 
+    def _render_tool_start(self, channel: int, tool_call_id: str, name: str) -> bytes:
+        return self._start_block(channel, ToolUseBlock(tool_call_id, name, msgspec.Raw(b"{}")))
+
+    def _render_delta(self, channel: int, text: str) -> bytes:
+        events = b""
+        if channel != self._channel and channel < 0:
+            block = TextBlock("") if channel == TEXT_CHANNEL else ThinkingBlock("", "")
+            events = self._start_block(channel, block)
+        fields = _DELTA_FIELDS.get(channel, _ARGUMENTS_FIELDS)
+        return events + _DELTA_EVENT % (self._block_indexes[channel], fields, _encode(text))
+
+    def _render_final_events(self, call: Call) -> bytes:
+        stop = {"stop_reason": _get_stop_reason(call), "stop_sequence": call.stop_sequence}
+        delta = _render_event("message_delta", delta=stop, usage=_build_usage(call))
+        return self._stop_block() + delta + _render_event("message_stop")
+
+    def _repair_arguments(self, arguments: str) -> str:
+        return _encode_input(arguments).decode()
+
+    def _start_block(self, channel: int, block: ThinkingBlock | TextBlock | ToolUseBlock) -> bytes:
+        events = self._stop_block()
+        index = self._block_indexes[channel] = self._block_count
+        self._block_count += 1
+        return events + _render_event("content_block_start", index=index, content_block=block)
+
+    def _stop_block(self) -> bytes:
+        if not self._block_count:
+            return b""
+        events, index = b"", self._block_count - 1
+        if self._channel == REASONING_CHANNEL:
+            events = _DELTA_EVENT % (index, _SIGNATURE_FIELDS, _encode(SIGNATURE))
+        return events + _render_event("content_block_stop", index=index)
+
     def _build_empty_message(self, call: Admitted | Call, usage: MessageUsage) -> MessageResponse:
-        return MessageResponse(f"msg_{call.call_id}", self._model, [], None, usage)
+        return MessageResponse(f"msg_{call.call_id}", call.model or self._model, [], None, usage)
 
 
 def create_message(gateway: Gateway, exchange: Exchange) -> None:
@@ -127,18 +165,20 @@ def create_message(gateway: Gateway, exchange: Exchange) -> None:
 
 def count_message_tokens(gateway: Gateway, exchange: Exchange) -> None:
     gateway.authenticator.get_tenant(exchange)
-    request, _ = _decode_request(exchange.body, None, is_whole=True)
+    request = _decode_request(gateway.prompts, exchange.body, None, is_whole=True)
     exchange.respond(200, _encode(TokenCountResponse(count_prompt_tokens(request.call))))
 
 
 def _decode_request(
-    data: bytes, history: memoryview | None, is_whole: bool
-) -> tuple[CompletionRequest, None]:
-    body = decode_json(_request_decoder, data, "request body")
+    prompts: PromptEncoder, data: bytes, history: memoryview | None, is_whole: bool
+) -> CompletionRequest:
+    body, extensions = _request_decoder.decode(data)
     items = restore_history(body.messages, history)
     conversation = Conversation(ITEM_FORMAT, items, detect_separator(data))
-    call = translate_request(body, conversation, is_whole)
-    return CompletionRequest(call, MessageRenderer(body.model), bool(body.stream)), None
+    call = translate_request(body, extensions, conversation.ends_with_output())
+    conversation.translate_prompt(call, prompts, is_whole)
+    renderer = MessageRenderer(body.model)
+    return CompletionRequest(call, renderer, bool(body.stream), conversation.translate_outline)
 
 
 def _render_event(name: str, **fields: object) -> bytes:
@@ -156,14 +196,16 @@ def _build_usage(call: Call) -> MessageUsage:
     return MessageUsage(uncached_tokens, call.cached_tokens, call.output_tokens)
 
 
-def _build_tool_uses(call: Call) -> list[ToolUseBlock]:
-    blocks = []
-    for tool_call in decode_tool_calls(call.tool_calls):
-        function = tool_call.function
-        try:
-            arguments = _encode(_arguments_decoder.decode(function.arguments or "{}"))
-        except (msgspec.DecodeError, RecursionError):
-            # `input` must be an object. The client's validation tells the model what went wrong.
-            arguments = _encode({"invalid_json": function.arguments})
-        blocks.append(ToolUseBlock(tool_call.id, function.name, msgspec.Raw(arguments)))
-    return blocks
+def _build_tool_use(tool_call: ToolCall) -> ToolUseBlock:
+    function = tool_call.function
+    return ToolUseBlock(tool_call.id, function.name, msgspec.Raw(_encode_input(function.arguments)))
+
+
+def _encode_input(arguments: str) -> bytes:
+    data = arguments.encode() or b"{}"
+    try:
+        _arguments_decoder.decode(data)
+    except (msgspec.DecodeError, RecursionError):
+        # `input` must be an object. The client's validation tells the model what went wrong.
+        return _encode({"invalid_json": arguments})
+    return data

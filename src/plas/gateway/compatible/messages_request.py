@@ -1,13 +1,20 @@
 """Requests of the Anthropic Messages API, and their chat completions form."""
 
-from typing import Annotated, Generic, Literal
+from typing import Annotated, Any, Generic, Literal
 
 import msgspec
 
-from plas.gateway.compatible.content import Part, append_tool_call, build_image_part, join_parts
+from plas.gateway.compatible.content import (
+    Part,
+    append_reasoning,
+    append_tool_call,
+    build_image_part,
+    join_parts,
+)
+from plas.gateway.compatible.extensions import build_unsupported_error, check_vendor_tool
 from plas.gateway.compatible.history import ASSISTANT_FIELD, HistorySearch
 from plas.gateway.compatible.models import DEFAULT_MODEL, ModelName
-from plas.gateway.compatible.turns import Conversation, ItemFormat, ItemT
+from plas.gateway.compatible.turns import ItemFormat, ItemT
 from plas.gateway.errors import build_request_error
 from plas.gateway.prompts import CallInput, encode_messages, encode_tools
 from plas.gateway.sampling import (
@@ -24,6 +31,7 @@ from plas.protocol.chat import ChatMessage
 
 # Claude Code starts its system prompt with this block, whose text differs in every request.
 BILLING_BLOCK_PREFIX = "x-anthropic-billing-header:"
+TOOL_ERROR_PREFIX = "Error: "
 MAX_CACHE_MARKER_COUNT = 4
 """The API's limit. Clients move `cache_control` to the last turns of each request."""
 HISTORY_SEARCH = HistorySearch(b"messages", (ASSISTANT_FIELD,), MAX_CACHE_MARKER_COUNT + 2)
@@ -37,7 +45,7 @@ class Source(msgspec.Struct, gc=False):
 
 
 class Block(msgspec.Struct, gc=False):
-    """Has the fields of the types `text`, `image`, `document` and `tool_*`."""
+    """Has the fields of the types `text`, `image`, `document`, `thinking` and `tool_*`."""
 
     type: str
     text: str = ""
@@ -47,6 +55,11 @@ class Block(msgspec.Struct, gc=False):
     input: JsonObject | None = None
     tool_use_id: str = ""
     tool_name: str = ""
+    thinking: str = ""
+    is_error: bool | None = None
+    title: str | None = None
+    context: str | None = None
+    citations: Any = None
     content: "str | list[Block] | JsonObject | None" = None
 
 
@@ -56,11 +69,11 @@ class InputMessage(msgspec.Struct, gc=False):
 
 
 class MessagesTool(msgspec.Struct, gc=False):
-    """A server tool, which has no `input_schema`, is not offered to the model."""
-
+    type: str | None = None
     name: str = ""
     description: str | None = None
     input_schema: JsonObject | None = None
+    strict: bool | None = None
 
 
 class MessagesToolChoice(msgspec.Struct, gc=False):
@@ -75,10 +88,17 @@ class OutputFormat(msgspec.Struct, gc=False):
 
 class OutputConfig(msgspec.Struct, gc=False):
     format: OutputFormat | None = None
+    effort: str | None = None
+
+
+class Thinking(msgspec.Struct, gc=False):
+    """`budget_tokens` is a target that the API does not enforce, and is not forwarded."""
+
+    type: str
 
 
 class MessagesRequest(msgspec.Struct, Generic[ItemT], gc=False):
-    """Other fields are ignored."""
+    """Other fields are forwarded to the server."""
 
     messages: Annotated[list[ItemT], msgspec.Meta(min_length=1)]
     model: ModelName = DEFAULT_MODEL
@@ -94,55 +114,107 @@ class MessagesRequest(msgspec.Struct, Generic[ItemT], gc=False):
     stream: bool | None = None
     ignore_eos: bool = False
     simulation: Simulation | None = None
+    thinking: Thinking | None = None
+    output_format: OutputFormat | None = None
+    chat_template_kwargs: JsonObject | None = None
+    # These fields are ignored.
+    metadata: Any = None
+    service_tier: Any = None
+    cache_control: Any = None
+    context_management: Any = None
 
 
 def translate_request(
-    request: MessagesRequest[msgspec.Raw], conversation: Conversation[InputMessage], is_whole: bool
+    request: MessagesRequest[msgspec.Raw], extensions: JsonObject, ends_with_output: bool
 ) -> CallInput:
-    """The result omits `cache_control`, which clients move from request to request."""
+    """Return the call without the items of `request.messages`.
+
+    No translation includes `cache_control`, which clients move from request to request.
+    """
     preamble = []
     if system := request.system:
         if isinstance(system, list):
             system = [block for block in system if not block.text.startswith(BILLING_BLOCK_PREFIX)]
         preamble = encode_messages([ChatMessage("system", _translate_content(system))])
-    tools = [
-        Tool("function", Function(tool.name, tool.description, tool.input_schema))
-        for tool in request.tools or ()
-        if tool.input_schema is not None
-    ]
-    tools_message = encode_tools(tools)
-    messages, keys = conversation.translate_prompt([tools_message or b"", *preamble], is_whole)
+    tools = []
+    for index, tool in enumerate(request.tools or ()):
+        if tool.input_schema is None:
+            check_vendor_tool(index, tool.type or "custom", len(request.tools or ()))
+            continue
+        function = Function(tool.name, tool.description, tool.input_schema, tool.strict)
+        tools.append(Tool("function", function))
     parameters = _build_parameters(request)
-    if conversation.ends_with_output():
+    if ends_with_output:
         parameters.continue_final_message = True
-    return CallInput(preamble + messages, tools_message, parameters, keys=keys)
+    _add_reasoning_options(request, extensions)
+    return CallInput(
+        preamble,
+        encode_tools(tools),
+        parameters,
+        extensions=extensions,
+        merges_system_messages=True,
+    )
+
+
+def _add_reasoning_options(request: MessagesRequest[msgspec.Raw], extensions: JsonObject) -> None:
+    template_arguments = request.chat_template_kwargs or {}
+    if request.thinking is not None:
+        # Qwen's and GLM's templates read the first name, and DeepSeek's and Kimi's the second.
+        switches = dict.fromkeys(
+            ("enable_thinking", "thinking"), request.thinking.type != "disabled"
+        )
+        template_arguments = switches | template_arguments
+    if template_arguments:
+        extensions["chat_template_kwargs"] = template_arguments
+    if request.output_config and request.output_config.effort:
+        extensions["reasoning_effort"] = request.output_config.effort
 
 
 def _append_message(messages: list[ChatMessage], message: InputMessage) -> None:
     if isinstance(message.content, str):
         messages.append(ChatMessage(message.role, message.content))
         return
-    tool_uses, other_blocks = [], []
+    tool_uses, other_blocks, reasoning = [], [], ""
     for block in message.content:
         if block.type == "tool_result":
             content = _translate_content(block.content)
+            if block.is_error:
+                content = _mark_error(content)
             messages.append(ChatMessage("tool", content, tool_call_id=block.tool_use_id))
         elif block.type == "tool_use":
             tool_uses.append(block)
-        elif block.type not in ("thinking", "redacted_thinking"):
+        elif block.type == "thinking" and message.role == "assistant":
+            reasoning += block.thinking
+        else:
             other_blocks.append(block)
     if other_blocks or message.role == "assistant":
         messages.append(ChatMessage(message.role, _translate_content(other_blocks)))
+    if reasoning:
+        append_reasoning(messages, reasoning)
     for block in tool_uses:
         arguments = msgspec.json.encode(block.input or {}).decode()
         append_tool_call(messages, block.id, block.name, arguments)
+
+
+def _mark_error(content: str | list[JsonObject]) -> str | list[JsonObject]:
+    """Chat completions have no field for `is_error`, so the text of the result states it."""
+    if isinstance(content, str):
+        return TOOL_ERROR_PREFIX + content
+    return [{"type": "text", "text": TOOL_ERROR_PREFIX}, *content]
 
 
 def _translate_content(content: str | list[Block] | JsonObject | None) -> str | list[JsonObject]:
     if isinstance(content, dict):
         raise build_request_error("the `content` of a tool result must be a string or an array")
     if isinstance(content, list):
-        return join_parts([_translate_block(block) for block in content])
+        parts: list[Part] = []
+        for block in content:
+            if block.type == "document":
+                if isinstance(block.citations, dict) and block.citations.get("enabled"):
+                    raise build_unsupported_error("citations", "servers do not generate them")
+                parts += filter(None, (block.title, block.context))
+            parts.append(_translate_block(block))
+        return join_parts(parts)
     return content or ""
 
 
@@ -180,8 +252,9 @@ def _build_parameters(request: MessagesRequest[msgspec.Raw]) -> Parameters:
             parameters.tool_choice = "required" if choice.type == "any" else choice.type
         if choice.disable_parallel_tool_use:
             parameters.parallel_tool_calls = False
-    if request.output_config and request.output_config.format:
-        json_schema = {"name": "output", "schema": request.output_config.format.schema}
+    config = request.output_config
+    if output_format := (config.format if config else None) or request.output_format:
+        json_schema = {"name": "output", "schema": output_format.schema}
         parameters.response_format = {"type": "json_schema", "json_schema": json_schema}
     return parameters
 

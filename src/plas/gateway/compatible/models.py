@@ -1,13 +1,16 @@
-"""`GET /v1/models`. A fleet serves one model, under whichever name a request uses."""
+"""`GET /v1/models`. A fleet serves one model, whichever name a request uses."""
 
+import asyncio
 from typing import Annotated, Literal
 
 import msgspec
 
 from plas.gateway.context import Gateway
-from plas.gateway.http.exchange import Exchange
+from plas.gateway.http.exchange import Exchange, HttpError
+from plas.protocol.calls import GetStats, ShardStats
 
 DEFAULT_MODEL = "plas"
+SHARD_TIMEOUT_S = 2.0
 
 ModelName = Annotated[str, msgspec.Meta(max_length=256)]
 
@@ -34,11 +37,18 @@ class ModelList(msgspec.Struct):
     object: Literal["list"] = "list"
 
 
-def encode_model_list(context_tokens: int) -> bytes:
-    model = Model(DEFAULT_MODEL, DEFAULT_MODEL, context_tokens)
-    return msgspec.json.encode(ModelList([model], model.id, model.id))
-
-
-def list_models(gateway: Gateway, exchange: Exchange) -> None:
+async def list_models(gateway: Gateway, exchange: Exchange) -> None:
+    """Report the context length that every shard of the gateway's cell can serve."""
     gateway.authenticator.get_tenant(exchange)
-    exchange.respond(200, encode_model_list(gateway.config.limits.context_tokens))
+    shards = range(len(gateway.owners.cells.own_link.directory.owners))
+    replies = await asyncio.gather(
+        *(gateway.owners.fetch(gateway.cell, GetStats(0, s), SHARD_TIMEOUT_S) for s in shards),
+        return_exceptions=True,
+    )
+    models = [(r.context_tokens, r.model) for r in replies if isinstance(r, ShardStats) and r.model]
+    if not models:
+        message = "the model is unknown, because no shard that answers has an enrolled engine"
+        raise HttpError(503, "shards_unavailable", message, retry_after_s=1.0)
+    context_tokens, name = min(models)
+    model_list = ModelList([Model(name, name, context_tokens)], name, name)
+    exchange.respond(200, msgspec.json.encode(model_list))

@@ -1,19 +1,26 @@
 """Requests of the OpenAI Responses API, and their chat completions form."""
 
-import base64
-from collections.abc import Iterator
-from typing import Generic, Literal
+from typing import Any, Generic, Literal
 
 import msgspec
-from xxhash import xxh3_64_hexdigest
 
-from plas.gateway.compatible.content import Part, append_tool_call, build_image_part, join_parts
+from plas.gateway.compatible.content import (
+    Part,
+    append_reasoning,
+    append_tool_call,
+    build_image_part,
+    join_parts,
+)
+from plas.gateway.compatible.custom_tools import (
+    CustomFormat,
+    build_custom_function,
+    encode_custom_input,
+)
+from plas.gateway.compatible.extensions import build_unsupported_error, check_vendor_tool
 from plas.gateway.compatible.history import ASSISTANT_FIELD, HistorySearch
 from plas.gateway.compatible.models import DEFAULT_MODEL, ModelName
-from plas.gateway.compatible.turns import Conversation, ItemFormat, ItemT
+from plas.gateway.compatible.turns import ItemFormat, ItemT
 from plas.gateway.errors import build_request_error
-from plas.gateway.http.exchange import HttpError
-from plas.gateway.identifiers import check_id
 from plas.gateway.prompts import CallInput, encode_messages, encode_tools
 from plas.gateway.sampling import (
     Function,
@@ -27,9 +34,9 @@ from plas.gateway.sampling import (
 )
 from plas.protocol.chat import ChatMessage
 
-RESPONSE_ID_PREFIX = "resp_"
 # The last turn must follow the history, and its output can be several items.
 HISTORY_SEARCH = HistorySearch(b"input", (ASSISTANT_FIELD, (b"type", b"function_call")), 6)
+_OUTPUT_ITEM_TYPES = ("function_call", "custom_tool_call", "reasoning")
 
 
 class InputPart(msgspec.Struct, gc=False):
@@ -37,11 +44,12 @@ class InputPart(msgspec.Struct, gc=False):
     text: str | None = None
     refusal: str | None = None
     image_url: str | None = None
+    detail: str | None = None
     file_data: str | None = None
 
 
 class InputItem(msgspec.Struct, gc=False):
-    """Has the fields of the types `message`, `function_call` and `function_call_output`."""
+    """Has the fields of messages, reasoning, and tool calls and their outputs."""
 
     type: str = "message"
     role: Literal["user", "assistant", "system", "developer"] = "user"
@@ -50,22 +58,26 @@ class InputItem(msgspec.Struct, gc=False):
     name: str | None = None
     namespace: str | None = None
     arguments: str = "{}"
+    input: str = ""
     output: str | list[InputPart] | None = None
+    summary: list[InputPart] | None = None
+    encrypted_content: str | None = None
 
 
 class ResponsesTool(msgspec.Struct, gc=False):
-    """Only tools of type `function`, also those in a `namespace`, are offered to the model."""
+    """Has the fields of the types `function`, `custom` and `namespace`."""
 
     type: str
     name: str = ""
     description: str | None = None
     parameters: JsonObject | None = None
     strict: bool | None = None
+    format: CustomFormat | None = None
     tools: "list[ResponsesTool]" = []
 
 
 class FunctionChoice(msgspec.Struct, gc=False):
-    type: Literal["function"]
+    type: Literal["function", "custom"]
     name: str
 
 
@@ -73,10 +85,13 @@ class TextFormat(msgspec.Struct, gc=False):
     type: Literal["text", "json_object", "json_schema"]
     name: str = "output"
     schema: JsonObject | None = None
+    description: str | None = None
+    strict: bool | None = None
 
 
 class TextConfig(msgspec.Struct, gc=False):
     format: TextFormat | None = None
+    verbosity: str | None = None
 
 
 class Reasoning(msgspec.Struct, gc=False):
@@ -84,7 +99,7 @@ class Reasoning(msgspec.Struct, gc=False):
 
 
 class ResponsesRequest(msgspec.Struct, Generic[ItemT], gc=False):
-    """Other fields are ignored, `store` among them: a result is always kept for resubmission."""
+    """Other fields are forwarded to the server."""
 
     input: str | list[ItemT] = []
     model: ModelName = DEFAULT_MODEL
@@ -92,6 +107,7 @@ class ResponsesRequest(msgspec.Struct, Generic[ItemT], gc=False):
     previous_response_id: str | None = None
     prompt_cache_key: str | None = None
     max_output_tokens: TokenCount | None = None
+    max_tokens: TokenCount | None = None
     tools: list[ResponsesTool] | None = None
     tool_choice: Literal["none", "auto", "required"] | FunctionChoice | None = None
     parallel_tool_calls: bool | None = None
@@ -100,91 +116,67 @@ class ResponsesRequest(msgspec.Struct, Generic[ItemT], gc=False):
     temperature: float | None = None
     top_p: float | None = None
     stream: bool | None = None
-    background: Literal[False] | None = None
-    conversation: None = None
+    store: bool | None = None
+    include: list[str] | None = None
     ignore_eos: bool = False
     simulation: Simulation | None = None
+    # These fields are ignored.
+    messages: Any = None
+    user: Any = None
+    metadata: Any = None
+    client_metadata: Any = None
+    service_tier: Any = None
+    safety_identifier: Any = None
+    stream_options: Any = None
+    truncation: Any = None
+    context_management: Any = None
 
 
-class ResponseId(msgspec.Struct, gc=False):
-    """A response ID holds all that a follow-up needs, so gateways keep no table of responses."""
-
-    program_id: str
-    call_id: str
-    preamble_hash: str
-    """Of the instructions and tools that the call's prompt holds last."""
-
-    def encode(self) -> str:
-        text = f"{self.program_id}\n{self.call_id}\n{self.preamble_hash}"
-        return RESPONSE_ID_PREFIX + base64.urlsafe_b64encode(text.encode()).decode().rstrip("=")
+class OfferedTool(msgspec.Struct, gc=False):
+    namespace: str | None
+    definition: ResponsesTool
 
 
-def decode_response_id(response_id: str) -> ResponseId:
-    try:
-        text = base64.urlsafe_b64decode(response_id.removeprefix(RESPONSE_ID_PREFIX) + "==")
-        program_id, call_id, preamble_hash = text.decode().split("\n")
-        for value in (program_id, call_id, preamble_hash):
-            check_id(value, "a part of the ID")
-    except (ValueError, HttpError):
-        raise build_previous_response_error() from None
-    return ResponseId(program_id, call_id, preamble_hash)
-
-
-def build_previous_response_error() -> HttpError:
-    message = "`previous_response_id` names no response of this tenant"
-    return HttpError(400, "previous_response_not_found", message)
-
-
-def iterate_functions(
-    request: ResponsesRequest[msgspec.Raw],
-) -> Iterator[tuple[str, str | None, ResponsesTool]]:
-    """Yield the name that the model sees, the namespace and the definition of each function."""
-    for entry in request.tools or ():
+def collect_tools(request: ResponsesRequest[msgspec.Raw]) -> dict[str, OfferedTool]:
+    """Return the tools by the name that the model sees."""
+    offered_tools = {}
+    for index, entry in enumerate(request.tools or ()):
         namespace, tools = (
             (entry.name, entry.tools) if entry.type == "namespace" else (None, [entry])
         )
         for tool in tools:
-            if tool.type == "function":
-                yield _qualify_name(namespace, tool.name), namespace, tool
+            if tool.type in ("function", "custom"):
+                offered_tools[_qualify_name(namespace, tool.name)] = OfferedTool(namespace, tool)
+            else:
+                check_vendor_tool(index, tool.type, len(request.tools or ()))
+    return offered_tools
 
 
 def translate_request(
-    request: ResponsesRequest[msgspec.Raw],
-    conversation: Conversation[InputItem],
-    previous: ResponseId | None,
-    is_whole: bool,
-) -> tuple[CallInput, str]:
-    """Return the call and its `ResponseId.preamble_hash`.
-
-    Clients repeat `instructions` and `tools` with `previous_response_id`. The parent's prompt holds
-    them already, so they are appended only when they change.
-    """
-    tools_message = encode_tools(
-        [
-            Tool("function", Function(name, tool.description, tool.parameters, tool.strict))
-            for name, _, tool in iterate_functions(request)
-        ]
-    )
-    preamble_hash = xxh3_64_hexdigest(
-        (request.instructions or "").encode() + (tools_message or b"")
-    )
+    request: ResponsesRequest[msgspec.Raw], tools: dict[str, OfferedTool], extensions: JsonObject
+) -> CallInput:
+    """Return the call without the items of `request.input`."""
+    if "message.output_text.logprobs" in (request.include or ()):
+        raise build_unsupported_error("include", "a result holds no log probabilities")
     instructions = [ChatMessage("system", request.instructions)] if request.instructions else []
-    call = CallInput([], tools_message, _build_parameters(request))
-    if previous is None:
-        preamble = encode_messages(instructions)
-        turns, call.keys = conversation.translate_prompt(
-            [tools_message or b"", *preamble], is_whole
-        )
-        call.messages = preamble + turns
-        return call, preamble_hash
-    call.parent, call.has_parent_tools = previous.call_id, previous.preamble_hash == preamble_hash
-    messages = conversation.translate_items()
-    if not call.has_parent_tools:
-        # The results of the parent's tool calls must directly follow those calls.
-        index = next((i for i, m in enumerate(messages) if m.role != "tool"), len(messages))
-        messages[index:index] = instructions
-    call.messages = encode_messages(messages)
-    return call, preamble_hash
+    functions = [_translate_tool(name, tool.definition) for name, tool in tools.items()]
+    parameters = _build_parameters(request)
+    if request.text is not None:
+        _add_text_options(request.text, parameters, extensions)
+    return CallInput(
+        encode_messages(instructions),
+        encode_tools(functions),
+        parameters,
+        extensions=extensions,
+        retains_prompt=request.store is not False,
+        merges_system_messages=True,
+    )
+
+
+def _translate_tool(name: str, tool: ResponsesTool) -> Tool:
+    if tool.type == "custom":
+        return Tool("function", build_custom_function(name, tool.description, tool.format))
+    return Tool("function", Function(name, tool.description, tool.parameters, tool.strict))
 
 
 def _qualify_name(namespace: str | None, name: str) -> str:
@@ -194,16 +186,37 @@ def _qualify_name(namespace: str | None, name: str) -> str:
 
 def _append_item(messages: list[ChatMessage], item: InputItem) -> None:
     if item.type == "message":
-        role = "system" if item.role == "developer" else item.role
-        messages.append(ChatMessage(role, _translate_content(item.content)))
-    elif item.type == "function_call":
+        content = _translate_content(item.content)
+        if not (item.role == "assistant" and messages and _extend_output(messages[-1], content)):
+            messages.append(
+                ChatMessage("system" if item.role == "developer" else item.role, content)
+            )
+    elif item.type in ("function_call", "custom_tool_call"):
         name = _qualify_name(item.namespace, item.name or "")
-        append_tool_call(messages, item.call_id or "", name, item.arguments)
-    elif item.type == "function_call_output":
+        is_custom = item.type == "custom_tool_call"
+        arguments = encode_custom_input(item.input) if is_custom else item.arguments
+        append_tool_call(messages, item.call_id or "", name, arguments)
+    elif item.type in ("function_call_output", "custom_tool_call_output"):
         content = _translate_content(item.output)
         messages.append(ChatMessage("tool", content, tool_call_id=item.call_id))
-    elif item.type != "reasoning":
+    elif item.type == "reasoning":
+        content = _translate_content(item.content or item.summary)
+        if content and isinstance(content, str):
+            append_reasoning(messages, content)
+        elif item.encrypted_content:
+            raise build_unsupported_error("encrypted_content", "only its vendor can decrypt it")
+    else:
         raise build_request_error(f"an input item of type {item.type!r} is not supported")
+
+
+def _extend_output(message: ChatMessage, content: str | list[JsonObject]) -> bool:
+    """Add text to a `message` that holds the reasoning or the tool calls of the same output."""
+    if not (message.reasoning or message.tool_calls):
+        return False
+    if not (isinstance(message.content, str) and isinstance(content, str)):
+        return False
+    message.content += content
+    return True
 
 
 def _translate_content(content: str | list[InputPart] | None) -> str | list[JsonObject]:
@@ -216,7 +229,7 @@ def _translate_part(part: InputPart) -> Part:
     if (text := part.refusal or part.text) is not None:
         return text
     if part.image_url is not None:
-        return build_image_part(part.image_url)
+        return build_image_part(part.image_url, part.detail)
     if part.file_data is not None:
         return {"type": "file", "file": {"file_data": part.file_data}}
     raise build_request_error(
@@ -226,8 +239,8 @@ def _translate_part(part: InputPart) -> Part:
 
 def _build_parameters(request: ResponsesRequest[msgspec.Raw]) -> Parameters:
     choice = request.tool_choice
-    parameters = Parameters(
-        max_tokens=request.max_output_tokens,
+    return Parameters(
+        max_tokens=request.max_output_tokens or request.max_tokens,
         ignore_eos=request.ignore_eos,
         simulation=request.simulation,
         tool_choice=NamedToolChoice("function", FunctionName(choice.name))
@@ -238,19 +251,30 @@ def _build_parameters(request: ResponsesRequest[msgspec.Raw]) -> Parameters:
         top_p=request.top_p,
         reasoning_effort=request.reasoning.effort if request.reasoning else None,
     )
-    text_format = request.text.format if request.text else None
-    if text_format is not None and text_format.type != "text":
-        parameters.response_format = {"type": text_format.type}
-        if text_format.type == "json_schema":
-            json_schema = {"name": text_format.name, "schema": text_format.schema}
-            parameters.response_format["json_schema"] = json_schema
-    return parameters
+
+
+def _add_text_options(text: TextConfig, parameters: Parameters, extensions: JsonObject) -> None:
+    if text.verbosity is not None:
+        extensions["verbosity"] = text.verbosity
+    if text.format is None or text.format.type == "text":
+        return
+    parameters.response_format = {"type": text.format.type}
+    if text.format.type == "json_schema":
+        json_schema = {"name": text.format.name, "schema": text.format.schema}
+        parameters.response_format["json_schema"] = json_schema
+        # As an extension, the details leave the `body_hash` of a stored call unchanged.
+        details = {"description": text.format.description, "strict": text.format.strict}
+        details = {name: value for name, value in details.items() if value is not None}
+        extensions["response_format"] = {
+            "type": "json_schema",
+            "json_schema": json_schema | details,
+        }
 
 
 ITEM_FORMAT = ItemFormat(
     "input",
     msgspec.json.Decoder(InputItem),
-    lambda item: item.type in ("function_call", "reasoning") or item.role == "assistant",
+    lambda item: item.type in _OUTPUT_ITEM_TYPES or item.role == "assistant",
     _append_item,
     unstable_turn_count=0,
 )

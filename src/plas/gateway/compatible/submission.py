@@ -1,137 +1,281 @@
-"""Chooses the program and call IDs of a request of a compatible API, and submits its call."""
+"""Submits the call of a request of a compatible API, in the form that its shard can accept."""
 
-import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Sequence
+from functools import partial
 from math import inf
-from typing import Protocol
+from typing import Any, Protocol
 
 import msgspec
 
-from plas.gateway.compatible.delivery import Completion, CompletionRequest, StreamedCompletion
+from plas.gateway.compatible.delivery import Completion, StreamedCompletion
 from plas.gateway.compatible.history import MIN_BODY_BYTES, HistorySearch, cut_history
+from plas.gateway.compatible.programs import (
+    Session,
+    build_reply_alias,
+    build_successor_id,
+    derive_root,
+    find_session,
+)
+from plas.gateway.compatible.rendering import Renderer
 from plas.gateway.context import Gateway
+from plas.gateway.errors import build_request_error
+from plas.gateway.hashing import EncodedMessage
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import (
     CALL_ID_HEADERS,
     PROGRAM_ID_HEADERS,
-    check_id,
+    decode_program_tag,
     find_header_id,
     generate_call_id,
     is_sdk_retry,
+    is_valid_id,
 )
-from plas.gateway.prompts import DERIVED_ID_PREFIX, derive_program_id
-from plas.protocol.calls import ErrorCode, Wait
+from plas.gateway.pending import Resubmitter
+from plas.gateway.prompts import CallInput, PromptEncoder
+from plas.protocol import calls
+from plas.protocol.calls import ErrorCode, Submit, Wait
 
-SUCCESSOR_PERIOD_S = 3600
+FULL_PROGRAM_RETRY_AFTER_S = 1.0
 
-_DELIVERIES: dict[bool, tuple[type[Completion], Wait]] = {
-    False: (Completion, Wait.ADMISSION_AND_FINAL),
-    True: (StreamedCompletion, Wait.STREAM),
-}
-"""By `CompletionRequest.is_streaming`."""
+_SUCCESSOR_CAUSES = (
+    "program_deleted",
+    "program_finished",
+    "program_too_large",
+    "too_many_pending_calls",
+)
+_CALL_FIELDS = (
+    "program_id",
+    "parent",
+    "base_key",
+    "prompt_key",
+    "segments",
+    "content",
+    "sampling",
+    "body_hash",
+    "body_mac",
+)
+"""The fields of a `Submit` that depend on the form of its prompt."""
+
+
+class Parent(msgspec.Struct, gc=False):
+    """The stored call that a request continues."""
+
+    program_id: str
+    is_inferred: bool
+    can_be_extended: bool
+    """If false, the request changes the start of the parent's prompt."""
+    copy_prompt: Callable[[list[calls.PromptPart]], CallInput]
+    """Given the parent's prompt and output, returns the request's call without a parent."""
+
+
+class CompletionRequest(msgspec.Struct, gc=False):
+    call: CallInput
+    renderer: Renderer
+    is_streaming: bool
+    translate_outline: Callable[[], Sequence[EncodedMessage]] | None = None
+    """Returns the opening and the last messages of the prompt, if `call` omits some of those."""
+    prompt_cache_key: str | None = None
+    parent: Parent | None = None
 
 
 class RequestDecoder(Protocol):
     def __call__(
-        self, data: bytes, history: memoryview | None, is_whole: bool, /
-    ) -> tuple[CompletionRequest, str | None]:
-        """Return the request, and the program ID that its body names.
-
-        `history` was cut from `data`. Unless `is_whole`, the call can omit repeated messages.
-        """
+        self, prompts: PromptEncoder, data: bytes, history: memoryview | None, is_whole: bool, /
+    ) -> CompletionRequest:
+        """`history` was cut from `data`. Unless `is_whole`, the call can omit repeated messages."""
 
 
 def submit_request(
     gateway: Gateway, exchange: Exchange, search: HistorySearch, decode: RequestDecoder
 ) -> None:
     tenant = gateway.authenticator.get_tenant(exchange)
-    data = exchange.body
+    data, headers = exchange.body, exchange.headers
+    program_id = find_header_id(headers, PROGRAM_ID_HEADERS)
+    call_id = find_header_id(headers, CALL_ID_HEADERS)
+    session = None if program_id else find_session(headers)
+    submission = _Submission(gateway, exchange, data, decode, tenant, program_id, session)
+    submission.call_id = call_id or generate_call_id()
+    if call_id is None:
+        submission.has_generated_id, submission.is_retry = True, is_sdk_retry(headers)
     if len(data) >= MIN_BODY_BYTES and (parts := cut_history(data, search)):
         history, remaining_data = parts
-        # An error can result from a wrong guess, so only the whole body's error is reported.
-        with suppress(HttpError):
-            _submit_call(gateway, exchange, tenant, decode, *decode(remaining_data, history, False))
+        try:
+            submission.start(
+                decode(gateway.prompts, remaining_data, history, False), remaining_data
+            )
+        except HttpError:
+            pass  # An error can result from a wrong guess, so only the whole body's is reported.
+        else:
             return
-    request, body_program_id = decode(data, None, False)
+    request = decode(gateway.prompts, data, None, False)
     try:
-        _submit_call(gateway, exchange, tenant, decode, request, body_program_id)
+        submission.start(request, data)
     except HttpError as error:
         raise request.renderer.translate_error(error) from None
 
 
-def _submit_call(
-    gateway: Gateway,
-    exchange: Exchange,
-    tenant: str,
-    decode: RequestDecoder,
-    request: CompletionRequest,
-    body_program_id: str | None,
-) -> None:
-    headers = exchange.headers
-    header_program_id = find_header_id(headers, PROGRAM_ID_HEADERS)
-    program_id = (
-        header_program_id
-        or (body_program_id and check_id(body_program_id, "`prompt_cache_key`"))
-        or derive_program_id(tenant, request.call)
-    )
-    program_ids = [program_id]
-    has_parent = request.call.parent is not None
-    call_id, is_retry = find_header_id(headers, CALL_ID_HEADERS), False
-    if call_id is None:
-        call_id, is_retry = generate_call_id(), is_sdk_retry(headers)
-        if program_id.startswith(DERIVED_ID_PREFIX) and not (has_parent or header_program_id):
-            # A new conversation can start with the same text as one whose program has ended. It
-            # then joins a successor for the current hour, or, if that has ended too, its own.
-            period = int(time.time() // SUCCESSOR_PERIOD_S)
-            program_ids += (f"{program_id}-{period}", f"{program_id}-{call_id}")
-    _Submission(
-        gateway, exchange, exchange.body, decode, tenant, program_ids, call_id, is_retry
-    ).start_operation(request, is_incremental=not has_parent)
+class _Lookup(Completion):
+    """A read that precedes the submission."""
+
+    __slots__ = ("on_reply",)
+    on_reply: Callable[[Any], None]
+
+    def handle_reply(self, reply: calls.AnyReply) -> None:
+        self.on_reply(reply)
 
 
 class _Submission(msgspec.Struct):
-    """What is kept until the call is admitted. A fallback decodes the body again."""
+    """What is kept until the call is admitted."""
 
     gateway: Gateway
     exchange: Exchange
     body: bytes
     decode: RequestDecoder
     tenant: str
-    program_ids: list[str]
-    """The call goes to the first of these that has not ended."""
-    call_id: str
-    is_retry: bool
-    has_base: bool = False
+    explicit_program_id: str | None
+    session: Session | None
+    call_id: str = ""
+    has_generated_id: bool = False
+    is_retry: bool = False
+    # `start` sets these.
+    request: CompletionRequest = None  # type: ignore[assignment]
+    submit: Submit = None  # type: ignore[assignment]
 
-    def start_operation(self, request: CompletionRequest, is_incremental: bool) -> None:
-        gateway, program_id = self.gateway, self.program_ids[0]
-        request.renderer.set_program_id(program_id)
-        submit = gateway.prompts.build_submit(
-            self.tenant, program_id, self.call_id, request.call, is_incremental
+    def start(self, request: CompletionRequest, data: bytes) -> None:
+        """`data` is the body, or the part of it that the key of the prompt does not cover."""
+        prompts, parent, program_id = self.gateway.prompts, request.parent, self.explicit_program_id
+        submit = prompts.build_submit(
+            self.tenant, program_id or "", self.call_id, request.call, parent is None
         )
-        self.has_base = submit.base_key != 0
-        submit.is_retry = self.is_retry
-        operation_type, submit.wait = _DELIVERIES[request.is_streaming]
-        operation = operation_type(gateway, self.exchange, request.renderer)
-        cell = gateway.owners.locate(submit)
-        gateway.owners.start(operation, cell, submit, inf, len(self.body), self._choose_fallback)
+        submit.wait = Wait.STREAM if request.is_streaming else Wait.ADMISSION_AND_FINAL
+        self.request, self.submit = request, submit
+        if self.has_generated_id:
+            scope = f"{self.tenant}\n{program_id or (self.session and self.session.root)}".encode()
+            submit.retry_key = prompts.hash.compute_digest(data, submit.body_mac + scope)
+            submit.is_retry = self.is_retry
+        if parent is not None:
+            self._submit_to_parent(parent)
+        elif program_id is None:
+            self._submit_to_inferred_program()
+        else:
+            self._send_submit()
+
+    def _submit_to_inferred_program(self) -> None:
+        request, submit, session = self.request, self.submit, self.session
+        self._mark_inferred()
+        if session is not None or request.call.program_tag:
+            submit.program_id = decode_program_tag(
+                request.call.program_tag, session.root if session else None
+            )
+            self._send_submit()
+            return
+        messages = (
+            request.translate_outline() if request.translate_outline else request.call.messages
+        )
+        root = derive_root(self.tenant, messages)
+        submit.program_id = self._build_successor_id(root)
+        submit.alias = build_reply_alias(messages) if submit.base_key else b""
+        if self.has_generated_id:
+            self._send_submit()
+            return
+        # Store schema 6 has such a call in the program that the cache key or the root names.
+        program_id = request.prompt_cache_key or root
+        if not is_valid_id(program_id):
+            program_id = root
+        self._start_lookup(
+            calls.GetCall(0, 0, self.tenant, program_id, self.call_id),
+            lambda _: self._resubmit(program_id=program_id),
+            lambda _: self._send_submit,
+        )
+
+    def _submit_to_parent(self, parent: Parent) -> None:
+        if self.explicit_program_id not in (None, parent.program_id):
+            raise build_request_error(
+                f"`previous_response_id` belongs to program {parent.program_id!r}, "
+                f"but a header names program {self.explicit_program_id!r}"
+            )
+        self.submit.program_id = parent.program_id
+        if parent.is_inferred and self.explicit_program_id is None:
+            self._mark_inferred()
+        if parent.can_be_extended:
+            self._send_submit()
+        else:
+            self._copy_parent_prompt(parent, parent.program_id)
+
+    def _mark_inferred(self) -> None:
+        submit, session = self.submit, self.session
+        submit.is_inferred = self.request.renderer.is_inferred = True
+        submit.ends_program = self.request.call.offers_tools()
+        if session is not None:
+            submit.alias, submit.is_session_alias = session.root.encode(), True
+            submit.ends_program &= not session.is_subagent
+
+    def _build_successor_id(self, program_id: str) -> str:
+        return build_successor_id(program_id, f"{self.call_id}\n{self.request.prompt_cache_key}")
+
+    def _send_submit(self) -> None:
+        operation_type = StreamedCompletion if self.request.is_streaming else Completion
+        operation = operation_type(self.gateway, self.exchange, self.request.renderer)
+        sampling, exchange = self.submit.sampling, self.exchange
+        sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
+        self._start_operation(operation, self.submit, self._choose_fallback)
+
+    def _start_lookup(
+        self, request: calls.Request, on_reply: Callable[[Any], None], on_error: Resubmitter
+    ) -> None:
+        operation = _Lookup(self.gateway, self.exchange, self.request.renderer)
+        operation.on_reply = on_reply
+        self._start_operation(operation, request, on_error)
+
+    def _start_operation(
+        self, operation: Completion, request: calls.Request, on_error: Resubmitter
+    ) -> None:
+        owners = self.gateway.owners
+        owners.start(operation, owners.locate(request), request, inf, len(self.body), on_error)
         self.exchange.on_disconnect = operation.handle_disconnect
 
     def _choose_fallback(self, code: ErrorCode) -> Callable[[], None] | None:
+        submit = self.submit
         # A wrong base also changes `body_hash`, so a resubmission can look like a reused ID.
-        if code in ("base_unknown", "call_id_reused") and self.has_base:
+        if code in ("base_unknown", "call_id_reused") and submit.base_key:
             return self._submit_whole_prompt
-        has_ended = code in ("program_deleted", "program_finished", "program_too_large")
-        if has_ended and len(self.program_ids) > 1:
-            return self._submit_to_successor
-        return None
+        successor_id = self._build_successor_id(submit.program_id)
+        if not submit.is_inferred or submit.program_id == successor_id:
+            return None
+        if code == "too_many_pending_calls" and not self.has_generated_id:
+            return _reject_call_of_full_program
+        if code not in _SUCCESSOR_CAUSES:
+            return None
+        if self.request.parent is not None:
+            return partial(self._copy_parent_prompt, self.request.parent, successor_id)
+        return partial(self._resubmit, program_id=successor_id)
+
+    def _resubmit(self, **changes: Any) -> None:
+        # The previous message can still be in the outbox of a connection.
+        self.submit = msgspec.structs.replace(self.submit, request_id=0, **changes)
+        self._send_submit()
 
     def _submit_whole_prompt(self) -> None:
-        request, _ = self.decode(self.body, None, True)
-        self.start_operation(request, is_incremental=False)
+        request = self.decode(self.gateway.prompts, self.body, None, True)
+        self._replace_call(request.call, self.submit.program_id)
 
-    def _submit_to_successor(self) -> None:
-        del self.program_ids[0]
-        request, _ = self.decode(self.body, None, False)
-        self.start_operation(request, is_incremental=True)
+    def _copy_parent_prompt(self, parent: Parent, program_id: str) -> None:
+        """Read the text of the parent, and submit the whole prompt to `program_id`."""
+        assert self.request.call.parent is not None
+        self._start_lookup(
+            calls.GetPrompt(0, 0, self.tenant, parent.program_id, self.request.call.parent),
+            lambda prompt: self._replace_call(parent.copy_prompt(prompt.parts), program_id),
+            lambda _: None,
+        )
+
+    def _replace_call(self, call: CallInput, program_id: str) -> None:
+        whole = self.gateway.prompts.build_submit(
+            self.tenant, program_id, self.call_id, call, False
+        )
+        self._resubmit(**{name: getattr(whole, name) for name in _CALL_FIELDS})
+
+
+def _reject_call_of_full_program() -> None:
+    """A successor could run the call twice, because the program may accept a resubmission."""
+    message = "the program is at its limit of unfinished calls; resubmit the same call ID"
+    raise HttpError(503, "too_many_pending_calls", message, FULL_PROGRAM_RETRY_AFTER_S)

@@ -10,11 +10,17 @@ from itertools import chain, pairwise
 from typing import Generic, TypeVar
 
 import msgspec
-from xxhash import xxh3_64, xxh3_64_intdigest
+from xxhash import xxh3_64_intdigest
 
-from plas.gateway.compatible.history import PLACEHOLDER
 from plas.gateway.errors import decode_json
-from plas.gateway.prompts import EncodedMessage, PromptKeys, check_message_count, encode_messages
+from plas.gateway.hashing import EncodedMessage
+from plas.gateway.prompts import (
+    CallInput,
+    PromptEncoder,
+    PromptKeys,
+    check_message_count,
+    encode_messages,
+)
 from plas.protocol.chat import ChatMessage
 
 ItemT = TypeVar("ItemT")
@@ -40,6 +46,9 @@ class Conversation(Generic[ItemT]):
         self._items = items
         self._separator = separator
         self._decoded_items: dict[int, ItemT] = {}
+        self._preamble: Sequence[EncodedMessage] = ()
+        self._last_turn: Sequence[bytes] = ()
+        self._last_start = 0
 
     def ends_with_output(self) -> bool:
         return self._format.is_output(self._decode_item(len(self._items) - 1))
@@ -50,35 +59,52 @@ class Conversation(Generic[ItemT]):
             self._format.append_item(messages, self._decode_item(index))
         return messages
 
-    def translate_prompt(
-        self, preamble: list[bytes], is_whole: bool
-    ) -> tuple[list[bytes], PromptKeys]:
-        """Unless `is_whole`, omit the messages between the first user message and the last turn.
+    def translate_prompt(self, call: CallInput, prompts: PromptEncoder, is_whole: bool) -> None:
+        """Append the items to `call.messages`, and set `call.keys`.
 
-        `preamble` is whatever precedes the items in the prompt.
+        Unless `is_whole`, a prompt that has a base gets only its last turn.
         """
+        self._preamble = call.messages
         bounds = self._find_turn_bounds(self._format.unstable_turn_count + 1)
         turns = [
             encode_messages(self.translate_items(start, end)) if end else []
             for start, end in pairwise(bounds)
         ]
-        hasher = xxh3_64(self._format.array_name.encode())
-        for message in preamble:
-            hasher.update(message)
-        base_key = self._extend_key(hasher, 0, bounds[0], turns[:-1])
-        prompt_key = self._extend_key(hasher, bounds[0], bounds[1], turns[1:])
-        last_turn, last_start = turns[-1], bounds[-2]
-        keys = PromptKeys(base_key if last_start else 0, prompt_key, len(last_turn))
-        if not last_start:
-            return last_turn, keys
-        if is_whole:
-            return encode_messages(self.translate_items(0, last_start)) + last_turn, keys
-        return self._translate_opening(last_start) + last_turn, keys
+        last_turn, last_start = self._last_turn, self._last_start = turns[-1], bounds[-2]
+        hasher = prompts.start_hasher(call.retains_prompt)
+        name = self._format.array_name.encode()
+        hasher.add_bytes(b"".join([name, call.tools_message or b"", *call.messages]))
+        hasher.add_messages(self._items[: bounds[0]], self._separator)
+        base_key = b""
+        if last_start:
+            unstable_text = b"".join(chain.from_iterable(turns[:-1]))
+            base_key = hasher.compute_key(unstable_text)
+        hasher.add_messages(self._items[bounds[0] : bounds[1]], self._separator)
+        unstable_text = b"".join(chain.from_iterable(turns[1:]))
+        prompt_key = hasher.compute_key(unstable_text)
+        checksum = xxh3_64_intdigest(unstable_text, hasher.checksum.intdigest())
+        call.keys = PromptKeys(base_key, prompt_key, checksum, len(last_turn))
+        base = encode_messages(self.translate_items(0, last_start)) if is_whole else ()
+        call.messages = [*call.messages, *base, *last_turn]
+
+    def translate_outline(self) -> list[EncodedMessage]:
+        """Return the prompt without the messages between its first and its previous input.
+
+        This follows `translate_prompt`. It raises `HttpError` if the items are not all parsed.
+        """
+        messages: list[ChatMessage] = []
+        index, end = 0, self._last_start
+        while index < end and not (messages and messages[-1].role == "user"):
+            self._format.append_item(messages, self._decode_item(index))
+            index += 1
+        if index < end:
+            self._format.append_item(messages, self._decode_item(end - 1))
+        return [*self._preamble, *encode_messages(messages), *self._last_turn]
 
     def _decode_item(self, index: int) -> ItemT:
         if index not in self._decoded_items:
-            name = f"`{self._format.array_name}[{index}]`"
-            self._decoded_items[index] = decode_json(self._format.decoder, self._items[index], name)
+            decoder, name = self._format.decoder, self._format.array_name
+            self._decoded_items[index] = decode_json(decoder, self._items[index], name, index)
         return self._decoded_items[index]
 
     def _find_turn_bounds(self, turn_count: int) -> list[int]:
@@ -93,21 +119,3 @@ class Conversation(Generic[ItemT]):
                     break
             is_next_output = is_output
         return [0] * (turn_count + 1 - len(bounds)) + bounds[::-1]
-
-    def _extend_key(self, hasher: xxh3_64, start: int, end: int, turns: list[list[bytes]]) -> int:
-        """Add items to `hasher`, and return the key of a prompt in which `turns` follow them."""
-        for item in self._items[start:end]:
-            hasher.update(item)
-            hasher.update(self._separator)
-        return xxh3_64_intdigest(b"".join(chain.from_iterable(turns)), hasher.intdigest())
-
-    def _translate_opening(self, end: int) -> list[bytes]:
-        """Return the messages from which a program ID derives."""
-        if isinstance(self._items[0], memoryview):
-            return [PLACEHOLDER]  # It does not decode, so a derivation parses the whole body.
-        messages: list[ChatMessage] = []
-        for index in range(end):
-            self._format.append_item(messages, self._decode_item(index))
-            if messages and messages[-1].role == "user":
-                break
-        return encode_messages(messages)

@@ -1,0 +1,80 @@
+"""Fields of a request that its API does not define. Servers do, so they are forwarded unread."""
+
+from typing import Any, Generic, TypeVar
+
+import msgspec
+
+from plas.gateway.errors import build_request_error, decode_json
+from plas.gateway.http.exchange import HttpError
+from plas.gateway.sampling import JsonObject
+
+BodyT = TypeVar("BodyT", bound=msgspec.Struct)
+
+_UNSUPPORTED_FIELDS = {
+    name: reason
+    for reason, names in {
+        "a call has one output": "n n_cmpl best_of use_beam_search",
+        "a result holds only text, reasoning and tool calls": (
+            "logprobs top_logprobs prompt_logprobs n_probs echo return_token_ids return_tokens "
+            "return_hidden_states return_routed_experts audio image moderation"
+        ),
+        "use `tools` and `tool_choice`": "functions function_call",
+        "this API has another field for it": "messages max_tokens max_completion_tokens n_predict",
+        "the scheduler places and orders calls": (
+            "priority id_slot kv_transfer_params data_parallel_rank routed_dp_rank rid request_id "
+            "bootstrap_host bootstrap_port bootstrap_room session_params"
+        ),
+        "a fleet serves one model and chat template": "chat_template lora lora_path",
+        "it needs a service of the vendor": (
+            "web_search_options mcp_servers container compaction background conversation prompt"
+        ),
+    }.items()
+    for name in names.split()
+}
+_DISABLED_VALUES = (b"null", b"false", b"0", b"[]")
+
+_fields_decoder = msgspec.json.Decoder(dict[str, msgspec.Raw])
+_value_decoder = msgspec.json.Decoder()
+
+
+class BodyDecoder(Generic[BodyT]):
+    def __init__(self, body_type: type[BodyT]) -> None:
+        """`body_type` must forbid unknown fields. A body without any is then scanned only once."""
+        self._decoder = msgspec.json.Decoder(body_type)
+        self._field_names = frozenset(body_type.__struct_encode_fields__)
+
+    def decode(self, data: bytes) -> tuple[BodyT, JsonObject]:
+        """Return the body and its extensions."""
+        try:
+            return self._decoder.decode(data), {}
+        except (msgspec.DecodeError, UnicodeError, RecursionError):
+            fields = decode_json(_fields_decoder, data, "request body")
+        extensions: dict[str, Any] = {}
+        for name in sorted(fields.keys() - self._field_names):
+            value = fields.pop(name)
+            if name not in _UNSUPPORTED_FIELDS:
+                extensions[name] = decode_json(_value_decoder, value, f"`{name}`")
+            elif not _is_disabled(name, bytes(value)):
+                raise build_unsupported_error(name, _UNSUPPORTED_FIELDS[name])
+        return decode_json(self._decoder, msgspec.json.encode(fields), "request body"), extensions
+
+
+def build_unsupported_error(field: str, reason: str) -> HttpError:
+    return build_request_error(f"`{field}` is not supported: {reason}")
+
+
+def check_vendor_tool(index: int, tool_type: str, tool_count: int) -> None:
+    """Reject `tools[index]`, which no server can offer, unless it is an optional web search.
+
+    Agents list a web search among their tools by default, and work without it.
+    """
+    if tool_count == 1 or not tool_type.startswith("web_search"):
+        reason = f"a tool of type {tool_type!r} needs a model or a service of the vendor"
+        raise build_unsupported_error(f"tools[{index}]", reason)
+
+
+def _is_disabled(name: str, value: bytes) -> bool:
+    if name in ("n", "best_of"):
+        return value in (b"null", b"1")
+    # `prompt_logprobs: 0` asks for the probability of each prompt token.
+    return value in _DISABLED_VALUES and (name, value) != ("prompt_logprobs", b"0")

@@ -1,0 +1,81 @@
+"""Chooses the program of a request of a compatible API. See journal/gateway-programs.md.
+
+An inferred program's ID is a root and a suffix. The root is the session ID, or else a hash of the
+prompt's opening, and selects the shard. The suffix derives from the program's first call ID.
+"""
+
+from collections.abc import Sequence
+
+import msgspec
+from xxhash import xxh3_64, xxh3_64_hexdigest
+
+from plas.gateway.hashing import EncodedMessage
+from plas.gateway.identifiers import DERIVED_ID_PREFIX, MAX_ID_LENGTH, is_valid_id
+from plas.gateway.prompts import decode_message
+from plas.protocol.chat import build_message_segment
+from plas.protocol.routing import SUCCESSOR_SEPARATOR
+
+CODEX_PARENT_HEADER = b"x-codex-parent-thread-id"
+SUBAGENT_HEADERS = frozenset(
+    (b"x-parent-session-id", CODEX_PARENT_HEADER, b"x-openai-subagent", b"x-claude-code-agent-id")
+)
+SESSION_HEADERS = (
+    b"x-parent-session-id",  # OpenCode
+    CODEX_PARENT_HEADER,
+    b"x-claude-code-session-id",
+    b"x-claude-code-prompt-id",
+    b"session-id",  # Codex
+    b"x-session-affinity",  # OpenCode
+    b"x-session-id",
+    b"x-litellm-session-id",
+)
+MAX_ROOT_LENGTH = MAX_ID_LENGTH - len(SUCCESSOR_SEPARATOR + xxh3_64_hexdigest(b""))
+
+
+class Session(msgspec.Struct, gc=False):
+    root: str
+    is_subagent: bool
+
+
+def find_session(headers: dict[bytes, bytes]) -> Session | None:
+    for name in SESSION_HEADERS:
+        if value := headers.get(name):
+            break
+    else:
+        return None
+    if name == CODEX_PARENT_HEADER and (session_id := headers.get(b"session-id")):
+        # A session ID that is not the subagent's own thread ID is that of the whole agent tree.
+        value = value if headers.get(b"thread-id", session_id) == session_id else session_id
+    root = value.strip().decode("utf-8", "surrogateescape")
+    if len(root) > MAX_ROOT_LENGTH or SUCCESSOR_SEPARATOR in root or not is_valid_id(root):
+        root = f"session-{xxh3_64_hexdigest(value)}"
+    return Session(root, not SUBAGENT_HEADERS.isdisjoint(headers))
+
+
+def derive_root(tenant: str, messages: Sequence[EncodedMessage]) -> str:
+    """Hash the tenant and the messages up to the first user message, as a cache hint."""
+    hasher = xxh3_64(tenant.encode())
+    for index, encoded_message in enumerate(messages):
+        hasher.update(encoded_message)
+        if index == len(messages) - 1 or decode_message(messages, index).role == "user":
+            break
+    return DERIVED_ID_PREFIX + hasher.hexdigest()
+
+
+def build_successor_id(program_id: str, call_key: str) -> str:
+    """Return the ID of a new program, which every submission of the call `call_key` finds again."""
+    root = program_id.partition(SUCCESSOR_SEPARATOR)[0]
+    return f"{root}{SUCCESSOR_SEPARATOR}{xxh3_64_hexdigest(call_key.encode())}"
+
+
+def build_reply_alias(messages: Sequence[EncodedMessage]) -> bytes:
+    """Return the `Submit.alias` of the program that produced the last assistant message.
+
+    It includes the preceding message, because a few-shot example can equal a program's output.
+    """
+    for index in range(len(messages) - 1, 0, -1):
+        message = decode_message(messages, index)
+        if message.role == "assistant":
+            previous = decode_message(messages, index - 1)
+            return build_message_segment(previous) + build_message_segment(message)
+    return b""

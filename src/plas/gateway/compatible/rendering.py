@@ -1,0 +1,148 @@
+"""What the renderers of all compatible APIs share: turning previews into one consistent stream."""
+
+from abc import ABC, abstractmethod
+
+import msgspec
+
+from plas.gateway.http.exchange import HttpError
+from plas.gateway.identifiers import build_program_tag
+from plas.protocol.calls import Admitted, Call, TextDelta
+from plas.protocol.chat import ToolCall, decode_tool_calls
+from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
+
+
+class Renderer(ABC):
+    """Encodes one response in the format of one API.
+
+    After a failover, previews repeat the output from offset 0. What was sent is compared and
+    skipped, and the result supplies whatever the previews missed. The methods that render a stream
+    raise the `HttpError` `stream_diverged` if the output contradicts what was sent.
+    """
+
+    program_id = ""
+    is_inferred = False
+    """The IDs of tool calls then carry `program_id`."""
+    _channel: int | None = None
+    """The channel of the last delta."""
+
+    def __init__(self) -> None:
+        self._sent_texts: dict[int, str] = {}
+        self._sent_tools: list[tuple[str, str]] = []
+        """The server's ID and the name of each tool call that the stream has started."""
+
+    @abstractmethod
+    def render_response(self, call: Call) -> bytes: ...
+
+    @abstractmethod
+    def render_stream_start(self, call: Admitted | Call) -> bytes: ...
+
+    @abstractmethod
+    def render_keep_alive(self) -> bytes: ...
+
+    @abstractmethod
+    def render_stream_error(self, error: HttpError) -> bytes: ...
+
+    @abstractmethod
+    def _render_tool_start(self, channel: int, tool_call_id: str, name: str) -> bytes: ...
+
+    @abstractmethod
+    def _render_delta(self, channel: int, text: str) -> bytes:
+        """`_channel` is still that of the previous delta or tool start."""
+
+    @abstractmethod
+    def _render_final_events(self, call: Call) -> bytes: ...
+
+    def translate_error(self, error: HttpError) -> HttpError:
+        return error
+
+    def render_preview(self, delta: TextDelta) -> bytes:
+        channel = delta.channel
+        if channel != self._channel and not self._can_switch_channel(channel):
+            return b""
+        events = b""
+        if channel >= 0 and not delta.offset:
+            events = self._start_tool(channel, delta.tool_call_id, delta.tool_name)
+        return events + self._extend_channel(channel, delta.offset, delta.text)
+
+    def render_stream_end(self, call: Call) -> bytes:
+        """Render the unsent output of the completed `call`, and the events that end a stream."""
+        texts = {REASONING_CHANNEL: call.reasoning, TEXT_CHANNEL: call.text}
+        tools = []
+        for index, tool_call in enumerate(decode_tool_calls(call.tool_calls)):
+            arguments = tool_call.function.arguments
+            is_started = self._sent_texts.get(index)
+            texts[index] = arguments if is_started else self._repair_arguments(arguments)
+            tools.append((tool_call.id, tool_call.function.name))
+        if tools[: len(self._sent_tools)] != self._sent_tools:
+            raise _build_divergence_error()
+        for channel, sent_text in self._sent_texts.items():
+            if not texts[channel].startswith(sent_text):
+                raise _build_divergence_error()
+        events = b""
+        if self._channel is not None:
+            events = self._extend_channel(self._channel, 0, texts.pop(self._channel))
+        for channel, text in texts.items():
+            if channel >= 0:
+                events += self._start_tool(channel, *tools[channel])
+            if text:
+                events += self._extend_channel(channel, 0, text)
+        return events + self._render_final_events(call)
+
+    def _repair_arguments(self, arguments: str) -> str:
+        """Return what the stream sends for a tool call's whole `arguments`."""
+        return arguments
+
+    def _decode_tool_calls(self, call: Call) -> list[ToolCall]:
+        """Return the tool calls of `call` with the IDs that the client gets."""
+        tool_calls = decode_tool_calls(call.tool_calls)
+        for tool_call in tool_calls:
+            tool_call.id = self._tag_tool_call_id(tool_call.id)
+        return tool_calls
+
+    def _tag_tool_call_id(self, tool_call_id: str) -> str:
+        return (build_program_tag(self.program_id) if self.is_inferred else "") + tool_call_id
+
+    def _can_switch_channel(self, channel: int) -> bool:
+        """Clients take a switch for the end of a tool call, so its arguments must be complete."""
+        if channel > len(self._sent_tools):
+            return False
+        if self._channel is not None and self._channel >= 0:
+            try:
+                msgspec.json.decode(self._sent_texts[self._channel], type=msgspec.Raw)
+            except (msgspec.DecodeError, RecursionError):
+                return False
+        return True
+
+    def _start_tool(self, channel: int, tool_call_id: str, name: str) -> bytes:
+        if channel < len(self._sent_tools):
+            if self._sent_tools[channel] != (tool_call_id, name):
+                raise _build_divergence_error()
+            return b""
+        events = self._render_tool_start(channel, self._tag_tool_call_id(tool_call_id), name)
+        self._sent_tools.append((tool_call_id, name))
+        self._channel, self._sent_texts[channel] = channel, ""
+        return events
+
+    def _extend_channel(self, channel: int, offset: int, text: str) -> bytes:
+        sent_text = self._sent_texts.get(channel, "")
+        if overlap := len(sent_text) - offset:
+            if overlap < 0:
+                return b""
+            if not sent_text.startswith(text[:overlap], offset):
+                raise _build_divergence_error()
+            text = text[overlap:]
+        if not text:
+            return b""
+        self._sent_texts[channel] = sent_text + text
+        events = self._render_delta(channel, text)
+        self._channel = channel
+        return events
+
+
+def _build_divergence_error() -> HttpError:
+    return HttpError(
+        503,
+        "stream_diverged",
+        "a failure lost output that this stream had already sent; discard the streamed output and "
+        "resubmit the request",
+    )

@@ -1,0 +1,90 @@
+"""Response bodies of the OpenAI Responses API."""
+
+from typing import Literal
+
+import msgspec
+
+from plas.gateway.compatible.responses_request import FunctionChoice
+from plas.gateway.sampling import JsonObject
+
+Status = Literal["in_progress", "completed", "incomplete"]
+
+
+class OutputText(msgspec.Struct, gc=False, tag="output_text"):
+    text: str
+    annotations: list[JsonObject] = []
+
+
+class MessageItem(msgspec.Struct, gc=False, tag="message"):
+    id: str
+    status: Status
+    content: list[OutputText]
+    role: Literal["assistant"] = "assistant"
+
+
+class FunctionCallItem(msgspec.Struct, gc=False, tag="function_call"):
+    id: str
+    status: Status
+    call_id: str
+    name: str
+    arguments: str
+    namespace: str | msgspec.UnsetType = msgspec.UNSET
+
+
+class CustomToolCallItem(msgspec.Struct, gc=False, tag="custom_tool_call"):
+    id: str
+    status: Status
+    call_id: str
+    name: str
+    input: str
+    namespace: str | msgspec.UnsetType = msgspec.UNSET
+
+
+class ReasoningText(msgspec.Struct, gc=False, tag="reasoning_text"):
+    text: str
+
+
+class ReasoningItem(msgspec.Struct, gc=False, tag="reasoning"):
+    id: str
+    status: Status
+    content: list[ReasoningText]
+    summary: list[JsonObject] = []
+
+
+ToolCallItem = FunctionCallItem | CustomToolCallItem
+OutputItem = ReasoningItem | MessageItem | ToolCallItem
+
+
+class InputTokensDetails(msgspec.Struct, gc=False):
+    cached_tokens: int
+    cache_write_tokens: int = 0
+
+
+class OutputTokensDetails(msgspec.Struct, gc=False):
+    reasoning_tokens: int = 0
+
+
+class ResponseUsage(msgspec.Struct, gc=False):
+    input_tokens: int
+    input_tokens_details: InputTokensDetails
+    output_tokens: int
+    output_tokens_details: OutputTokensDetails
+    total_tokens: int
+
+
+class Response(msgspec.Struct, gc=False):
+    """`instructions` and `tools` of the request are not echoed."""
+
+    id: str
+    created_at: int
+    model: str
+    previous_response_id: str | None
+    parallel_tool_calls: bool
+    tool_choice: str | FunctionChoice
+    status: Status | Literal["failed"] = "in_progress"
+    output: list[OutputItem] = []
+    usage: ResponseUsage | None = None
+    error: dict[str, str] | None = None
+    incomplete_details: dict[str, str] | None = None
+    tools: list[JsonObject] = []
+    object: Literal["response"] = "response"

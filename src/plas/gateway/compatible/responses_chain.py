@@ -1,0 +1,136 @@
+"""Response IDs, and the continuation of a stored response by `previous_response_id`."""
+
+import base64
+from functools import partial
+
+import msgspec
+from xxhash import xxh3_64_hexdigest
+
+from plas.gateway.compatible.content import append_reasoning
+from plas.gateway.compatible.submission import Parent
+from plas.gateway.hashing import KeyedHash
+from plas.gateway.http.exchange import HttpError
+from plas.gateway.identifiers import DERIVED_ID_PREFIX, is_valid_id
+from plas.gateway.prompts import NO_TOOLS_MESSAGE, SYSTEM_SEPARATOR, CallInput, encode_messages
+from plas.protocol.calls import PromptPart
+from plas.protocol.chat import TOOLS_ROLE, ChatMessage, decode_tool_calls, decompress_content
+
+RESPONSE_ID_PREFIX = "resp_"
+
+
+class ResponseId(msgspec.Struct, gc=False, array_like=True):
+    """A response ID holds all that a follow-up needs, so gateways keep no table of responses.
+
+    Clients store these IDs, so a new field goes last and has a default.
+    """
+
+    program_id: str = ""
+    call_id: str = ""
+    is_inferred: bool = False
+    is_stored: bool = False
+    tools_digest: bytes = b""
+    instructions_digest: bytes = b""
+    """Each digest is empty if the call's prompt has no such part."""
+    instructions_length: int = 0
+
+    def encode(self) -> str:
+        data = base64.urlsafe_b64encode(msgspec.msgpack.encode(self))
+        return RESPONSE_ID_PREFIX + data.decode().rstrip("=")
+
+
+_id_decoder = msgspec.msgpack.Decoder(ResponseId)
+_messages_decoder = msgspec.json.Decoder(list[ChatMessage])
+
+
+def describe_preamble(keyed_hash: KeyedHash, call: CallInput, instructions: str) -> ResponseId:
+    """Return an ID that does not name its program and its call yet."""
+    response_id = ResponseId("", "", False, call.retains_prompt, b"", b"", len(instructions))
+    if call.tools_message:
+        response_id.tools_digest = keyed_hash.compute_digest(call.tools_message)
+    if instructions:
+        response_id.instructions_digest = keyed_hash.compute_digest(instructions.encode())
+    return response_id
+
+
+def continue_response(
+    keyed_hash: KeyedHash,
+    call: CallInput,
+    instructions: str,
+    previous_response_id: str,
+) -> tuple[ResponseId, Parent]:
+    """Make `call` a child of the previous response. Its messages must not include `instructions`.
+
+    The tools are always those of `call`. Empty `instructions` keep the previous ones.
+    """
+    response_id = describe_preamble(keyed_hash, call, instructions)
+    previous = _decode_response_id(previous_response_id, response_id, call, instructions)
+    call.parent = previous.call_id
+    call.has_parent_tools = previous.tools_digest == response_id.tools_digest
+    if not call.has_parent_tools:
+        call.tools_message = call.tools_message or NO_TOOLS_MESSAGE
+    if not instructions:
+        response_id.instructions_digest = previous.instructions_digest
+        response_id.instructions_length = previous.instructions_length
+    is_unchanged = previous.instructions_digest == response_id.instructions_digest
+    copy_prompt = partial(
+        _copy_prompt, call, "" if is_unchanged else instructions, previous.instructions_length
+    )
+    return response_id, Parent(previous.program_id, previous.is_inferred, is_unchanged, copy_prompt)
+
+
+def build_previous_response_error(cause: str) -> HttpError:
+    message = f"`previous_response_id` names no stored response of this tenant: {cause}"
+    return HttpError(400, "previous_response_not_found", message)
+
+
+def _decode_response_id(
+    text: str, next_id: ResponseId, call: CallInput, instructions: str
+) -> ResponseId:
+    try:
+        data = base64.urlsafe_b64decode(text.removeprefix(RESPONSE_ID_PREFIX) + "==")
+        try:
+            response_id = _id_decoder.decode(data)
+        except msgspec.DecodeError:
+            # The ID of a response in store schema 6 has one hash of the instructions and tools.
+            program_id, call_id, preamble_hash = data.decode().split("\n")
+            is_inferred = program_id.startswith(DERIVED_ID_PREFIX)
+            response_id = ResponseId(program_id, call_id, is_inferred, True, b"unknown", b"", 0)
+            if preamble_hash == xxh3_64_hexdigest(
+                instructions.encode() + (call.tools_message or b"")
+            ):
+                response_id.tools_digest = next_id.tools_digest
+                response_id.instructions_digest = next_id.instructions_digest
+    except ValueError:
+        raise build_previous_response_error("the ID is malformed") from None
+    if not (is_valid_id(response_id.program_id) and is_valid_id(response_id.call_id)):
+        raise build_previous_response_error("the ID is malformed")
+    if not response_id.is_stored:
+        raise build_previous_response_error("it was created with `store: false`")
+    return response_id
+
+
+def _copy_prompt(
+    call: CallInput, new_instructions: str, old_instructions_length: int, parts: list[PromptPart]
+) -> CallInput:
+    messages: list[ChatMessage] = []
+    for part in parts:
+        stored_messages = _messages_decoder.decode(decompress_content(part.content))
+        messages += (message for message in stored_messages if message.role != TOOLS_ROLE)
+        if output := part.output:
+            tool_calls = decode_tool_calls(output.tool_calls) or None
+            messages.append(ChatMessage("assistant", output.text, tool_calls))
+            if output.reasoning:
+                append_reasoning(messages, output.reasoning)
+    if new_instructions:
+        if old_instructions_length and isinstance(system_text := messages[0].content, str):
+            # System items of the input were joined to the instructions.
+            other_text = system_text[old_instructions_length + len(SYSTEM_SEPARATOR) :]
+            messages[:1] = [ChatMessage("system", other_text)] if other_text else []
+        messages.insert(0, ChatMessage("system", new_instructions))
+    return msgspec.structs.replace(
+        call,
+        messages=[*encode_messages(messages), *call.messages],
+        tools_message=call.tools_message if call.offers_tools() else None,
+        parent=None,
+        has_parent_tools=False,
+    )

@@ -1,0 +1,245 @@
+"""Results and streams in the format of the OpenAI Responses API."""
+
+import time
+
+import msgspec
+
+from plas.gateway.compatible.custom_tools import InputReader, decode_custom_input
+from plas.gateway.compatible.errors import StreamedError, build_openai_detail, is_context_overflow
+from plas.gateway.compatible.rendering import Renderer
+from plas.gateway.compatible.responses_bodies import (
+    CustomToolCallItem,
+    FunctionCallItem,
+    InputTokensDetails,
+    MessageItem,
+    OutputItem,
+    OutputText,
+    OutputTokensDetails,
+    ReasoningItem,
+    ReasoningText,
+    Response,
+    ResponseUsage,
+    Status,
+    ToolCallItem,
+)
+from plas.gateway.compatible.responses_chain import ResponseId, build_previous_response_error
+from plas.gateway.compatible.responses_request import OfferedTool, ResponsesRequest
+from plas.gateway.http.exchange import HttpError
+from plas.protocol.calls import Admitted, Call
+from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
+
+_INCOMPLETE_REASONS: dict[str | None, str] = {
+    "length": "max_output_tokens",
+    "content_filter": "content_filter",
+}
+_MISSING_PARENT_CODES = ("unknown_dependency", "program_not_found", "call_not_found")
+_DELTA_EVENT = (
+    b'event: response.%b.delta\ndata: {"type":"response.%b.delta","sequence_number":%d,'
+    b'"item_id":%b,"output_index":%d,"delta":%b%b}\n\n'
+)
+_DELTA_FORMATS = {
+    MessageItem: (b"output_text", b',"content_index":0,"logprobs":[]'),
+    ReasoningItem: (b"reasoning_text", b',"content_index":0'),
+    FunctionCallItem: (b"function_call_arguments", b""),
+    CustomToolCallItem: (b"custom_tool_call_input", b""),
+}
+"""The name and the further fields of the delta events of each type of item."""
+
+_encode = msgspec.json.Encoder().encode
+
+
+class ResponseRenderer(Renderer):
+    def __init__(
+        self,
+        request: ResponsesRequest[msgspec.Raw],
+        tools: dict[str, OfferedTool],
+        response_id: ResponseId,
+    ) -> None:
+        super().__init__()
+        self._id = response_id
+        self._response = Response(
+            "",
+            int(time.time()),
+            request.model,
+            request.previous_response_id,
+            request.parallel_tool_calls is not False,
+            request.tool_choice or "auto",
+        )
+        self._translated_tools = {
+            name: (tool.namespace, tool.definition.name, tool.definition.type == "custom")
+            for name, tool in tools.items()
+            if tool.namespace or tool.definition.type == "custom"
+        }
+        self._is_streaming = bool(request.stream)
+        self._event_count = 0
+        self._item_indexes: dict[int, int] = {}
+        """The index of the last output item of each channel."""
+        self._input_readers: dict[int, InputReader] = {}
+        self._item_offset = 0
+        """Where the last item starts in the text of its channel."""
+
+    def render_response(self, call: Call) -> bytes:
+        self._identify_response(call)
+        status, output = self._complete_response(call), self._response.output
+        if call.reasoning:
+            item_id = self._build_item_id(REASONING_CHANNEL)
+            output.append(ReasoningItem(item_id, status, [ReasoningText(call.reasoning)]))
+        if call.text or not call.tool_calls:
+            item_id = self._build_item_id(TEXT_CHANNEL)
+            output.append(MessageItem(item_id, status, [OutputText(call.text)]))
+        for tool_call in self._decode_tool_calls(call):
+            item = self._build_tool_item(tool_call.id, tool_call.function.name)
+            _complete_tool_item(item, status, tool_call.function.arguments)
+            output.append(item)
+        return _encode(self._response)
+
+    def render_stream_start(self, call: Admitted | Call) -> bytes:
+        self._identify_response(call)
+        return self._render_event("created", response=self._response) + self.render_keep_alive()
+
+    def render_keep_alive(self) -> bytes:
+        # This is not a comment, because Codex measures its idle timeout between events.
+        response = msgspec.structs.replace(self._response, output=[])
+        return self._render_event("in_progress", response=response)
+
+    def render_stream_error(self, error: HttpError) -> bytes:
+        # Codex retries every code but these two and those of quotas.
+        code = "invalid_prompt" if error.code == "invalid_request" else "server_error"
+        message = f"{error.code}: {error.message}"
+        if is_context_overflow(error):
+            detail = build_openai_detail(error)
+            code, message = detail.code, detail.message
+        self._response.status, self._response.output = "failed", []
+        self._response.error = {"code": code, "message": message}
+        return self._render_event("failed", response=self._response)
+
+    def translate_error(self, error: HttpError) -> HttpError:
+        if self._is_streaming and is_context_overflow(error):
+            # Some versions of Codex recognize an overflow only by this event.
+            self._response.id, self._event_count = self._id.encode(), 0
+            events = self._render_event("created", response=self._response)
+            return StreamedError(error, events + self.render_stream_error(error))
+        is_missing = error.code in _MISSING_PARENT_CODES or (
+            self.is_inferred and error.code == "program_deleted"
+        )
+        if is_missing and self._response.previous_response_id:
+            return build_previous_response_error(error.message)
+        return error
+
+    def _render_tool_start(self, channel: int, tool_call_id: str, name: str) -> bytes:
+        return self._add_item(channel, self._build_tool_item(tool_call_id, name))
+
+    def _render_delta(self, channel: int, text: str) -> bytes:
+        events = b""
+        if channel != self._channel and channel < 0:
+            events = self._add_text_item(channel, len(self._sent_texts[channel]) - len(text))
+        index = self._item_indexes[channel]
+        item = self._response.output[index]
+        if type(item) is CustomToolCallItem:
+            reader = self._input_readers.setdefault(channel, InputReader())
+            if not (text := reader.read_new_input(self._sent_texts[channel])):
+                return b""
+        name, fields = _DELTA_FORMATS[type(item)]
+        values = (name, name, self._event_count, _encode(item.id), index, _encode(text), fields)
+        self._event_count += 1
+        return events + _DELTA_EVENT % values
+
+    def _render_final_events(self, call: Call) -> bytes:
+        events = b""
+        if not call.text and not call.tool_calls:
+            events = self._add_text_item(TEXT_CHANNEL, 0)
+            self._channel, self._sent_texts[TEXT_CHANNEL] = TEXT_CHANNEL, ""
+        status = self._complete_response(call)
+        events += self._finish_item(status)
+        return events + self._render_event(status, response=self._response)
+
+    def _add_text_item(self, channel: int, offset: int) -> bytes:
+        item_id, is_text = self._build_item_id(channel), channel == TEXT_CHANNEL
+        item = (MessageItem if is_text else ReasoningItem)(item_id, "in_progress", [])
+        events = self._add_item(channel, item)
+        self._item_offset = offset
+        part = OutputText("") if is_text else ReasoningText("")
+        return events + self._render_item_event("content_part.added", content_index=0, part=part)
+
+    def _add_item(self, channel: int, item: OutputItem) -> bytes:
+        events = self._finish_item("completed")
+        index = self._item_indexes[channel] = len(self._response.output)
+        self._response.output.append(item)
+        return events + self._render_event("output_item.added", output_index=index, item=item)
+
+    def _finish_item(self, status: Status) -> bytes:
+        """Fill in the last item, if there is one, and render the events that end it."""
+        if self._channel is None:
+            return b""
+        index = len(self._response.output) - 1
+        item, text = self._response.output[index], self._sent_texts[self._channel]
+        render = self._render_item_event
+        if isinstance(item, ToolCallItem):
+            _complete_tool_item(item, status, text)
+            if isinstance(item, CustomToolCallItem):
+                events = render("custom_tool_call_input.done", input=item.input)
+            else:
+                events = render("function_call_arguments.done", name=item.name, arguments=text)
+        else:
+            item.status, text = status, text[self._item_offset :]
+            if isinstance(item, MessageItem):
+                item.content = [OutputText(text)]
+                events = render("output_text.done", content_index=0, text=text, logprobs=[])
+            else:
+                item.content = [ReasoningText(text)]
+                events = render("reasoning_text.done", content_index=0, text=text)
+            events += render("content_part.done", content_index=0, part=item.content[0])
+        return events + self._render_event("output_item.done", output_index=index, item=item)
+
+    def _identify_response(self, call: Admitted | Call) -> None:
+        self._id.program_id, self._id.is_inferred = self.program_id, self.is_inferred
+        self._id.call_id = call.call_id
+        self._response.id = self._id.encode()
+        self._response.model = call.model or self._response.model
+
+    def _build_item_id(self, channel: int) -> str:
+        prefix = "msg" if channel == TEXT_CHANNEL else "rs"
+        suffix = f"_{len(self._response.output)}" if channel in self._item_indexes else ""
+        return f"{prefix}_{self._id.call_id}{suffix}"
+
+    def _build_tool_item(self, tool_call_id: str, name: str) -> ToolCallItem:
+        namespace, name, is_custom = self._translated_tools.get(name, (None, name, False))
+        item_type, prefix = (CustomToolCallItem, "ctc") if is_custom else (FunctionCallItem, "fc")
+        item = item_type(f"{prefix}_{tool_call_id}", "in_progress", tool_call_id, name, "")
+        item.namespace = namespace or msgspec.UNSET
+        return item
+
+    def _complete_response(self, call: Call) -> Status:
+        response = self._response
+        reason = _INCOMPLETE_REASONS.get(call.finish_reason)
+        status: Status = "incomplete" if reason else "completed"
+        response.status, response.model = status, call.model or response.model
+        if reason:
+            response.incomplete_details = {"reason": reason}
+        response.usage = ResponseUsage(
+            call.prompt_tokens,
+            InputTokensDetails(call.cached_tokens),
+            call.output_tokens,
+            OutputTokensDetails(),
+            call.prompt_tokens + call.output_tokens,
+        )
+        return status
+
+    def _render_item_event(self, event: str, **fields: object) -> bytes:
+        output = self._response.output
+        return self._render_event(
+            event, item_id=output[-1].id, output_index=len(output) - 1, **fields
+        )
+
+    def _render_event(self, event: str, **fields: object) -> bytes:
+        data = {"type": f"response.{event}", "sequence_number": self._event_count, **fields}
+        self._event_count += 1
+        return b"event: response.%b\ndata: %b\n\n" % (event.encode(), _encode(data))
+
+
+def _complete_tool_item(item: ToolCallItem, status: Status, arguments: str) -> None:
+    item.status = status
+    if isinstance(item, CustomToolCallItem):
+        item.input = decode_custom_input(arguments)
+    else:
+        item.arguments = arguments
