@@ -101,7 +101,7 @@ def test_only_new_messages_are_sent_unless_the_base_is_unknown(scripted):
     first = scripted.owner.receive(calls.Submit)
     scripted.send("POST", CHAT, {"messages": CONVERSATION})
     second = scripted.owner.receive(calls.Submit)
-    assert (second.program_id, second.base_key) == (first.program_id, first.prompt_key)
+    assert second.base_key == first.prompt_key
     assert json.loads(decompress_content(second.content)) == CONVERSATION[1:]
     scripted.owner.send_error(second, "base_unknown")
     whole = scripted.owner.receive(calls.Submit)
@@ -112,7 +112,7 @@ def test_only_new_messages_are_sent_unless_the_base_is_unknown(scripted):
 
 def test_invalid_old_message_is_reported_when_the_whole_prompt_is_needed(scripted):
     messages = [CONVERSATION[0], {"role": 5}, *CONVERSATION[1:]]
-    request = scripted.send("POST", CHAT, {"messages": messages})
+    request = scripted.send("POST", CHAT, {"messages": messages}, {"X-Program-Id": "p"})
     scripted.owner.send_error(scripted.owner.receive(calls.Submit), "base_unknown")
     status, body = request.read_json()
     assert status == 400
