@@ -109,7 +109,14 @@ class ClientNode(PeerNode):
         body_hash = int(program.program_id[1:]) * 100 + int(call.call_id[1:])
         segment = pack_segment(body_hash, call.new_tokens)
         sampling = Sampling(4096, call.output_tokens)
-        fields = (call.call_id, body_hash, segment, b"text", sampling, call.wait)
+        fields = (
+            call.call_id,
+            body_hash,
+            segment,
+            f"{program.program_id} {call.call_id}".encode(),
+            sampling,
+            call.wait,
+        )
         self.send_request(program, calls.Submit, *fields, call.parent, call.depends_on)
 
     def send_request(self, program, request_type, *fields):
@@ -118,6 +125,9 @@ class ClientNode(PeerNode):
         final_ids = {call.call_id for call in program.calls.values() if call.result}
         work_us = self.cluster.get_work_us(program.program_id)
         self._requests[request.request_id] = (program, request, work_us, final_ids)
+        self.route_request(request)
+
+    def route_request(self, request):
         if self.network.rng.random() < 0.2:
             self.network.send(self, self.network.rng.choice(self.cluster.schedulers), request)
         else:

@@ -30,6 +30,9 @@ OTHER_FAULTS = (
 
 
 class Cluster:
+    shard_index = 0
+    other_faults = OTHER_FAULTS
+
     def __init__(self, seed, policy="plas", host_tier=None):
         self.host_tier = host_tier
         self.rng = rng = random.Random(seed)
@@ -49,6 +52,10 @@ class Cluster:
         self.work_us = defaultdict(dict)
         """Ground truth: by program, the service of each call and attempt."""
         self.executions = {}
+        self.start_nodes()
+
+    def start_nodes(self):
+        rng = self.rng
         self.store = StoreNode(self.network)
         self.schedulers = [SchedulerNode(f"scheduler{i}", self) for i in range(rng.randint(1, 3))]
         self.hosts = [HostNode(f"host{i}", self) for i in range(rng.randint(1, 3))]
@@ -59,17 +66,16 @@ class Cluster:
         return sum(self.work_us[program_id].values())
 
     def get_recorded_us(self, program_id):
-        _, record = self.store.states[build_program_key(TENANT, program_id)]
+        record = self.store.states[build_program_key(TENANT, program_id)]
         if record is None:
             return float("inf")  # The program is deleted.
         return record.settled_service_us + sum(attempt.ceiling_us for attempt in record.attempts)
 
-    def record_work(self, group, dispatch, service_us):
-        first_group, first_dispatch = self.executions.setdefault(
-            dispatch.attempt_id, (group, dispatch)
-        )
+    def record_work(self, group, dispatch, service_us, address=None):
+        attempt_key = (address, dispatch.attempt_id)
+        first_group, first_dispatch = self.executions.setdefault(attempt_key, (group, dispatch))
         assert first_group is group and first_dispatch is dispatch, "an attempt ran twice"
-        work_us, key = self.work_us[dispatch.program_id], (dispatch.call_id, dispatch.attempt_id)
+        work_us, key = self.work_us[dispatch.program_id], (dispatch.call_id, attempt_key)
         if service_us > work_us.get(key, 0):
             work_us[key] = service_us
             self.check_service(dispatch.program_id)
@@ -87,7 +93,7 @@ class Cluster:
             for node in (*self.schedulers, *self.hosts):
                 node.reset_clock_rate()
         else:
-            kinds = rng.sample([*kinds, *OTHER_FAULTS], rng.randint(1, 11))
+            kinds = rng.sample([*kinds, *self.other_faults], rng.randint(1, 11))
             network.loss_probability = rng.choice([0.0, 0.01, 0.1])
             network.repeat_probability = rng.choice([0.0, 0.1])
             network.late_probability = rng.choice([0.0, 0.01, 0.1])
@@ -98,18 +104,30 @@ class Cluster:
             getattr(self, kind)()
             fault_counts[kind] += 1
         network.loss_probability = network.repeat_probability = network.late_probability = 0.0
-        while not all(program.is_done() for program in self.client.programs):
+        while not self.is_done():
             assert network.now < FAULT_DURATION_S + RECOVERY_LIMIT_S, (
                 "P5: no progress after healing"
             )
             network.run_until(network.now + 1)
         network.run_until(network.now + 20)
         self.check_final_state(has_only_scheduler_faults)
-        self.store.database.close()
+        self.close()
         return fault_counts
 
+    def is_done(self):
+        return all(program.is_done() for program in self.client.programs)
+
+    def close(self):
+        self.store.database.close()
+
+    def count_lost_attempts(self):
+        return sum(shard.counters.attempts_lost for shard in self.shards.values())
+
+    def list_owners(self):
+        return [self.shards[max(self.shards)]]
+
     def check_final_state(self, has_only_scheduler_faults):
-        lost_count = sum(shard.counters.attempts_lost for shard in self.shards.values())
+        lost_count = self.count_lost_attempts()
         assert not (has_only_scheduler_faults and lost_count), "a failover lost an attempt"
         rerun_count = overcharge_us = 0
         for program in self.client.programs:
@@ -127,11 +145,11 @@ class Cluster:
         assert rerun_count <= lost_count, "a call reran without losing its engine"
         assert overcharge_us <= lost_count * (self.settings.grant_us + MAX_PREFILL_US)
         assert not any(host.group.dispatches for host in self.hosts), "a host leaked an attempt"
-        shard = self.shards[max(self.shards)]
-        assert not shard.programs.by_key, "the owner leaked a program"
-        for link in shard.hosts.by_incarnation.values():
-            assert not link.attempts
-            assert not any(engine.attempt_count for engine in link.engines.values())
+        for shard in self.list_owners():
+            assert not shard.programs.by_key, "the owner leaked a program"
+            for link in shard.hosts.by_incarnation.values():
+                assert not link.attempts
+                assert not any(engine.attempt_count for engine in link.engines.values())
 
     def pause_node(self, node):
         node.paused_until = self.network.now + self.rng.uniform(0.1, 8)

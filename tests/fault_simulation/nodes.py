@@ -15,7 +15,8 @@ from plas.scheduler.log import CommitRecord
 from plas.scheduler.programs import decode_snapshot
 from plas.scheduler.records import ProgramRecord
 from plas.scheduler.shard import Shard
-from plas.store.interface import CommitStatus, Layout, SchedulerRow
+from plas.scheduler.validation import validate_state
+from plas.store.interface import CommitStatus, Layout, ProgramStatus, SchedulerRow
 from tests.fault_simulation.network import Node
 from tests.store.memory_store import MemoryStore
 
@@ -25,12 +26,13 @@ decode_commit_record = msgspec.msgpack.Decoder(CommitRecord[ProgramRecord | None
 
 
 class StoreNode(Node):
-    def __init__(self, network):
-        super().__init__("store", network)
+    def __init__(self, network, name="store", layout=None):
+        super().__init__(name, network)
         self.database = MemoryStore(clock=self.read_clock)
-        self.database.open(Layout(0, 1, 1))
+        self.database.open(layout or Layout(0, 1, 1))
+        self._commit_numbers = {}
         self.states = {}
-        """The commit number and record of each program (None if deleted), for the check of P3."""
+        """The last stored record of each program (None if deleted), for the check of P3."""
 
     def call(self, caller, on_reply, method, *arguments):
         """The request and the reply can each be lost, so the caller may not learn the outcome."""
@@ -43,21 +45,24 @@ class StoreNode(Node):
     def commit(self, batch):
         [outcome] = self.database.commit([batch])
         assert outcome.status != CommitStatus.COMMIT_MISSING
-        if outcome.status == CommitStatus.COMMITTED:
+        is_new = batch.number > self._commit_numbers.get(batch.shard, 0)
+        if outcome.status == CommitStatus.COMMITTED and is_new:
+            self._commit_numbers[batch.shard] = batch.number
             records = {
                 key: decode_snapshot(state).record if state else None
-                for key, _, state in batch.programs
+                for key, status, state in batch.programs
+                if status != ProgramStatus.IMPORTING
             }
             for entry in decode_commit_record(batch.record).changes:
                 if entry.state is not None:
                     records[entry.key] = entry.state
-            for key, record in records.items():
-                if batch.number > self.states.get(key, (0, None))[0]:
-                    self.states[key] = (batch.number, record)
+            self.states.update(records)
         return outcome
 
 
 class SchedulerNode(Node):
+    guard = None
+
     def __init__(self, name, cluster):
         super().__init__(name, cluster.network, cluster.max_clock_drift)
         self.cluster = cluster
@@ -72,18 +77,22 @@ class SchedulerNode(Node):
 
     def tick(self):
         self.call_later(HEARTBEAT_INTERVAL_S, self.tick)
-        store = self.cluster.store
-        row = SchedulerRow(self.name, self.incarnation, "", False)
-        store.call(self, self.observe_membership, store.database.send_heartbeat, row)
+        self.send_heartbeat()
         if self.shard is not None:
             self.shard.tick(self.read_clock())
+            validate_state(self.shard)
             for peer in self.cluster.peers:
                 self.network.send(self, peer, Announcement([(0, self.shard.epoch, 0)], []))
             self.flush()
 
+    def send_heartbeat(self):
+        store = self.cluster.store
+        row = SchedulerRow(self.name, self.incarnation, "", False)
+        store.call(self, self.observe_membership, store.database.send_heartbeat, row)
+
     def observe_membership(self, membership):
         self.leases.observe(membership, HEARTBEAT_INTERVAL_S)
-        if self.shard is None and self.leases.plan_owners().get(0) == self.incarnation:
+        if self.shard is None and self.leases.plan_owners(1).get(0) == self.incarnation:
             self.acquire_shard(membership.shards[0].epoch)
 
     def acquire_shard(self, epoch):
@@ -94,7 +103,7 @@ class SchedulerNode(Node):
         cluster = self.cluster
         if acquisition is not None and acquisition.epoch not in cluster.shards:
             self.shard = Shard(
-                0,
+                cluster.shard_index,
                 cluster.settings,
                 cluster.limits,
                 1.0,
@@ -102,6 +111,8 @@ class SchedulerNode(Node):
                 acquisition,
                 cluster.log_limits,
                 create_policy=create_policy,
+                usage_origin=self.incarnation,
+                guard=self.guard,
             )
             self.batch = None
             cluster.shards[acquisition.epoch] = self.shard
@@ -178,7 +189,7 @@ class HostNode(PeerNode):
         self.boot_count += 1
         self.owner, self.epoch = None, 0
         incarnation = self.network.rng.getrandbits(60)
-        self.group = EngineGroup(0, self.name, incarnation, 1.0, self.send)
+        self.group = EngineGroup(self.cluster.shard_index, self.name, incarnation, 1.0, self.send)
         self.advanced_at = self.read_clock()
         for index in range(2):
             self.add_engine(index)

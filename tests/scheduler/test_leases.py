@@ -45,9 +45,9 @@ def observe_peer_counts(table, peer_counts, poll_count=DEBOUNCE_POLL_COUNT):
 def test_silent_scheduler_loses_its_shards_after_the_lease():
     table = LeaseTable()
     observe_silent_peer(table, LEASE_POLL_COUNT + 1)
-    assert table.plan_owners() == {0: 1, 1: 2}
+    assert table.plan_owners(len(table.membership.shards)) == {0: 1, 1: 2}
     observe_silent_peer(table, 1)
-    assert table.plan_owners() == {0: 1, 1: 1}
+    assert table.plan_owners(len(table.membership.shards)) == {0: 1, 1: 1}
 
 
 def test_store_outage_causes_no_takeover():
@@ -56,16 +56,16 @@ def test_store_outage_causes_no_takeover():
     table.observe_outage()
     observe_silent_peer(table, 1, elapsed_s=25.0)
     observe_silent_peer(table, 4)
-    assert table.plan_owners() == {0: 1, 1: 2}
+    assert table.plan_owners(len(table.membership.shards)) == {0: 1, 1: 2}
 
 
 def test_heartbeat_revives_a_scheduler_that_was_marked_dead():
     table = LeaseTable()
     observe_silent_peer(table, 4)
     table.mark_dead(2)
-    assert table.plan_owners() == {0: 1, 1: 1}
+    assert table.plan_owners(len(table.membership.shards)) == {0: 1, 1: 1}
     table.observe(build_membership({1: 9, 2: 1}, [1, 2]), HEARTBEAT_INTERVAL_S)
-    assert table.plan_owners() == {0: 1, 1: 2}
+    assert table.plan_owners(len(table.membership.shards)) == {0: 1, 1: 2}
 
 
 @pytest.mark.parametrize(
@@ -86,7 +86,7 @@ def test_shards_move_only_to_a_better_connected_scheduler(
 ):
     table = LeaseTable()
     observe_peer_counts(table, [first_counts, second_counts])
-    assert table.plan_owners() == dict(enumerate(expected_owners))
+    assert table.plan_owners(len(table.membership.shards)) == dict(enumerate(expected_owners))
 
 
 def test_brief_change_of_connectivity_moves_no_shard():
@@ -94,21 +94,21 @@ def test_brief_change_of_connectivity_moves_no_shard():
     for stable, brief, expected_owner in (((1, 1), (1, 0), 2), ((1, 0), (1, 1), 1)) * 2:
         observe_peer_counts(table, [(1, 1), stable])
         observe_peer_counts(table, [(1, 1), brief], DEBOUNCE_POLL_COUNT - 1)
-        assert table.plan_owners() == {0: 1, 1: expected_owner}
+        assert table.plan_owners(len(table.membership.shards)) == {0: 1, 1: expected_owner}
 
 
 def test_partitioned_scheduler_takes_over_if_no_other_is_left():
     table = LeaseTable()
     observe_peer_counts(table, [(2, 4), (1, 4)])
     table.mark_dead(1)
-    assert table.plan_owners() == {0: 2, 1: 2}
+    assert table.plan_owners(len(table.membership.shards)) == {0: 2, 1: 2}
 
 
 def test_stale_counts_of_a_paused_scheduler_move_no_shard():
     table = LeaseTable()
     observe_peer_counts(table, [(1, 1), (1, 1)])
     observe_peer_counts(table, [(1, 0), None], LEASE_POLL_COUNT)
-    assert table.plan_owners() == {0: 1, 1: 2}
+    assert table.plan_owners(len(table.membership.shards)) == {0: 1, 1: 2}
 
 
 @settings(derandomize=True, deadline=None)
@@ -120,10 +120,29 @@ def test_plan_is_even_and_stable(owners, draining):
     def plan_owners(owners):
         table = LeaseTable()
         table.observe(build_membership(dict.fromkeys(range(1, 6), 0), owners, draining), 0.0)
-        return [owner for _, owner in sorted(table.plan_owners().items())]
+        return [
+            owner for _, owner in sorted(table.plan_owners(len(table.membership.shards)).items())
+        ]
 
     plan = plan_owners(owners)
     counts = [Counter(plan)[owner] for owner in range(1, 6) if owner not in draining]
     assert sum(counts) == len(owners)
     assert max(counts) - min(counts) <= 1
     assert plan_owners(plan) == plan
+
+
+@pytest.mark.parametrize(
+    ("round_trips_ms", "expected_owners"),
+    [((3, 160), [1, 1]), ((3, 60), [1, 2]), ((900, 2500), [1, 2]), ((0, 160), [1, 2])],
+)
+def test_only_a_scheduler_that_is_slower_than_its_peers_loses_its_shards(
+    round_trips_ms, expected_owners
+):
+    table = LeaseTable()
+    for count in range(DEBOUNCE_POLL_COUNT):
+        assert table.plan_owners(2) in ({}, {0: 1, 1: 2})
+        membership = build_membership({1: count, 2: count}, [1, 2])
+        for row, round_trip_ms in zip(membership.schedulers, round_trips_ms, strict=True):
+            row.round_trip_us = 1000 * round_trip_ms
+        table.observe(membership, HEARTBEAT_INTERVAL_S)
+    assert table.plan_owners(2) == dict(enumerate(expected_owners))

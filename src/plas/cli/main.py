@@ -18,6 +18,7 @@ COMMANDS = (
     *SERVER_COMMANDS,
     "status",
     "reload",
+    "resize",
     "workload",
     "replay",
     "simulate",

@@ -13,6 +13,8 @@ def load_node_config(path: Path, cell: int) -> ClusterConfig:
     if not 0 <= cell < len(config.cells):
         raise ConfigError(f"--cell is {cell}, but {path} has {len(config.cells)} cells")
     for index, settings in enumerate(config.cells):
+        if config.get_shard_count(index) and not (settings.store and settings.schedulers):
+            raise ConfigError(f"cell {index} in {path} needs `store` and `schedulers`")
         for address in settings.schedulers:
             try:
                 split_address(address)

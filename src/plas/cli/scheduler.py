@@ -63,11 +63,12 @@ def resolve_advertised_address(address: str) -> str:
     return join_address(socket.gethostname() if is_wildcard(host) else host, port)
 
 
-async def _open_store(store: Store, layout: Layout) -> None:
+async def _open_store(store: Store, layout: Layout, server: SchedulerServer) -> None:
     last_message = ""
     while True:
         try:
-            return await store.open(layout)
+            await store.open(layout)
+            return await server.slot_maps.synchronize()
         except StoreUnavailableError as error:
             if str(error) != last_message:
                 last_message = str(error)
@@ -95,7 +96,7 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     address = resolve_advertised_address(arguments.advertise or arguments.listen)
     name = arguments.name or address
     store = create_store(config, arguments.cell)
-    server = SchedulerServer(config, name, store, create_policy)
+    server = SchedulerServer(config, name, store, create_policy, arguments.cell)
     ownership = Ownership(
         server, store, name, address, len(config.cells[arguments.cell].schedulers)
     )
@@ -103,7 +104,9 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     tasks: list[asyncio.Task[None]] = []
     try:
         await _open_store(
-            store, Layout(arguments.cell, config.get_initial_cell_count(), config.shard_count)
+            store,
+            Layout(arguments.cell, config.get_initial_cell_count(), config.shard_count),
+            server,
         )
         # Not earlier: a refused connection tells peers that the previous process has ended.
         listener = await _listen(config, arguments, server)

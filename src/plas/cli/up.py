@@ -20,7 +20,7 @@ from plas.cli.options import (
     parse_positive_int,
 )
 from plas.cli.server_options import add_server_arguments, format_server_arguments
-from plas.deploy.data_directory import Identity, StoreKind, lock_cluster, read_identity
+from plas.deploy.data_directory import CellSize, Identity, StoreKind, lock_cluster, read_identity
 from plas.deploy.launcher import run_cluster
 from plas.deploy.topology import (
     DEFAULT_DATA_DIR,
@@ -28,6 +28,7 @@ from plas.deploy.topology import (
     LOOPBACK,
     Topology,
     choose_process_count,
+    split_evenly,
 )
 from plas.protocol.routing import choose_shard_count
 from plas.protocol.settings import Limits, PolicySettings, Settings, TenantSettings
@@ -78,8 +79,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         ("--gateways", "gateway processes (default: by engines and cores)"),
         ("--schedulers", "scheduler processes (default: by engines and cores)"),
         ("--engine-hosts", "engine host processes (default: by engines and cores)"),
-        ("--cells", "cells, fixed at creation (default: 1)"),
-        ("--shards", "shards per cell, fixed at creation (default: by engines)"),
+        ("--cells", "cells at creation (default: 1)"),
+        ("--shards", "shards per cell at creation (default: by engines)"),
     ):
         add(option, type=parse_positive_int, metavar="N", help=f"number of {description}")
     add(
@@ -162,17 +163,28 @@ def resolve_identity(arguments: argparse.Namespace, data_dir: Path) -> Identity:
         secret=secrets.token_hex(32),
         operator_key=secrets.token_hex(16),
     )
-    for option, value, stored_value in (
-        ("--cells", arguments.cells, identity.cell_count),
-        ("--shards", arguments.shards, identity.shard_count),
-        ("--store", store_kind, identity.store_kind),
+    identity.cell_sizes = identity.cell_sizes or [
+        CellSize(identity.store_kind, identity.shard_count, 0, 0)
+        for _ in range(identity.cell_count)
+    ]
+    active = [size for size in identity.cell_sizes if size.shard_count]
+    if arguments.engines != identity.engines_option:
+        identity.engines_option = arguments.engines
+        for position, size in enumerate(active):
+            engine_count = split_evenly(arguments.engines, len(active), position)
+            size.engine_count = size.target_engine_count = engine_count
+    for option, value, initial_value, stored_value in (
+        ("--cells", arguments.cells, identity.cell_count, len(active)),
+        ("--shards", arguments.shards, identity.shard_count, active[0].shard_count),
+        ("--store", store_kind, identity.store_kind, active[0].store_kind),
     ):
-        if value not in (None, stored_value):
+        if value not in (None, initial_value, stored_value):
             raise ConfigError(
                 f"{option} is {value}, but {data_dir} was created with {option} {stored_value}; "
-                "use that value or another --data-dir"
+                "start it with that value, then run `plas resize`"
             )
-    if identity.store_kind == "url" and arguments.store is None:
+    uses_url = any(size.store_kind == "url" and size.engine_count for size in identity.cell_sizes)
+    if uses_url and arguments.store is None:
         raise ConfigError(f"{data_dir} was created with a PostgreSQL URL; pass it as --store")
     return identity
 
@@ -187,6 +199,7 @@ def build_config(
     return ClusterConfig(
         cells=[],
         shard_count=identity.shard_count,
+        initial_cell_count=identity.cell_count,
         secret=identity.secret,
         time_scale=arguments.time_scale,
         retention_s=arguments.retention_s,
@@ -203,13 +216,17 @@ def build_config(
 def build_topology(
     arguments: argparse.Namespace, data_dir: Path, identity: Identity, config: ClusterConfig
 ) -> Topology:
-    total_shard_count = identity.cell_count * identity.shard_count
+    sizes = [size for size in identity.cell_sizes if size.engine_count or size.shard_count]
+    engine_count, cell_count = sum(size.engine_count for size in sizes), len(sizes)
+    total_shard_count = sum(size.shard_count or 1 for size in sizes)
+    if arguments.server_url and {s.target_engine_count for s in sizes} - {0} != {arguments.engines}:
+        raise ConfigError("with --server-url, the number of cells and engines cannot change")
     for description, count in (
         ("the number of shards", total_shard_count),
         ("--engine-hosts", arguments.engine_hosts or 1),
     ):
-        if arguments.engines < count:
-            raise ConfigError(f"--engines ({arguments.engines}) is below {description} ({count})")
+        if max(engine_count, arguments.engines) < count:
+            raise ConfigError(f"--engines ({engine_count}) is below {description} ({count})")
     for option in ("gateways", "schedulers", "engine_hosts"):
         count = getattr(arguments, option) or identity.cell_count
         if count < identity.cell_count:
@@ -223,17 +240,19 @@ def build_topology(
         engine_arguments += [f"--engine-speeds={arguments.engine_speeds}"]
     if arguments.ledger:
         engine_arguments += ["--ledger-dir", str(data_dir / "ledger")]
-    default_count = choose_process_count(arguments.engines, config.time_scale, identity.cell_count)
+    default_count = choose_process_count(engine_count, config.time_scale, cell_count)
     return Topology(
         data_dir=data_dir,
         host=arguments.host,
         port=arguments.port,
         scheme="https" if config.tls else "http",
         store_url=arguments.store or "",
-        engine_count=arguments.engines,
-        gateway_count=arguments.gateways or default_count,
-        scheduler_count=arguments.schedulers or min(default_count, total_shard_count),
-        engine_host_count=arguments.engine_hosts or default_count,
+        engine_count=engine_count,
+        gateway_count=max(cell_count, arguments.gateways or default_count),
+        scheduler_count=max(
+            cell_count, arguments.schedulers or min(default_count, total_shard_count)
+        ),
+        engine_host_count=max(cell_count, arguments.engine_hosts or default_count),
         engine_arguments=engine_arguments,
         log_level=arguments.log_level,
         first_group_id=arguments.first_group_id,

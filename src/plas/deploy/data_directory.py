@@ -43,6 +43,16 @@ class ProcessList(msgspec.Struct):
     processes: list[ProcessEntry]
 
 
+class CellSize(msgspec.Struct):
+    store_kind: StoreKind
+    shard_count: int
+    """0 once a resize has begun to retire the cell."""
+    engine_count: int
+    """The cell's processes run as long as this is above 0."""
+    target_engine_count: int
+    """The engine count once the current resize has ended."""
+
+
 class Identity(msgspec.Struct):
     """What a restart on the same directory must not change."""
 
@@ -52,6 +62,10 @@ class Identity(msgspec.Struct):
     secret: str
     operator_key: str
     ports: dict[str, int] = {}
+    cell_sizes: list[CellSize] = []
+    """The cells after any resizes. The three first fields keep their initial values."""
+    engines_option: int = 0
+    """`--engines` of the last start. A start with the same value keeps the size of a resize."""
 
 
 def sync_path(path: Path) -> None:

@@ -92,6 +92,7 @@ class ClusterPlan:
         self._reserved_ports: dict[str, int] = previous._reserved_ports if previous else {}
         self._process_indexes: dict[str, int] = previous._process_indexes if previous else {}
         """Numbers every process of this plan and of the earlier ones, by name."""
+        self._running_cells = [i for i, size in enumerate(identity.cell_sizes) if size.engine_count]
         self.placements: dict[str, Placement] = {}
         self.processes: list[ProcessSpec] = []
         self.gateway_urls: list[str] = []
@@ -102,22 +103,24 @@ class ClusterPlan:
         previous_placements = previous.placements if previous else {}
         self._place_processes("scheduler", topology.scheduler_count, previous_placements)
         self._place_processes("gateway", topology.gateway_count, previous_placements)
+        # A gateway serves every cell, so none is stopped: that would cut its clients' connections.
+        self.placements |= {n: p for n, p in previous_placements.items() if p.role == "gateway"}
         self._place_engine_hosts(previous_placements)
-        self.cells = [self._add_cell(cell) for cell in range(identity.cell_count)]
+        self.cells = [self._add_cell(cell) for cell in range(len(identity.cell_sizes))]
 
     def _place_processes(self, role: Role, total: int, previous: dict[str, Placement]) -> None:
         for index in range(total):
-            placement = Placement(role, index % self._identity.cell_count)
+            placement = Placement(role, self._running_cells[index % len(self._running_cells)])
             names = (n for n in previous if previous[n] == placement and n not in self.placements)
             self.placements[next(names, None) or self._choose_name(role)] = placement
 
     def _place_engine_hosts(self, previous: dict[str, Placement]) -> None:
         """Keep the hosts whose engines fit each cell's share, and add hosts for the remainder."""
-        topology, cell_count = self.topology, self._identity.cell_count
+        topology, cell_count = self.topology, len(self._running_cells)
         new_hosts: list[list[Placement]] = [[] for _ in range(cell_count)]
-        for cell, hosts in enumerate(new_hosts):
-            engine_count = split_evenly(topology.engine_count, cell_count, cell)
-            host_count = split_evenly(topology.engine_host_count, cell_count, cell)
+        for position, (cell, hosts) in enumerate(zip(self._running_cells, new_hosts, strict=True)):
+            engine_count = self._identity.cell_sizes[cell].engine_count
+            host_count = split_evenly(topology.engine_host_count, cell_count, position)
             placed_count = 0
             for name, host in previous.items():
                 if host.cell == cell and 0 < host.engine_count <= engine_count - placed_count:
@@ -170,11 +173,16 @@ class ClusterPlan:
         return [name for name, p in self.placements.items() if (p.role, p.cell) == (role, cell)]
 
     def _add_cell(self, cell: int) -> CellSettings:
-        members = []
-        if self._identity.store_kind == "postgres":
+        members, store_kind = [], self._identity.cell_sizes[cell].store_kind
+        if cell not in self._running_cells:
+            self.gateway_urls += [
+                self._add_gateway(n, cell) for n in self._list_names("gateway", cell)
+            ]
+            return CellSettings(shard_count=0)
+        if store_kind == "postgres":
             store = "postgres"
             members = [self._add_store_member(cell, index) for index in range(STORE_MEMBER_COUNT)]
-        elif self._identity.store_kind == "sqlite":
+        elif store_kind == "sqlite":
             store = self._add_sqlite_store(cell)
         else:
             store = self.topology.store_url.replace("{cell}", str(cell))

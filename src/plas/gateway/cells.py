@@ -41,10 +41,14 @@ class CellLinks:
         slot_maps: SlotMapCache,
         on_message: Callable[[AnyReply | CommandFrame], None],
         on_owner_change: Callable[[ShardQueue], None],
+        own_role: PeerRole,
     ) -> None:
         self._config = config
-        self._own_cell = own_cell
+        self.own_cell = own_cell
+        """The first remaining cell, once a resize has removed the configured one."""
+        self._own_role = own_role
         self._slot_maps = slot_maps
+        self._has_joined = own_cell in slot_maps.current.cells
         self._on_message = on_message
         self._on_owner_change = on_owner_change
         self.own_link = self._build_link(own_cell)
@@ -63,6 +67,29 @@ class CellLinks:
             for queue in link.queues.values():
                 yield from queue.operations
 
+    def list_stranded_operations(self) -> list[Operation]:
+        """Return the operations that wait for a shard which the slot map no longer has."""
+        return [
+            operation
+            for cell, link in self._links.items()
+            for shard, queue in link.queues.items()
+            if not self._slot_maps.current.has_shard((cell, shard))
+            for operation in queue.operations
+        ]
+
+    def close_removed_links(self) -> None:
+        cells = self._slot_maps.current.cells
+        if self.own_cell in cells:
+            self._has_joined = True
+        elif self._has_joined:
+            self.own_link.directory.role = "remote"
+            self.own_cell, self.own_link = min(cells), self.use_link(min(cells))
+            self.own_link.directory.role = self._own_role
+        for cell in self._links.keys() - cells.keys():
+            if task := self._links[cell].task:
+                task.cancel()
+                del self._links[cell]
+
     async def run(self) -> None:
         """Run until cancelled. Raises `ConfigError` if the gateway's own cell rejects it."""
         sweeper = asyncio.create_task(self._close_idle_links())
@@ -78,7 +105,7 @@ class CellLinks:
         def report_owner_change(shard: int) -> None:
             self._on_owner_change(link.get_queue(shard))
 
-        role: PeerRole = "gateway" if cell == self._own_cell else "remote"
+        role = self._own_role if cell == self.own_cell else "remote"
         link = CellLink(
             Directory(
                 self._config, cell, role, self._slot_maps, self._on_message, report_owner_change
@@ -93,7 +120,7 @@ class CellLinks:
                 if link.task and not link.is_recently_used and not link.usage.request_count:
                     link.task.cancel()
                     del self._links[cell]
-                link.is_recently_used = False
+                link.is_recently_used = link is self.own_link
 
 
 async def _hold_other_cell(directory: Directory, cell: int) -> None:

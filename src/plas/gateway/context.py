@@ -22,7 +22,8 @@ class Gateway:
     """Handlers read `config`, `authenticator` and `prompts` per request: a reload replaces them."""
 
     def __init__(self, config: ClusterConfig, cell: int, send_error: ErrorSender) -> None:
-        self.cell = cell
+        if not config.get_shard_count(cell):  # The cell is retired.
+            cell = next(filter(config.get_shard_count, range(len(config.cells))), cell)
         self.send_error = send_error
         self.owners = Owners(config, cell)
         self.timers: TimerWheel[Callable[[], None]] = TimerWheel(operator.call)
@@ -64,3 +65,7 @@ class Gateway:
     def _reject_request(self, exchange: Exchange, error: HttpError) -> None:
         assign_request_ids(exchange)
         self.send_error(exchange, error)
+
+    @property
+    def cell(self) -> int:
+        return self.owners.cells.own_cell

@@ -2,35 +2,44 @@
 
 import asyncio
 import math
+from collections import defaultdict
 from copy import copy
+from functools import partial
 
 from msgspec.structs import replace
 
 from plas.gateway.cells import CellLinks
 from plas.gateway.errors import convert_error
 from plas.gateway.http.exchange import HttpError, convert_exception
-from plas.gateway.pending import FutureOperation, Operation, Resubmitter, ShardQueue
+from plas.gateway.moves import move_program
+from plas.gateway.pending import FutureOperation, Operation, Resubmitter, ShardQueue, Usage
 from plas.gateway.timers import TimerWheel
 from plas.protocol import calls
-from plas.protocol.calls import AnyReply, GetStats, Request, Submit, Wait
+from plas.protocol.calls import AnyReply, Request, Submit, Wait
 from plas.protocol.engines import CommandFrame
-from plas.protocol.slots import SlotMap, SlotMapCache
+from plas.protocol.moves import Move, MoveNeeded, Redirect
+from plas.protocol.slots import ShardAddress, SlotMap, SlotMapCache
+from plas.protocol.wire import PeerRole, ShardRequest
 from plas.runtime.config import ClusterConfig
 
 UNAVAILABLE_RETRY_AFTER_S = 0.5
+REDIRECT_DELAY_S = 0.02
+"""The pause before a resend while this gateway and a shard have different slot maps."""
 CLOCK_RESOLUTION_S = 0.002
 
 
 class Owners:
-    def __init__(self, config: ClusterConfig, cell: int) -> None:
+    def __init__(self, config: ClusterConfig, cell: int, role: PeerRole = "gateway") -> None:
         self._config = config
-        self._settings = config.gateway
+        self.settings = config.gateway
         self._loop = asyncio.get_running_loop()
         self._operations_by_id: dict[int, Operation] = {}
         self._last_request_id = 0
-        self.slot_maps = SlotMapCache(config.build_initial_map())
+        self.slot_maps = SlotMapCache(config.build_initial_map(), self._leave_removed_shards)
+        self._moves: dict[str, asyncio.Task[ShardAddress | None]] = {}
         self._timers = TimerWheel(self._check_deadlines)
-        self.cells = CellLinks(config, cell, self.slot_maps, self._receive, self._resend_all)
+        self.cells = CellLinks(config, cell, self.slot_maps, self._receive, self._resend_all, role)
+        self._tenant_usages: defaultdict[str, Usage] = defaultdict(Usage)
         self.pending_count = 0
         self.buffered_bytes = 0
         self.resend_count = 0
@@ -51,19 +60,26 @@ class Owners:
         self,
         operation: Operation,
         cell: int,
-        request: Request | GetStats,
+        request: Request | ShardRequest,
         wait_s: float = math.inf,
         buffered_bytes: int = 0,
         resubmit: Resubmitter | None = None,
     ) -> None:
         """After `wait_s`, a waiting request is replaced by one that is answered at once."""
-        link, settings = self.cells.use_link(cell), self._settings
+        link, settings = self.cells.use_link(cell), self.settings
         usage = link.usage
         request_count, total_bytes = self.pending_count + 1, self.buffered_bytes + buffered_bytes
         if len(self.slot_maps.current.cells) > 1:
             # A cell's usage counts twice, so a failed cell leaves half of each limit to the others.
             request_count += usage.request_count
             total_bytes += usage.buffered_bytes
+        tenant_usage = operation.tenant_usage = None
+        if self._config.auth.api_keys and isinstance(request, Request):
+            # Likewise, one tenant leaves half of what the others do not use.
+            tenant_usage = operation.tenant_usage = self._tenant_usages[request.tenant]
+            request_count = max(request_count, self.pending_count + 1 + tenant_usage.request_count)
+            own_bytes = buffered_bytes + tenant_usage.buffered_bytes
+            total_bytes = max(total_bytes, self.buffered_bytes + own_bytes)
         if request_count > settings.pending_request_count or total_bytes > settings.buffered_bytes:
             raise _build_unavailable_error(
                 "gateway_overloaded",
@@ -74,6 +90,9 @@ class Owners:
         self.buffered_bytes += buffered_bytes
         usage.request_count += 1
         usage.buffered_bytes += buffered_bytes
+        if tenant_usage is not None:
+            tenant_usage.request_count += 1
+            tenant_usage.buffered_bytes += buffered_bytes
         operation.request = request
         operation.buffered_bytes = buffered_bytes
         operation.resubmit = resubmit
@@ -94,7 +113,7 @@ class Owners:
         self.cancel(operation)
         operation.handle_error(error)
 
-    async def fetch(self, cell: int, request: Request | GetStats, timeout_s: float) -> AnyReply:
+    async def fetch(self, cell: int, request: Request | ShardRequest, timeout_s: float) -> AnyReply:
         """Return the reply to a request that does not wait. Raises `HttpError`."""
         operation = FutureOperation(self._loop.create_future())
         self.start(operation, cell, request)
@@ -142,7 +161,7 @@ class Owners:
                 )
             )
 
-    def _resend(self, operation: Operation, request: Request | GetStats) -> None:
+    def _resend(self, operation: Operation, request: Request | ShardRequest) -> None:
         self._unsubscribe(operation)
         operation.request = request
         if operation.unconfirmed_since is None:
@@ -156,6 +175,61 @@ class Owners:
             # The previous message can still be in the outbox of a connection.
             self._resend(operation, copy(operation.request))
 
+    def _reroute(self, operation: Operation, address: ShardAddress | None = None) -> None:
+        """Resend a pending request for a program to `address`, or else to its slot's shard."""
+        request, previous_queue = copy(operation.request), operation.queue
+        if operation not in previous_queue.operations or not isinstance(request, Request):
+            return
+        if address is None or not self.slot_map.has_shard(address):
+            address = self.slot_map.locate_program(request.tenant, request.program_id)
+        cell, request.shard = address
+        del previous_queue.operations[operation]
+        operation.queue = self.cells.use_link(cell).get_queue(request.shard)
+        operation.queue.operations[operation] = None
+        for usage, sign in ((previous_queue.cell_usage, -1), (operation.queue.cell_usage, 1)):
+            usage.request_count += sign
+            usage.buffered_bytes += sign * operation.buffered_bytes
+        self._resend(operation, request)
+
+    def _leave_removed_shards(self) -> None:
+        for operation in self.cells.list_stranded_operations():
+            if isinstance(operation.request, Request):
+                self._reroute(operation)
+            else:
+                message = f"a resize has removed shard {operation.request.shard}"
+                self.fail(operation, _build_unavailable_error("outcome_unknown", message))
+        self.cells.close_removed_links()
+
+    def _follow_redirect(self, operation: Operation, reply: Redirect | MoveNeeded) -> None:
+        del self._operations_by_id[reply.request_id]
+        operation.connection = None
+        operation.unconfirmed_since = operation.unconfirmed_since or self._loop.time()
+        if isinstance(reply, Redirect) or not self.slot_map.has_shard(reply.move.source):
+            is_current = isinstance(reply, Redirect) and reply.map_version == self.slot_map.version
+            delay_s = 0.0 if is_current else REDIRECT_DELAY_S
+            self._loop.call_later(delay_s, self._reroute, operation)
+            return
+        key = reply.move.key
+        if key not in self._moves:
+            self._moves[key] = asyncio.create_task(self._move_program(reply.move))
+        self._moves[key].add_done_callback(
+            lambda task: None if task.cancelled() else self._reroute(operation, task.result())
+        )
+
+    async def _move_program(self, move: Move) -> ShardAddress | None:
+        """Return the source if that still serves the program, because a call is running there."""
+        try:
+            fetch = partial(self.fetch, timeout_s=self.settings.outcome_timeout_s)
+            outcome = await move_program(fetch, move)
+            if outcome.status == "not_ready":
+                await asyncio.sleep(REDIRECT_DELAY_S)
+            return move.source if outcome.status == "running" else None
+        except HttpError:
+            await asyncio.sleep(REDIRECT_DELAY_S)
+            return None  # The waiting requests have their own deadlines.
+        finally:
+            del self._moves[move.key]
+
     def _stop_waiting(self, operation: Operation) -> None:
         operation.wait_deadline = math.inf
         request = operation.request
@@ -167,6 +241,8 @@ class Owners:
         del queue.operations[operation]
         self.pending_count -= 1
         queue.cell_usage.request_count -= 1
+        if operation.tenant_usage is not None:
+            operation.tenant_usage.request_count -= 1
         operation.timer_slot.discard(operation)
         if operation.buffered_bytes:
             self._release_buffer(operation)
@@ -174,6 +250,8 @@ class Owners:
     def _release_buffer(self, operation: Operation) -> None:
         self.buffered_bytes -= operation.buffered_bytes
         operation.queue.cell_usage.buffered_bytes -= operation.buffered_bytes
+        if operation.tenant_usage is not None:
+            operation.tenant_usage.buffered_bytes -= operation.buffered_bytes
         operation.buffered_bytes = 0
         operation.resubmit = None
 
@@ -181,7 +259,7 @@ class Owners:
         now = self._loop.time() + CLOCK_RESOLUTION_S
         if now >= operation.wait_deadline:
             self._stop_waiting(operation)
-        timeout_s = self._settings.outcome_timeout_s
+        timeout_s = self.settings.outcome_timeout_s
         deadline = (operation.unconfirmed_since or now) + timeout_s
         if now >= deadline:
             self.fail(operation, _build_timeout_error(operation.request.shard, timeout_s))
@@ -202,6 +280,8 @@ class Owners:
                 self._confirm_call(operation, reply)
             elif type(reply) is calls.Error:
                 self._receive_error(operation, reply)
+            elif type(reply) is Redirect or type(reply) is MoveNeeded:
+                self._follow_redirect(operation, reply)
             else:
                 del self._operations_by_id[request_id]
                 self._remove(operation)

@@ -8,8 +8,9 @@ import msgspec
 
 from plas.gateway.http.exchange import HttpError
 from plas.protocol import calls
-from plas.protocol.calls import AnyReply, GetStats, Request
+from plas.protocol.calls import AnyReply, Request
 from plas.protocol.rpc import Connection
+from plas.protocol.wire import ShardRequest
 from plas.runtime.directory import Owner
 
 Resubmitter = Callable[[calls.ErrorCode], Callable[[], None] | None]
@@ -25,17 +26,20 @@ class Operation(ABC):
         "queue",
         "request",
         "resubmit",
+        "tenant_usage",
         "timer_slot",
         "unconfirmed_since",
         "wait_deadline",
     )
 
     # `Owners.start` sets all of these.
-    request: Request | GetStats
+    request: Request | ShardRequest
     buffered_bytes: int
     """The size of what is kept only for a resend."""
     resubmit: Resubmitter | None
     queue: "ShardQueue"
+    tenant_usage: "Usage | None"
+    """None without API keys, since a client can then name any tenant."""
     connection: Connection | None
     unconfirmed_since: float | None
     """None while the current owner is known to hold the request."""

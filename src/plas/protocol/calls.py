@@ -13,6 +13,7 @@ import msgspec
 
 from plas.protocol.base import Message
 from plas.protocol.engines import TEXT_CHANNEL, Sampling
+from plas.protocol.moves import ResizeReply
 from plas.protocol.statistics import (
     EngineStats,
     Histograms,
@@ -354,5 +355,6 @@ AnyReply = (
     | Prompt
     | Error
     | ShardStats
+    | ResizeReply
     | ShardUsage
 )

@@ -55,8 +55,9 @@ class Resize(msgspec.Struct, array_like=True, frozen=True):
     resize_id: int
     """The version of the map that began it."""
     source: Assignment
-    target: Assignment
     target_cells: dict[int, CellEntry]
+    target: Assignment | None = None
+    """None until every shard of `target_cells` has an engine, and so a capacity."""
     progress: float = 0.0
     """The share of the moving slots that `SlotMap.assignment` gives to their target."""
 
@@ -81,6 +82,9 @@ class SlotMap(Message):
 
     def get_shard_count(self, cell: int) -> int:
         return self.cells[cell].shard_count if cell in self.cells else 0
+
+    def has_shard(self, address: ShardAddress) -> bool:
+        return address[1] < self.get_shard_count(address[0])
 
 
 class SlotMapCache:

@@ -5,6 +5,7 @@ from typing import Literal
 from plas.protocol.base import Message
 from plas.protocol.calls import AnyReply, GetStats, GetUsage, MergeUsage, ProgramRequest
 from plas.protocol.engines import CommandFrame, Hello, ReportFrame
+from plas.protocol.moves import ResizeRequest
 from plas.protocol.slots import SlotMap
 
 PeerRole = Literal["gateway", "engine_host", "remote"]
@@ -31,7 +32,6 @@ class Announcement(Message):
     map_version: int = 0
 
 
-ToScheduler = (
-    ProgramRequest | GetStats | GetUsage | MergeUsage | Hello | ReportFrame | Ping | SlotMap
-)
+ShardRequest = ProgramRequest | GetStats | GetUsage | MergeUsage | ResizeRequest
+ToScheduler = ShardRequest | Hello | ReportFrame | Ping | SlotMap
 FromScheduler = AnyReply | CommandFrame | Announcement | SlotMap

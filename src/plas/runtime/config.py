@@ -98,10 +98,10 @@ class StoreMemberSettings(Settings, frozen=True):
 
 
 class CellSettings(Settings, frozen=True):
-    store: str
+    store: str = ""
     """`sqlite://HOST:PORT` for a `plas store` process, a PostgreSQL URL, or `postgres` for the
     replicated store that `store_members` lists."""
-    schedulers: Annotated[list[str], msgspec.Meta(min_length=1)]
+    schedulers: list[str] = []
     """`HOST:PORT` of some schedulers. They announce the others."""
     gateways: list[Annotated[str, msgspec.Meta(pattern=r"^https?://\S+\Z")]] = []
     """Base URLs, by which the SDK reaches the cell directly."""

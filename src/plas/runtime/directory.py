@@ -141,6 +141,8 @@ class Directory:
         self._announced_map_version = announcement.map_version
         if announcement.map_version < self._slot_maps.current.version:
             connection.send(self._slot_maps.current)
+        elif not self.has_current_map():
+            connection.send(Ping(self.role, self._slot_maps.current.version))
         for shard, epoch, engine_count in announcement.shards:
             owner = self._owners[shard]
             # One scheduler can be connected under two addresses, so an equal epoch keeps the first.

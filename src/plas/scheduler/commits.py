@@ -8,8 +8,9 @@ from plas.protocol.calls import AnyReply, Call
 from plas.protocol.engines import HostCommand
 from plas.protocol.usage import UsageRecord
 from plas.scheduler.reads import PendingRead, ReadQueue
-from plas.scheduler.records import PACKED_LOCATION, CallRecord, CallSummary
+from plas.scheduler.records import PACKED_LOCATION, CallRecord, CallSummary, PromptLocation
 from plas.scheduler.state import Program
+from plas.store.interface import ProgramStatus, PromptReference
 
 MAX_SNAPSHOT_BYTES_PER_COMMIT = 8 << 20
 MAX_DEFERRED_REPLY_BYTES_PER_COMMIT = 1 << 20
@@ -21,6 +22,15 @@ MAX_SCAN_LENGTH_PER_COMMIT = 20_000
 RESULT_INDEX_BITS = 24
 
 encode_record = msgspec.msgpack.Encoder().encode
+
+
+class MovedRows(msgspec.Struct):
+    """The writes of a resize, which concern programs that are not in memory."""
+
+    programs: dict[str, tuple[ProgramStatus, bytes]] = {}
+    archived_prompts: list[PromptReference] = []
+    dropped_keys: list[str] = []
+    dropped_results: list[int] = []
 
 
 class Transaction(msgspec.Struct):
@@ -49,6 +59,7 @@ class Transaction(msgspec.Struct):
     usage: dict[tuple[int, str], UsageRecord] = {}
     scan_lengths: dict[str, int] = {}
     """By tenant, the work that `reserve_scan` has allowed during this transaction."""
+    moved_rows: MovedRows | None = None
 
     def is_empty(self) -> bool:
         return not (self.programs or self.replies or self.commands)
@@ -89,13 +100,30 @@ class CommitQueue:
         self.transaction.scan_lengths[tenant] = previous_length + length
         return previous_length < MAX_SCAN_LENGTH_PER_COMMIT
 
+    def get_moved_rows(self) -> MovedRows:
+        if self.transaction.moved_rows is None:
+            self.transaction.moved_rows = MovedRows()
+        return self.transaction.moved_rows
+
+    def store_prompt(self, content: bytes) -> PromptLocation:
+        transaction = self.transaction
+        location = (transaction.number, transaction.prompt_bytes, len(content))
+        transaction.prompts.append(content)
+        transaction.prompt_bytes += len(content)
+        return location
+
+    def store_result(self, result: Call) -> int:
+        """Return the ID under which the commit stores `result`."""
+        transaction = self.transaction
+        result_id = transaction.number << RESULT_INDEX_BITS | len(transaction.results)
+        transaction.results.append((result_id, result))
+        return result_id
+
     def add_prompt(self, program: Program, record: CallRecord, content: bytes) -> None:
         """Set `record.prompt_location` to where the commit stores `content`."""
         transaction = self.transaction
-        record.prompt_location = (transaction.number, transaction.prompt_bytes, len(content))
+        record.prompt_location = self.store_prompt(content)
         program.logged_prompts += PACKED_LOCATION.pack(*record.prompt_location)
-        transaction.prompts.append(content)
-        transaction.prompt_bytes += len(content)
         transaction.programs[program.key] = program
         if record.index == 1:
             transaction.admitted_keys.add(program.key)
@@ -103,8 +131,7 @@ class CommitQueue:
     def add_result(self, program: Program, summary: CallSummary, result: Call) -> None:
         """Set `summary.result_id`, and add the summary to the program's history."""
         transaction = self.transaction
-        summary.result_id = transaction.number << RESULT_INDEX_BITS | len(transaction.results)
-        transaction.results.append((summary.result_id, result))
+        summary.result_id = self.store_result(result)
         program.history[summary.call_id] = encoded_summary = encode_record(summary)
         program.history_bytes += len(encoded_summary)
         transaction.summaries.setdefault(program.key, []).append(encoded_summary)

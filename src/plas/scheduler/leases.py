@@ -9,6 +9,16 @@ LEASE_S = 3.0
 REMOVAL_S = 60.0
 CONNECTIVITY_DEBOUNCE_S = 2.0
 """Exceeds the skew with which schedulers see the same gateway or engine host fail or return."""
+SLOW_ROUND_TRIP_US = 100_000
+SLOW_ROUND_TRIP_RATIO = 8
+"""A scheduler is slow if its round trip to the store exceeds both that duration and this multiple
+of the fastest scheduler's, so an overload of the store or of all schedulers moves nothing."""
+
+
+def find_slow(rows: list[SchedulerRow]) -> set[int]:
+    fastest_us = min((row.round_trip_us for row in rows if row.round_trip_us), default=0)
+    limit_us = max(SLOW_ROUND_TRIP_US, SLOW_ROUND_TRIP_RATIO * fastest_us)
+    return {row.incarnation for row in rows if row.round_trip_us > limit_us}
 
 
 def find_partitioned(rows: list[SchedulerRow]) -> set[int]:
@@ -36,35 +46,35 @@ class LeaseTable:
 
     def __init__(self) -> None:
         self.membership = Membership([], [])
-        self._silences_s: dict[int, float] = {}
+        self._heartbeat_ages_s: dict[int, float] = {}
         self._dead_incarnations: set[int] = set()
-        self._partitioned_incarnations: set[int] = set()
+        self._degraded_incarnations: set[int] = set()
         self._transitions_s: dict[int, float] = {}
-        """For how long each scheduler's counts have contradicted `_partitioned_incarnations`."""
+        """For how long each scheduler's counts have contradicted `_degraded_incarnations`."""
 
     def observe(self, membership: Membership, elapsed_s: float) -> None:
         """Record the reply to a heartbeat that came `elapsed_s` after the previous reply."""
         # A late reply means that this process or the store stalled, not the peer.
         elapsed_s = min(elapsed_s, 2 * HEARTBEAT_INTERVAL_S)
         previous_counts = {s.incarnation: s.heartbeat_count for s in self.membership.schedulers}
-        self._silences_s = {
-            row.incarnation: self._silences_s[row.incarnation] + elapsed_s
+        self._heartbeat_ages_s = {
+            row.incarnation: self._heartbeat_ages_s[row.incarnation] + elapsed_s
             if previous_counts.get(row.incarnation) == row.heartbeat_count
             else 0.0
             for row in membership.schedulers
         }
         self._dead_incarnations = {
             incarnation
-            for incarnation, silence_s in self._silences_s.items()
-            if silence_s > LEASE_S or (silence_s and incarnation in self._dead_incarnations)
+            for incarnation, age_s in self._heartbeat_ages_s.items()
+            if age_s > LEASE_S or (age_s and incarnation in self._dead_incarnations)
         }
         self.membership = membership
         self._observe_connectivity(elapsed_s)
 
     def observe_outage(self) -> None:
         self._transitions_s.clear()
-        for incarnation in self._silences_s.keys() - self._dead_incarnations:
-            self._silences_s[incarnation] = 0.0
+        for incarnation in self._heartbeat_ages_s.keys() - self._dead_incarnations:
+            self._heartbeat_ages_s[incarnation] = 0.0
 
     def mark_dead(self, incarnation: int) -> None:
         """End the lease of a silent scheduler early, because its address refuses connections."""
@@ -75,25 +85,27 @@ class LeaseTable:
         return [row for row in rows if row.incarnation not in self._dead_incarnations]
 
     def list_suspected(self) -> list[SchedulerRow]:
-        return [row for row in self.list_live() if self._silences_s[row.incarnation] > SUSPICION_S]
+        return [
+            row for row in self.list_live() if self._heartbeat_ages_s[row.incarnation] > SUSPICION_S
+        ]
 
     def list_removable(self) -> list[SchedulerRow]:
         rows = self.membership.schedulers
-        return [row for row in rows if self._silences_s[row.incarnation] > REMOVAL_S]
+        return [row for row in rows if self._heartbeat_ages_s[row.incarnation] > REMOVAL_S]
 
-    def plan_owners(self) -> dict[int, int]:
+    def plan_owners(self, shard_count: int) -> dict[int, int]:
         """Return each shard's intended owner, with as few moves as an even spread allows.
 
         Every scheduler derives the same plan from the same view, and acquires its own part.
         """
         rows = self._list_candidates()
-        connected = [row for row in rows if row.incarnation not in self._partitioned_incarnations]
+        connected = [row for row in rows if row.incarnation not in self._degraded_incarnations]
         candidates = sorted(connected or rows, key=lambda row: row.name)
         if not candidates:
             return {}
         shards_by_owner: dict[int, list[int]] = {row.incarnation: [] for row in candidates}
         orphans: list[int] = []
-        for row in sorted(self.membership.shards, key=lambda row: row.shard):
+        for row in sorted(self.membership.shards, key=lambda row: row.shard)[:shard_count]:
             shards_by_owner.get(row.owner_incarnation, orphans).append(row.shard)
         groups = shards_by_owner.values()
         for shard in orphans:
@@ -108,13 +120,17 @@ class LeaseTable:
     def _observe_connectivity(self, elapsed_s: float) -> None:
         # The counts of a silent scheduler are stale.
         rows = [
-            r for r in self._list_candidates() if self._silences_s[r.incarnation] <= SUSPICION_S
+            r
+            for r in self._list_candidates()
+            if self._heartbeat_ages_s[r.incarnation] <= SUSPICION_S
         ]
-        changed = find_partitioned(rows) ^ self._partitioned_incarnations
+        changed = (
+            find_partitioned(rows) | find_slow(self._list_candidates())
+        ) ^ self._degraded_incarnations
         previous_s, self._transitions_s = self._transitions_s, {}
         for incarnation in changed:
             duration_s = previous_s.get(incarnation, 0.0) + elapsed_s
             if duration_s < CONNECTIVITY_DEBOUNCE_S:
                 self._transitions_s[incarnation] = duration_s
             else:
-                self._partitioned_incarnations ^= {incarnation}
+                self._degraded_incarnations ^= {incarnation}

@@ -4,8 +4,10 @@ A call becomes final only after all of its dependencies have, even if it is canc
 sequence number exceeds theirs (P2).
 """
 
+from collections.abc import Callable
+
 from plas.policy.interface import Policy
-from plas.protocol.calls import Call, CallStatus, Counters
+from plas.protocol.calls import AnyReply, Call, CallStatus, Counters
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, Abort, Finished
 from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
@@ -128,6 +130,21 @@ class Lifecycle:
         for attempt in list(program.attempts.values()):
             self._close_attempt(attempt, attempt.record.ceiling_us, None, now)
         self._programs.retire_if_done(program, now)
+
+    def hand_over_program(
+        self, program: Program, build_redirect: Callable[[int], AnyReply], now: float
+    ) -> bool:
+        """Store `program` with its open calls for another shard, unless the next commit is full."""
+        if not self._programs.prepare_export(program):
+            return False
+        self._waiters.answer_all(program, build_redirect)
+        for call in program.open_calls.values():
+            self._abandoned.discard(program.tenant, program.program_id, call.record.call_id)
+            self._withdraw(call, now)
+        for attempt in list(program.attempts.values()):
+            self._close_attempt(attempt, attempt.record.ceiling_us, None, now)
+        self._programs.unload(program, now)
+        return True
 
     def end_attempt(
         self, attempt: Attempt, charge_us: int, report: Finished | None, now: float

@@ -66,12 +66,13 @@ class LogWriter:
 
     def prepare_eviction(self, program: Program) -> bool:
         """Return whether the next commit has room for the program's row and last logged prompt."""
-        if program.retains_prompts:
+        needs_prompts = program.retains_prompts or program.open_calls
+        if needs_prompts:
             remaining_bytes = MAX_EVICTED_BYTES - self._evicted_bytes
             self._evicted_bytes += self._archive_prompts(program, math.inf, remaining_bytes)
         if self._evicted_bytes >= MAX_EVICTED_BYTES:
             return False
-        if not program.retains_prompts:
+        if not needs_prompts:
             self._drop_prompts(program)
         self._evicted_bytes += EVICTION_OVERHEAD_BYTES + program.history_bytes
         return True
@@ -126,6 +127,14 @@ class LogWriter:
                 if key not in transaction.admitted_keys:  # Its row must not expire now.
                     batch.programs.append((key, ProgramStatus.LIVE, b""))
                 entries.append(_build_snapshot_entry(program))
+        if (rows := transaction.moved_rows) is not None:
+            batch.programs += [
+                (key, *row) for key, row in rows.programs.items() if key not in transaction.programs
+            ]
+            batch.archived_prompts += rows.archived_prompts
+            batch.dropped_prompts += rows.dropped_keys
+            batch.dropped_programs += rows.dropped_keys
+            batch.dropped_results += rows.dropped_results
         return entries
 
     def _compact(
@@ -188,8 +197,9 @@ def _write_dormant_program(batch: Batch, program: Program) -> None:
     else:
         snapshot = ProgramSnapshot(_build_full_record(program), list(program.history.values()))
         batch.programs.append((program.key, ProgramStatus.DORMANT, encode_record(snapshot)))
-    if program.is_finished:
+    if program.is_finished and not program.open_calls:
         batch.dropped_prompts.append(program.key)
+    program.open_calls.clear()  # Those of an exported program form reference cycles.
 
 
 def _build_snapshot_entry(program: Program) -> Entry[ProgramRecord | None]:

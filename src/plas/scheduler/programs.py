@@ -135,6 +135,11 @@ class Programs:
                 return
             self._make_dormant(program, now)
 
+    def prepare_export(self, program: Program) -> bool:
+        """Return whether the next commit can make `program` dormant with all text that it needs."""
+        assert self._log is not None
+        return not program.is_live or self._log.prepare_eviction(program)
+
     def forget_if_unused(self, program: Program) -> None:
         """A later request reloads the program, and that read follows its pending writes."""
         can_be_forgotten = self._log is not None or program.is_finished
@@ -153,10 +158,15 @@ class Programs:
 
     def _make_dormant(self, program: Program, now: float) -> None:
         if program.is_live:
+            self._statistics.record_program_end(program)
+        self.unload(program, now)
+
+    def unload(self, program: Program, now: float) -> None:
+        """Write the program's row in the next commit, and remove the program from memory."""
+        if program.is_live:
             program.is_live = False
             del self.live[program.key]
             self._remove_idle(program)
             self._policy.remove_program(program, now)
-            self._statistics.record_program_end(program)
         self._commits.mark_changed(program)
         self.forget_if_unused(program)

@@ -180,3 +180,11 @@ class CommitRecord(Record, Generic[State]):
     """The totals that the commit changes or compacts."""
     shard: ShardRecord | None = None
     """Set when it changes, and in the first commit of a compaction."""
+
+
+class ImportRecord(msgspec.Struct, array_like=True):
+    """The state of an `IMPORTING` row: where this shard has stored the program's first calls."""
+
+    call_count: int = 0
+    result_ids: list[int] = []
+    prompt_locations: dict[int, PromptLocation] = {}

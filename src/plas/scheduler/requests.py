@@ -23,6 +23,7 @@ from plas.scheduler.programs import Programs, restore_dormant_program
 from plas.scheduler.prompt_read import read_prompt
 from plas.scheduler.reads import PendingRead
 from plas.scheduler.records import CallSummary
+from plas.scheduler.slot_guard import SlotGuard
 from plas.scheduler.state import OpenCall, Program, Waiter
 from plas.scheduler.statistics import Statistics
 from plas.scheduler.submission import RequestError
@@ -47,7 +48,9 @@ class RequestHandler:
         waiters: Waiters,
         statistics: Statistics,
         abandoned: AbandonedCalls,
+        guard: SlotGuard | None,
     ) -> None:
+        self._guard = guard
         self.loading: dict[str, list[tuple[int, ProgramRequest]]] = {}
         """Requests, with their peers, for each program that is being read from the store."""
         self._has_store = has_store
@@ -77,6 +80,8 @@ class RequestHandler:
         program = self._programs.by_key.get(key)
         if program is not None and program.is_live:
             self._serve_request(peer, request, program, now)
+        elif self._guard and not (self._guard.owns_slot(key) or type(request) is calls.Unsubscribe):
+            self._outbox.append((peer, self._guard.build_redirect(request.request_id)))
         elif program is not None or not self._has_store:
             self._serve_dormant(key, program, [(peer, request)], now)
         elif key in self.loading:
@@ -98,7 +103,16 @@ class RequestHandler:
             self._programs.forget_if_unused(program)
 
     def _finish_load(self, key: str, result: ReadResult, now: float) -> None:
-        program = restore_dormant_program(result.programs[0], now) if result.programs else None
+        stored = result.programs[0] if result.programs else None
+        if self._guard and (detour := self._guard.find_detour(key, stored)):
+            for peer, request in self.loading.pop(key):
+                if isinstance(request, calls.Unsubscribe):
+                    self._unsubscribe(peer, request, None, now)
+                else:
+                    reply = msgspec.structs.replace(detour, request_id=request.request_id)
+                    self._outbox.append((peer, reply))
+            return
+        program = restore_dormant_program(stored, now) if stored else None
         self._serve_dormant(key, program, self.loading.pop(key), now)
 
     def _serve_dormant(

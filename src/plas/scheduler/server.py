@@ -11,12 +11,14 @@ from plas.protocol import rpc
 from plas.protocol.calls import Error, GetStats, GetUsage, Request, ShardStats, Submit, Unsubscribe
 from plas.protocol.engines import Hello, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
-from plas.protocol.slots import SlotMap, SlotMapCache
+from plas.protocol.slots import SlotMap
 from plas.protocol.statistics import StoreStatus
 from plas.protocol.wire import Announcement, PeerRole, Ping, ToScheduler
 from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
 from plas.scheduler.shard import Shard
+from plas.scheduler.slot_guard import SlotGuard
+from plas.scheduler.slot_maps import StoredSlotMap
 from plas.scheduler.stats_reply import build_stats
 from plas.store.interface import (
     Acquisition,
@@ -56,7 +58,12 @@ def choose_commit_interval_s(messages_per_s: float, shard_count: int) -> float:
 
 class SchedulerServer:
     def __init__(
-        self, config: ClusterConfig, name: str, store: Store, create_policy: PolicyFactory
+        self,
+        config: ClusterConfig,
+        name: str,
+        store: Store,
+        create_policy: PolicyFactory,
+        cell: int = 0,
     ) -> None:
         self.shards: dict[int, Shard] = {}
         self.scheduler_addresses: list[str] = []
@@ -70,7 +77,10 @@ class SchedulerServer:
         self._peers: dict[rpc.Connection, int] = {}
         self._connections: dict[int, rpc.Connection] = {}
         self._roles: dict[rpc.Connection, PeerRole] = {}
-        self.slot_maps = SlotMapCache(config.build_initial_map())
+        self.slot_maps = StoredSlotMap(
+            store, cell, config.build_initial_map(), self._apply_slot_map
+        )
+        self._cell = cell
         self._peer_ids = count()
         self._has_events = asyncio.Event()
         self._message_count = 0
@@ -94,6 +104,7 @@ class SchedulerServer:
             acquisition,
             create_policy=self._create_policy,
             usage_origin=secrets.randbits(63),
+            guard=SlotGuard((self._cell, index), self.slot_maps),
         )
         logger.info(
             "acquired shard %d at epoch %d with %d live programs",
@@ -108,6 +119,11 @@ class SchedulerServer:
         if shard is not None:
             logger.info("lost shard %d at epoch %d", index, shard.epoch)
             shard.close()
+
+    def _apply_slot_map(self) -> None:
+        for index in self.shards.keys() - range(self.slot_maps.get_shard_count()):
+            self.drop_shard(index)
+        self._announce()
 
     def accept_connection(self, connection: rpc.Connection) -> None:
         peer = self._peers[connection] = next(self._peer_ids)
@@ -139,6 +155,7 @@ class SchedulerServer:
                 self._handle_ping(connection, message)
                 continue
             if isinstance(message, SlotMap):
+                self.slot_maps.offer(message)
                 continue
             shard = shards.get(message.shard)
             if shard is None:
@@ -160,8 +177,10 @@ class SchedulerServer:
                 shard.handle_hello(peer, message)
             elif isinstance(message, GetUsage):
                 shard.handle_usage_request(peer, message)
-            else:
+            elif isinstance(message, GetStats):
                 connection.send(self._build_stats(shard, message, now))
+            else:
+                shard.handle_resize_request(peer, message, now)
         for shard in shards.values():
             if shard.outbox:
                 self._send_outbox(shard)

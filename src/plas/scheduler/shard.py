@@ -5,6 +5,13 @@ import math
 from plas.policy.interface import PolicyFactory
 from plas.protocol.calls import Counters, GetUsage, MergeUsage, ProgramRequest, ShardUsage
 from plas.protocol.engines import Hello, ReportFrame
+from plas.protocol.moves import (
+    ExportProgram,
+    ImportProgram,
+    ListPrograms,
+    MoveOutcome,
+    ResizeRequest,
+)
 from plas.protocol.settings import Limits, PolicySettings
 from plas.scheduler.abandoned import AbandonedCalls, Abandonment
 from plas.scheduler.admission import Admission
@@ -13,8 +20,10 @@ from plas.scheduler.attempts import Attempts
 from plas.scheduler.commits import CommitQueue, Transaction
 from plas.scheduler.compaction import LogLimits
 from plas.scheduler.enrolment import Enrolment
+from plas.scheduler.exports import Exporter
 from plas.scheduler.history import iterate_newest_first
 from plas.scheduler.hosts import HostLinks, Outbox
+from plas.scheduler.imports import Importer
 from plas.scheduler.lifecycle import Lifecycle
 from plas.scheduler.log import LogWriter
 from plas.scheduler.programs import Programs, restore_dormant_program, restore_program
@@ -23,6 +32,7 @@ from plas.scheduler.records import ProgramSnapshot, ShardRecord
 from plas.scheduler.replay import Replay
 from plas.scheduler.reports import ReportHandler
 from plas.scheduler.requests import RequestHandler
+from plas.scheduler.slot_guard import SlotGuard
 from plas.scheduler.state import Attempt, CallPhase, OpenCall
 from plas.scheduler.statistics import Statistics
 from plas.scheduler.usage import UsageTotals
@@ -58,6 +68,7 @@ class Shard:
         *,
         create_policy: PolicyFactory,
         usage_origin: int = 0,
+        guard: SlotGuard | None = None,
     ) -> None:
         """`usage_origin` must be unique in the fleet. It is ignored if the log already has one."""
         self.index = index
@@ -134,7 +145,12 @@ class Shard:
             waiters=waiters,
             statistics=statistics,
             abandoned=abandoned,
+            guard=guard,
         )
+        self._guard = guard
+        if guard is not None:
+            self._exporter = Exporter(guard, commits, self.outbox, programs, lifecycle)
+            self._importer = Importer(guard, commits, programs, self._take_over_program)
         if replay.snapshots:
             lifecycle.held_calls = {}
         for key, snapshot in replay.snapshots.items():
@@ -147,6 +163,19 @@ class Shard:
         if isinstance(request, MergeUsage):
             self._usage.merge(request.records)
         self._commits.add_reply(peer, ShardUsage(request.request_id, self._usage.copy_records()))
+
+    def handle_resize_request(self, peer: int, request: ResizeRequest, now: float) -> None:
+        assert self._guard is not None
+        if isinstance(request, ListPrograms):
+            self._exporter.list_programs(peer, request)
+        elif not self._guard.accepts_move(request.move):
+            self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
+        elif isinstance(request, ExportProgram):
+            self._exporter.export_program(peer, request, now)
+        elif isinstance(request, ImportProgram):
+            self._importer.import_program(peer, request)
+        else:
+            self._exporter.purge_program(peer, request)
 
     def handle_hello(self, peer: int, hello: Hello) -> None:
         self.hosts.handle_hello(peer, hello)
@@ -182,6 +211,8 @@ class Shard:
         read = ReadExpired(updated_before_unix_s, EXPIRY_BATCH_SIZE)
 
         def delete_programs(result: ReadResult, now: float) -> None:
+            if self._guard and self._guard.is_resizing():
+                return  # An exported row must not change, and an imported one must not vanish.
             has_deleted = False
             for stored in result.programs:
                 key = stored.key

@@ -3,9 +3,10 @@
 Each operation takes time in proportion to the waiters that it answers or removes.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from functools import partial
 
-from plas.protocol.calls import Admitted, Call, CallState, Error, Results, TextDelta, Wait
+from plas.protocol.calls import Admitted, AnyReply, Call, CallState, Error, Results, TextDelta, Wait
 from plas.protocol.engines import TEXT_CHANNEL, OutputDelta
 from plas.scheduler.abandoned import AbandonedCalls, Abandonment
 from plas.scheduler.call_views import describe_open_call
@@ -95,6 +96,13 @@ class Waiters:
 
     def end_program(self, program: Program) -> None:
         """Answer every request that still waits on a program that has ended or was deleted."""
+        if program.is_deleted:
+            self.answer_all(program, partial(build_deleted_error, program_id=program.program_id))
+        else:
+            self.answer_all(program, partial(Results, calls=[]))
+
+    def answer_all(self, program: Program, build_reply: Callable[[int], AnyReply]) -> None:
+        """Send `build_reply(request_id)` to every request that waits on `program`."""
         waiters = []
         for group in (program.result_waiters or {}).values():
             waiters += self._unregister(group)
@@ -102,12 +110,7 @@ class Waiters:
         for call in program.open_calls.values():
             waiters += self._take_call_waiters(call)
         for index, waiter in enumerate(waiters):
-            reply = (
-                build_deleted_error(waiter.request_id, program.program_id)
-                if program.is_deleted
-                else Results(waiter.request_id, [])
-            )
-            self._reply(index, waiter, reply, None)
+            self._reply(index, waiter, build_reply(waiter.request_id), None)
 
     def unsubscribe(self, peer: int, request_id: int, now: float) -> Program | None:
         """Remove a waiting request and return its program, or None if the request is unknown."""
@@ -172,9 +175,7 @@ class Waiters:
                 index, waiter, CallState(waiter.request_id, state, waiter.program_id), state
             )
 
-    def _reply(
-        self, index: int, waiter: Waiter, reply: CallState | Results | Error, result: Call | None
-    ) -> None:
+    def _reply(self, index: int, waiter: Waiter, reply: AnyReply, result: Call | None) -> None:
         """Send `reply` to the waiter at `index` among those that one event answers."""
         if index < MAX_IMMEDIATE_REPLIES:
             self._commits.transaction.replies.append((waiter.peer, reply))

@@ -1,0 +1,55 @@
+"""Add or remove cells, shards and engines of a running fleet.
+
+It returns when all data has moved. If it is interrupted, the fleet keeps serving; run it again.
+With --config, each cell gets the shards that the file states, and programs in proportion to the
+capacity of its engines.
+"""
+
+import argparse
+from pathlib import Path
+
+import uvloop
+
+from plas.cli.options import parse_positive_int
+from plas.deploy.local_resize import resize_local_cluster
+from plas.deploy.resize_connection import resize_fleet
+from plas.deploy.topology import DEFAULT_DATA_DIR
+from plas.runtime.config import ConfigError, load_config
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    fleet = parser.add_mutually_exclusive_group()
+    fleet.add_argument(
+        "--data-dir",
+        type=Path,
+        default=DEFAULT_DATA_DIR,
+        metavar="DIR",
+        help="directory of a running `plas up` (default: %(default)s)",
+    )
+    fleet.add_argument(
+        "--config", type=Path, metavar="FILE", help="configuration of a fleet of several machines"
+    )
+    for option, description in (
+        ("--cells", "cells"),
+        ("--shards", "shards per cell (default: unchanged, or as the engines require)"),
+        ("--engines", "engines of all cells"),
+    ):
+        parser.add_argument(option, type=parse_positive_int, metavar="N", help=description)
+    parser.add_argument(
+        "--store", choices=("sqlite", "postgres"), help="move to cells with this kind of store"
+    )
+
+
+def run(arguments: argparse.Namespace) -> int:
+    size = (arguments.cells, arguments.shards, arguments.engines, arguments.store)
+    if arguments.config is None:
+        moved_count = resize_local_cluster(arguments.data_dir, *size)
+    elif any(size):
+        raise ConfigError(
+            "--cells, --shards, --engines and --store require --data-dir; with --config, set each "
+            "cell's shard_count in the file"
+        )
+    else:
+        moved_count = uvloop.run(resize_fleet(load_config(arguments.config)))
+    print(f"resized; {moved_count:,} programs moved")
+    return 0

@@ -1,0 +1,110 @@
+"""Resizes a running `plas up`: adds its processes, moves the data, and removes the others."""
+
+import fcntl
+import shutil
+import time
+from pathlib import Path
+
+import uvloop
+from msgspec.structs import replace
+
+from plas.deploy.data_directory import (
+    CONFIG_FILE,
+    IDENTITY_FILE,
+    CellSize,
+    Identity,
+    StoreKind,
+    read_json,
+    read_process_list,
+    write_json,
+)
+from plas.deploy.reload_status import request_reload
+from plas.deploy.resize_connection import resize_fleet
+from plas.deploy.topology import split_evenly
+from plas.protocol.routing import choose_shard_count
+from plas.runtime.config import ConfigError, load_config
+
+STOP_TIMEOUT_S = 120.0
+
+
+def plan_cell_sizes(
+    sizes: list[CellSize],
+    cell_count: int | None,
+    shard_count: int | None,
+    engine_count: int | None,
+    store_kind: StoreKind | None,
+) -> list[CellSize]:
+    """Return the sizes with which a resize starts. An argument of None keeps the current value.
+
+    A new cell always gets a new index, because an empty store under the index of an initial cell
+    would claim that cell's slots.
+    """
+    active = [cell for cell, size in enumerate(sizes) if size.shard_count]
+    cell_count = cell_count or len(active)
+    engine_count = engine_count or sum(size.target_engine_count for size in sizes)
+    engines_per_cell = engine_count // cell_count
+    shard_count = shard_count or max(
+        min(sizes[active[0]].shard_count, engines_per_cell), choose_shard_count(engines_per_cell)
+    )
+    if engines_per_cell < shard_count:
+        raise ConfigError(
+            f"--engines ({engine_count}) is below the number of shards ({cell_count * shard_count})"
+        )
+    store_kind = store_kind or sizes[active[0]].store_kind
+    cells = [cell for cell in active if sizes[cell].store_kind == store_kind][:cell_count]
+    planned = [replace(size, shard_count=0, target_engine_count=0) for size in sizes]
+    while len(cells) < cell_count:
+        cells.append(len(planned))
+        planned.append(CellSize(store_kind, 0, 0, 0))
+    for position, cell in enumerate(cells):
+        target_count = split_evenly(engine_count, cell_count, position)
+        running_count = max(target_count, planned[cell].engine_count)
+        planned[cell] = CellSize(store_kind, shard_count, running_count, target_count)
+    return planned
+
+
+def resize_local_cluster(
+    data_dir: Path,
+    cell_count: int | None,
+    shard_count: int | None,
+    engine_count: int | None,
+    store_kind: StoreKind | None,
+) -> int:
+    """Return the number of moved programs."""
+    request_reload(data_dir)  # Fails before any change if `plas up` is not running.
+    with (data_dir / "resize.lock").open("w") as lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise ConfigError(f"another `plas resize` is running on {data_dir}") from None
+        previous = read_json(data_dir / IDENTITY_FILE, Identity).cell_sizes
+        sizes = plan_cell_sizes(previous, cell_count, shard_count, engine_count, store_kind)
+        _apply_sizes(data_dir, sizes)
+        engine_counts = {cell: size.target_engine_count for cell, size in enumerate(sizes)}
+        moved_count = uvloop.run(resize_fleet(load_config(data_dir / CONFIG_FILE), engine_counts))
+        sizes = [replace(size, engine_count=size.target_engine_count) for size in sizes]
+        _apply_sizes(data_dir, sizes)
+        _remove_stores(data_dir, {cell for cell, size in enumerate(sizes) if not size.shard_count})
+    return moved_count
+
+
+def _apply_sizes(data_dir: Path, sizes: list[CellSize]) -> None:
+    identity = read_json(data_dir / IDENTITY_FILE, Identity)
+    write_json(data_dir / IDENTITY_FILE, replace(identity, cell_sizes=sizes), sync=True)
+    try:
+        request_reload(data_dir)
+    except ConfigError:
+        write_json(data_dir / IDENTITY_FILE, identity, sync=True)
+        raise
+
+
+def _remove_stores(data_dir: Path, cells: set[int]) -> None:
+    """Delete the stores of retired `cells` once they have stopped. Their logs still hold text."""
+    deadline = time.monotonic() + STOP_TIMEOUT_S
+    while any(p.role == "store" and p.cell in cells for p in read_process_list(data_dir).processes):
+        if time.monotonic() > deadline:
+            raise ConfigError(f"the stores of cells {sorted(cells)} have not stopped; resize again")
+        time.sleep(0.1)
+    for cell in cells:
+        for path in (*data_dir.glob(f"store-{cell}"), *data_dir.glob(f"store-{cell}-*")):
+            shutil.rmtree(path)

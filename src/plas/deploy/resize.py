@@ -1,0 +1,224 @@
+"""The coordinator of a resize. It performs no I/O itself, and keeps its state in the slot map.
+
+Each version of the map is decided by a compare-and-set in one cell's store, so coordinators can
+crash, restart and run concurrently. journal/resizing.md gives the reasons for this design.
+"""
+
+import logging
+from collections.abc import Awaitable, Iterable
+from typing import Protocol, TypeVar
+
+from msgspec.structs import replace
+
+from plas.gateway.moves import move_program
+from plas.protocol.calls import AnyReply, GetStats, GetUsage, MergeUsage, ShardStats, ShardUsage
+from plas.protocol.engines import EngineSpec
+from plas.protocol.moves import ListPrograms, Move, MoveOutcome, ProgramKeys, PurgeProgram
+from plas.protocol.routing import split_program_key
+from plas.protocol.slots import (
+    Assignment,
+    CellEntry,
+    Resize,
+    ShardAddress,
+    SlotMap,
+    interpolate_assignment,
+    list_shards,
+    plan_assignment,
+)
+from plas.protocol.wire import ShardRequest
+
+POLL_INTERVAL_S = 0.05
+STEP_INTERVAL_S = 0.5
+MOVED_CALLS_PER_ENGINE_S = 0.5
+"""A moved program recomputes its context, so slots move only this fast, in model time."""
+CAPACITY_SAMPLE_COUNT = 3
+"""An engine that changes its shard is missing from at most one of this many samples."""
+ATTEMPT_TIMEOUT_S = 120.0
+"""A program that still has an attempt this long after its slot moved resumes from a checkpoint."""
+CONCURRENT_MOVES_PER_SHARD = 64
+TYPICAL_CALL_TOKENS = (20_000, 19_000, 300)
+"""The prompt, cached and output tokens of the call by which engines' capacities are compared."""
+
+logger = logging.getLogger(__name__)
+T = TypeVar("T")
+
+
+class ShardUnavailableError(Exception):
+    """A shard has not answered. The coordinator starts its step again, under the latest map."""
+
+
+class Fleet(Protocol):
+    def get_slot_map(self) -> SlotMap:
+        """Return the latest map that any scheduler has sent."""
+
+    def offer_slot_map(self, cell: int, slot_map: SlotMap) -> None: ...
+
+    async def fetch(self, cell: int, request: ShardRequest) -> AnyReply:
+        """Raises `ShardUnavailableError`."""
+
+    async def sleep(self, duration_s: float) -> None: ...
+
+    async def gather(self, jobs: Iterable[Awaitable[T]]) -> list[T]: ...
+
+
+class Coordinator:
+    """Gives the fleet exactly `cells`, weighted by `engine_counts` or else by live engines."""
+
+    def __init__(
+        self,
+        fleet: Fleet,
+        cells: dict[int, CellEntry],
+        time_scale: float = 1.0,
+        engine_counts: dict[int, int] | None = None,
+        attempt_timeout_s: float = ATTEMPT_TIMEOUT_S,
+    ) -> None:
+        self.moved_count = 0
+        self._fleet = fleet
+        self._cells = cells
+        self._time_scale = time_scale
+        self._engine_counts = engine_counts
+        self._remaining_wait_s = attempt_timeout_s
+
+    async def run(self) -> None:
+        """Return once all data has moved. A resize that is moving data is completed first."""
+        resize_id = None
+        while True:
+            slot_map = self._fleet.get_slot_map()
+            resize = slot_map.resize
+            if resize_id is not None and (resize is None or resize.resize_id != resize_id):
+                return
+            if resize is not None and resize.target_cells == self._cells:
+                resize_id = resize.resize_id
+            try:
+                if resize is None or (resize.target is None and resize_id is None):
+                    await self._add_shards(slot_map)
+                elif resize.target is None:
+                    await self._plan_target(slot_map, resize)
+                elif slot_map.assignment != resize.target:
+                    await self._move_slots(slot_map, resize, resize.target)
+                else:
+                    await self._finish_resize(slot_map, resize)
+            except ShardUnavailableError as error:
+                logger.info("waiting: %s", error)
+
+    async def _publish_map(self, slot_map: SlotMap, **changes: object) -> None:
+        """Propose the successor of `slot_map`, and spread whichever successor is decided."""
+        fleet, proposal = self._fleet, replace(slot_map, version=slot_map.version + 1, **changes)
+        deciding_cell, _ = min(slot_map.assignment.shards)
+        while fleet.get_slot_map().version == slot_map.version:
+            fleet.offer_slot_map(deciding_cell, proposal)
+            await fleet.sleep(POLL_INTERVAL_S)
+        decided = fleet.get_slot_map()
+        for cell in slot_map.cells | decided.cells:
+            fleet.offer_slot_map(cell, decided)
+
+    async def _add_shards(self, slot_map: SlotMap) -> None:
+        cells = dict(self._cells)
+        for cell, shard in sorted(slot_map.assignment.shards):
+            if cell not in cells or cells[cell].shard_count <= shard:
+                cells[cell] = replace(slot_map.cells[cell], shard_count=shard + 1)
+        resize = Resize(slot_map.version + 1, slot_map.assignment, self._cells)
+        await self._publish_map(slot_map, cells=cells, resize=resize)
+
+    async def _collect_stats(self, cells: dict[int, CellEntry]) -> dict[ShardAddress, ShardStats]:
+        async def fetch_stats(cell: int, shard: int) -> tuple[ShardAddress, ShardStats]:
+            reply = await self._fleet.fetch(cell, GetStats(0, shard, include_engines=True))
+            assert isinstance(reply, ShardStats)
+            return (cell, shard), reply
+
+        return dict(await self._fleet.gather(fetch_stats(*shard) for shard in list_shards(cells)))
+
+    async def _plan_target(self, slot_map: SlotMap, resize: Resize) -> None:
+        cells = resize.target_cells
+        capacities: dict[int, dict[str, float]] = {cell: {} for cell in slot_map.cells}
+        for _ in range(CAPACITY_SAMPLE_COUNT):
+            await self._fleet.sleep(STEP_INTERVAL_S)
+            stats = await self._collect_stats(slot_map.cells)
+            for cell, shard in list_shards(cells):
+                if not stats[cell, shard].engine_count:
+                    raise ShardUnavailableError(f"shard {shard} of cell {cell} has no engine")
+            for (cell, _), shard_stats in stats.items():
+                for engine in shard_stats.engines:
+                    capacities[cell][engine.spec.name] = _compute_capacity(engine.spec)
+        weights: dict[ShardAddress, float] = {}
+        for cell, shard in list_shards(cells):
+            mean_capacity = sum(capacities[cell].values()) / len(capacities[cell])
+            engine_count = (self._engine_counts or {}).get(cell, len(capacities[cell]))
+            shard_engines = range(shard, engine_count, cells[cell].shard_count)
+            weights[cell, shard] = mean_capacity * max(1, len(shard_engines))
+        target = plan_assignment(resize.source, weights)
+        await self._publish_map(slot_map, resize=replace(resize, target=target))
+
+    async def _move_slots(self, slot_map: SlotMap, resize: Resize, target: Assignment) -> None:
+        stats = await self._collect_stats(slot_map.cells)
+        call_count = sum(s.waiting_call_count + s.running_call_count for s in stats.values())
+        calls_per_slot = call_count / target.boundaries[-1]
+        calls_per_engine = MOVED_CALLS_PER_ENGINE_S * STEP_INTERVAL_S * self._time_scale
+        progress = 1.0
+        for shard, slot_count in (target.count_slots() - resize.source.count_slots()).items():
+            allowed_count = calls_per_engine * stats[shard].engine_count
+            step = allowed_count / max(calls_per_slot * slot_count, calls_per_engine)
+            progress = min(progress, resize.progress + step)
+        logger.info("%d%% of the moving slots are reassigned", 10 * int(10 * progress))
+        assignment = interpolate_assignment(resize.source, target, progress)
+        await self._publish_map(
+            slot_map, assignment=assignment, resize=replace(resize, progress=progress)
+        )
+        await self._fleet.sleep(STEP_INTERVAL_S)
+
+    async def _finish_resize(self, slot_map: SlotMap, resize: Resize) -> None:
+        fleet = self._fleet
+        sources = resize.source.count_slots() - slot_map.assignment.count_slots()
+        if not all(await fleet.gather(self._sweep_shard(slot_map, resize, s) for s in sources)):
+            await fleet.sleep(STEP_INTERVAL_S)
+            self._remaining_wait_s -= STEP_INTERVAL_S * self._time_scale
+            return
+        remaining_shards = list_shards(resize.target_cells)
+        heir_cell, heir_shard = remaining_shards[0]
+        for cell, shard in sorted(sources.keys() - remaining_shards):
+            usage = await fleet.fetch(cell, GetUsage(0, shard))
+            assert isinstance(usage, ShardUsage)
+            await fleet.fetch(heir_cell, MergeUsage(0, heir_shard, usage.records))
+        await self._publish_map(slot_map, cells=resize.target_cells, resize=None)
+
+    async def _sweep_shard(self, slot_map: SlotMap, resize: Resize, source: ShardAddress) -> bool:
+        """Move and purge the programs that `source` must hand over. Return whether none is left.
+
+        The live programs come first, because they can become stored but not the reverse.
+        """
+        cell, shard = source
+
+        async def move_programs(keys: list[str]) -> bool:
+            is_complete = True
+            for key in keys:
+                target = slot_map.locate_program(*split_program_key(key))
+                move = Move(key, resize.resize_id, slot_map.version, source, target)
+                reply: AnyReply = await move_program(
+                    self._fleet.fetch, move, self._remaining_wait_s <= 0
+                )
+                if _is_done(reply):
+                    reply = await self._fleet.fetch(cell, PurgeProgram(0, shard, move))
+                is_complete &= _is_done(reply)
+                self.moved_count += _is_done(reply)
+            return is_complete
+
+        after_key, stride = None, CONCURRENT_MOVES_PER_SHARD
+        while True:
+            page = await self._fleet.fetch(
+                cell, ListPrograms(0, shard, slot_map.version, after_key)
+            )
+            if not isinstance(page, ProgramKeys):
+                return False
+            groups = (page.keys[index::stride] for index in range(min(stride, len(page.keys))))
+            if not all(await self._fleet.gather(map(move_programs, groups))):
+                return False
+            if (after_key := page.last_key) is None:
+                return True
+
+
+def _is_done(reply: AnyReply) -> bool:
+    return isinstance(reply, MoveOutcome) and reply.status == "done"
+
+
+def _compute_capacity(spec: EngineSpec) -> float:
+    return spec.speed / spec.cost_model.compute_service_s(*TYPICAL_CALL_TOKENS)

@@ -1,0 +1,73 @@
+"""Connects the coordinator of a resize to a running fleet."""
+
+import asyncio
+from collections.abc import Awaitable, Iterable
+from typing import TypeVar
+
+from plas.deploy.resize import Coordinator, ShardUnavailableError
+from plas.gateway.http.exchange import HttpError
+from plas.gateway.owners import UNAVAILABLE_RETRY_AFTER_S, Owners
+from plas.protocol.calls import AnyReply
+from plas.protocol.slots import CellEntry, SlotMap
+from plas.protocol.wire import ShardRequest
+from plas.runtime.config import ClusterConfig, ConfigError
+
+REQUEST_TIMEOUT_S = 10.0
+
+T = TypeVar("T")
+
+
+class FleetConnection:
+    """Implements `Fleet`."""
+
+    def __init__(self, owners: Owners) -> None:
+        self._owners = owners
+
+    def get_slot_map(self) -> SlotMap:
+        return self._owners.slot_map
+
+    def offer_slot_map(self, cell: int, slot_map: SlotMap) -> None:
+        self._owners.cells.use_link(cell).directory.send_slot_map(slot_map)
+
+    async def fetch(self, cell: int, request: ShardRequest) -> AnyReply:
+        try:
+            return await self._owners.fetch(cell, request, REQUEST_TIMEOUT_S)
+        except HttpError as error:
+            await asyncio.sleep(UNAVAILABLE_RETRY_AFTER_S)
+            message = f"shard {request.shard} of cell {cell} does not answer"
+            raise ShardUnavailableError(message) from error
+
+    async def sleep(self, duration_s: float) -> None:
+        await asyncio.sleep(duration_s)
+
+    async def gather(self, jobs: Iterable[Awaitable[T]]) -> list[T]:
+        tasks = list(map(asyncio.ensure_future, jobs))
+        try:
+            return await asyncio.gather(*tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
+
+
+async def resize_fleet(config: ClusterConfig, engine_counts: dict[int, int] | None = None) -> int:
+    """Give each cell the shards that `config` states. Return the number of moved programs."""
+    cells = {
+        index: CellEntry(config.get_shard_count(index), cell.schedulers, cell.gateways)
+        for index, cell in enumerate(config.cells)
+        if config.get_shard_count(index)
+    }
+    if not cells:
+        raise ConfigError("every cell has shard_count = 0; a fleet needs at least one shard")
+    owners = Owners(config, min(cells), role="remote")
+    for cell in range(len(config.cells)):
+        owners.cells.use_link(cell)  # Any of them can have the latest slot map.
+    coordinator = Coordinator(FleetConnection(owners), cells, config.time_scale, engine_counts)
+    tasks = [asyncio.create_task(job) for job in (owners.cells.run(), coordinator.run())]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        done.pop().result()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+    return coordinator.moved_count

@@ -1,0 +1,31 @@
+"""Carries one program from its source shard to its target shard. It performs no I/O itself."""
+
+from collections.abc import Awaitable, Callable
+
+from plas.protocol.calls import AnyReply
+from plas.protocol.moves import (
+    ExportProgram,
+    ImportProgram,
+    Move,
+    MoveOutcome,
+    ProgramPage,
+    ResizeRequest,
+)
+
+
+async def move_program(
+    fetch: Callable[[int, ResizeRequest], Awaitable[AnyReply]],
+    move: Move,
+    aborts_attempts: bool = False,
+) -> MoveOutcome:
+    """Copy the program page by page. `fetch(cell, request)` returns a shard's reply."""
+    (source_cell, source_shard), (target_cell, target_shard) = move.source, move.target
+    outcome = MoveOutcome(0, "incomplete")
+    while outcome.status == "incomplete":
+        export = ExportProgram(0, source_shard, move, outcome.offset, aborts_attempts)
+        reply = await fetch(source_cell, export)
+        if isinstance(reply, ProgramPage):
+            reply = await fetch(target_cell, ImportProgram(0, target_shard, move, reply))
+        assert isinstance(reply, MoveOutcome)
+        outcome = reply
+    return outcome

@@ -1,0 +1,100 @@
+"""Messages that move a program between shards during a resize.
+
+The source serves a program of a reassigned slot only while the program is live there. An export
+ends that in one commit, after which the stored copy never changes. The target serves the program
+only once it has imported that copy, or has learned that there is none. Any node can therefore
+repeat any step at any time.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from plas.protocol.base import Message
+from plas.protocol.slots import ShardAddress
+
+
+class Move(msgspec.Struct, array_like=True, frozen=True):
+    key: str
+    resize_id: int
+    map_version: int
+    """A version of the slot map in which `target` has the program's slot."""
+    source: ShardAddress
+    target: ShardAddress
+
+
+class Redirect(Message):
+    """The program belongs to another shard in the slot map of `map_version`."""
+
+    request_id: int
+    map_version: int
+
+
+class MoveNeeded(Message):
+    """The shard can serve the request once `move` is done."""
+
+    request_id: int
+    move: Move
+
+
+class MoveOutcome(Message):
+    request_id: int
+    status: Literal["done", "incomplete", "running", "not_ready"]
+    """`running`: the program has an attempt. `not_ready`: the maps differ, or a commit is full."""
+    offset: int = 0
+    """For `incomplete`, the number of calls that the target has stored."""
+
+
+class ProgramPage(Message):
+    """The text and results of some of a program's calls. Final calls precede open ones."""
+
+    request_id: int
+    offset: int
+    status: Literal["incomplete", "stored", "deleted", "absent"]
+    call_count: int = 0
+    prompts: dict[int, bytes] = {}
+    """By call index."""
+    results: list[bytes] = []
+    snapshot: bytes = b""
+    """Set in the last page of a stored program."""
+
+
+class ProgramKeys(Message):
+    request_id: int
+    keys: list[str]
+    last_key: str | None
+    """The next `ListPrograms.after_key`, or None after the last page."""
+
+
+class MoveRequest(Message):
+    request_id: int
+    shard: int
+    move: Move
+
+
+class ExportProgram(MoveRequest):
+    """The reply is a `ProgramPage` that starts at `offset`, or a `MoveOutcome`."""
+
+    offset: int
+    aborts_attempts: bool
+
+
+class ImportProgram(MoveRequest):
+    page: ProgramPage
+
+
+class PurgeProgram(MoveRequest):
+    """Delete the source's copy of a program that the target has imported."""
+
+
+class ListPrograms(Message):
+    """List the programs that a shard must hand over: the live ones if `after_key` is None."""
+
+    request_id: int
+    shard: int
+    map_version: int
+    after_key: str | None
+
+
+ResizeRequest = ExportProgram | ImportProgram | PurgeProgram | ListPrograms
+ResizeReply = Redirect | MoveNeeded | MoveOutcome | ProgramPage | ProgramKeys
