@@ -107,7 +107,9 @@ class ResizingCluster(Cluster):
         assert result_count == call_count, "results were lost or left behind"
         usage = sum_usage([r for shard in self.list_owners() for r in shard._usage.copy_records()])
         if all(self.store.states.values()):
-            assert usage[TENANT].call_count == call_count, "the usage total is not exact"
+            results = [c.result for program in self.client.programs for c in program.calls.values()]
+            billed_count = sum(result.output_tokens > 0 for result in results)
+            assert usage[TENANT].call_count == billed_count, "the usage total is not exact"
 
     def pause_store(self):
         self.pause_node(self.rng.choice(self.stores))

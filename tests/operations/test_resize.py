@@ -39,7 +39,8 @@ def run_load(url, results):
         with httpx.Client(base_url=url, timeout=120, trust_env=False) as client:
             for index in itertools.takewhile(lambda _: not stopped.is_set(), itertools.count()):
                 program_index, call_index = divmod(index, 12)
-                path = f"/v1/programs/p{first_index}-{thread_index}-{program_index}/calls/c{call_index}"
+                program_id = f"p{first_index}-{thread_index}-{program_index}"
+                path = f"/v1/programs/{program_id}/calls/c{call_index}"
                 body = {"messages": [{"role": "user", "content": path}], "max_tokens": 200}
                 body["parent"] = f"c{call_index - 1}" if call_index else None
                 call = client.put(f"{path}?wait_s=100", json=body).raise_for_status().json()

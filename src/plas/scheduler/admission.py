@@ -89,6 +89,7 @@ class Admission:
         self._waiters.add_call_waiter(call, waiter, now)
         if not call.blocker_count:
             self._lifecycle.start_calls([call], now)
+            self._programs.retire_if_done(program, now)  # The call can already be cancelled.
 
     def _build_call(self, program: Program, request: Submit, now: float) -> OpenCall:
         record = submission.build_call_record(program, request, self._limits, now)
