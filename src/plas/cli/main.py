@@ -17,6 +17,8 @@ COMMANDS = (
     "demo",
     *SERVER_COMMANDS,
     "status",
+    "backup",
+    "restore",
     "reload",
     "resize",
     "workload",
