@@ -39,7 +39,10 @@ class Gateway:
         self.config = config
         self.authenticator = Authenticator(config.auth)
         self.prompts = PromptEncoder(
-            config.limits, self.authenticator.is_enabled, config.gateway.min_compressed_bytes
+            config.limits,
+            self.authenticator.is_enabled,
+            config.gateway.min_compressed_bytes,
+            config.secret,
         )
         self.server.log_access = log_access if config.gateway.access_log else None
         self.server.limits = HttpLimits(
