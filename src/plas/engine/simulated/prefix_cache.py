@@ -45,7 +45,7 @@ class Node:
         self.heap_entry_id = 0  # 0 unless the node is an unpinned leaf.
 
 
-def _count_common_bytes(first: bytes, second: bytes) -> int:
+def count_common_bytes(first: bytes, second: bytes) -> int:
     """Return the length of the whole segments with which both prompts begin."""
     length = min(len(first), len(second))
     difference = int.from_bytes(first[:length]) ^ int.from_bytes(second[:length])
@@ -79,7 +79,7 @@ class PrefixCache:
             is_whole = prompt.startswith(child.prefix)
             end_tokens = child.end_tokens
             if not is_whole:
-                end_tokens = count_tokens(prompt[: _count_common_bytes(prompt, child.prefix)])
+                end_tokens = count_tokens(prompt[: count_common_bytes(prompt, child.prefix)])
             if child.cached_end > child.start_tokens:
                 cached_tokens = min(child.cached_end, end_tokens)
             if child.ref_count:
@@ -96,7 +96,7 @@ class PrefixCache:
         while (child := node.children.get(prompt[offset : offset + SEGMENT_BYTES])) is not None:
             node = child
             if not prompt.startswith(node.prefix):
-                node = self._split(node, _count_common_bytes(prompt, node.prefix))
+                node = self._split(node, count_common_bytes(prompt, node.prefix))
             offset = len(node.prefix)
             if node.owner is not None and node.owner != owner:
                 self._disown(node)
@@ -189,7 +189,7 @@ class PrefixCache:
                 continue
             assert node.parent is not None
             if kept_prompt.startswith(node.prefix[: len(node.parent.prefix) + SEGMENT_BYTES]):
-                kept = self._split(node, _count_common_bytes(kept_prompt, node.prefix))
+                kept = self._split(node, count_common_bytes(kept_prompt, node.prefix))
                 if not kept.ref_count and not kept.children:
                     self._add_leaf(kept)
             self._update_key(node, eviction_key)
