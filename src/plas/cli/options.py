@@ -75,27 +75,32 @@ def parse_output_path(text: str) -> Path:
     return path
 
 
-def add_preset_argument(parser: argparse.ArgumentParser, default: str = "small-cache") -> None:
+def add_preset_argument(
+    parser: argparse.ArgumentParser, default: str | None = "small-cache"
+) -> None:
     parser.add_argument(
         "--engine-preset",
         choices=list(ENGINE_PRESETS),
         default=default,
-        help="caches of each engine (default: %(default)s)",
+        help=f"caches of each engine (default: {default or 'as recorded, else small-cache'})",
     )
 
 
-def add_fleet_arguments(
-    parser: argparse.ArgumentParser, default_engine_count: int | None = DEFAULT_ENGINE_COUNT
-) -> None:
-    """Add the options of `up` and `simulate`. `build_policy_settings` reads those of the policy."""
+def add_fleet_arguments(parser: argparse.ArgumentParser) -> None:
+    """Add the options of a live fleet: its engines and its policy."""
     parser.add_argument(
         "--engines",
         type=parse_positive_int,
-        default=default_engine_count,
+        default=DEFAULT_ENGINE_COUNT,
         metavar="N",
-        help=f"number of engines (default: {default_engine_count or 'as the file was generated'})",
+        help="number of engines (default: %(default)s)",
     )
     add_preset_argument(parser)
+    add_policy_arguments(parser)
+
+
+def add_policy_arguments(parser: argparse.ArgumentParser) -> None:
+    """Add the options that `build_policy_settings` reads."""
     parser.add_argument("--policy", metavar="NAME", help=f"policy (default: {DEFAULT_POLICY.name})")
     parser.add_argument(
         "--promotion-threshold-s",

@@ -60,21 +60,28 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         parser.add_argument(
             option, type=parse, nargs="+", default=[default], metavar="X", help=text
         )
+    parser.add_argument(
+        "--engines",
+        type=parse_int,
+        nargs="+",
+        metavar="N",
+        help="fleet sizes, which all get the same demand: --loads refers to the first "
+        f"(default: as a file was generated, else {options.DEFAULT_ENGINE_COUNT})",
+    )
     for option, parse, description in (
-        ("--engines", parse_int, f"number of engines (default: {options.DEFAULT_ENGINE_COUNT})"),
         ("--periods", parse_float, "duration of a scenario in periods (default: 4)"),
         ("--workers", parse_int, "simulations to run in parallel (default: one per core)"),
     ):
         parser.add_argument(option, type=parse, metavar="N", help=description)
     parser.add_argument(
-        "--drop-refused", action="store_true", help="refused programs leave instead of retrying"
+        "--drop-refused", action="store_true", help="rejected programs leave instead of retrying"
     )
 
 
 def _iterate_sources(
     arguments: argparse.Namespace,
 ) -> Iterator[tuple[WorkloadSource, WorkloadMetadata]]:
-    engine_count = arguments.engines or options.DEFAULT_ENGINE_COUNT
+    engine_count = arguments.engines[0] if arguments.engines else options.DEFAULT_ENGINE_COUNT
     seen_metadata: set[WorkloadMetadata] = set()
     # Scenarios come first, because only a file can be renamed.
     for name in sorted(dict.fromkeys(arguments.workloads), key=lambda name: name not in SCENARIOS):
@@ -106,15 +113,17 @@ def _build_jobs(arguments: argparse.Namespace) -> Iterator[SweepJob]:
     for (source, metadata), preset, policy in product(
         _iterate_sources(arguments), arguments.engine_presets, policies
     ):
-        engine_count = arguments.engines or metadata.engine_count or options.DEFAULT_ENGINE_COUNT
-        settings = msgspec.structs.replace(
-            build_default_settings(metadata, engine_count),
-            engine_preset=preset,
-            policy=policy,
-            drops_refused=arguments.drop_refused,
-            stops_when_scored=True,
-        )
-        yield SweepJob(source, metadata, settings)
+        default_count = metadata.engine_count or options.DEFAULT_ENGINE_COUNT
+        for engine_count in arguments.engines or [default_count]:
+            settings = msgspec.structs.replace(
+                build_default_settings(metadata, engine_count),
+                engine_preset=preset,
+                cache_tokens=None,
+                policy=policy,
+                drops_refused=arguments.drop_refused,
+                stops_when_scored=True,
+            )
+            yield SweepJob(source, metadata, settings)
 
 
 def run(arguments: argparse.Namespace) -> int:

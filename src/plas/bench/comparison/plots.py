@@ -8,7 +8,7 @@ from typing import Any
 
 import matplotlib
 from matplotlib.figure import Figure
-from matplotlib.ticker import FuncFormatter, LogLocator, NullFormatter
+from matplotlib.ticker import FuncFormatter, LogLocator, MaxNLocator, NullFormatter
 
 from plas.bench.comparison.runs import Comparison, Run, get_p99
 
@@ -27,8 +27,10 @@ _STYLE: dict[Any, Any] = {
 }
 
 
-def _render_plot(lines: dict[str, Series], x_label: str, y_label: str, is_log: bool) -> str:
-    """A value that is missing or infinite leaves a gap in its line."""
+def render_plot(
+    lines: dict[str, Series], x_label: str, y_label: str, is_log: bool, target: float | None = None
+) -> str:
+    """Return an SVG plot. A value that is missing or infinite leaves a gap in its line."""
     with matplotlib.rc_context(_STYLE):
         figure = Figure(figsize=(7.5, 3.6))
         axes = figure.subplots()
@@ -39,13 +41,17 @@ def _render_plot(lines: dict[str, Series], x_label: str, y_label: str, is_log: b
             line_style = ("-", "--", ":", "-.")[index // 10 % 4]
             marker = "o" if len(x_values) <= 20 else ""
             axes.plot(x_values, finite_values, line_style, label=label, marker=marker, markersize=4)
+        if target is not None:
+            axes.axhline(target, color="gray", linestyle="--")
+            axes.xaxis.set_major_locator(MaxNLocator(integer=True))
         if is_log and has_values:
             axes.set_yscale("log")
             axes.yaxis.set_major_locator(LogLocator(subs=(1, 2, 5)))
             axes.yaxis.set_major_formatter(FuncFormatter(lambda value, _: f"{value:g}"))
             axes.yaxis.set_minor_formatter(NullFormatter())
         axes.set(xlabel=x_label, ylabel=y_label)
-        axes.legend(axes.lines, list(lines), loc="upper left", bbox_to_anchor=(1, 1), frameon=False)
+        labels = [*lines, "Target"][: len(axes.lines)]
+        axes.legend(axes.lines, labels, loc="upper left", bbox_to_anchor=(1, 1), frameon=False)
         output = io.StringIO()
         figure.savefig(
             output, format="svg", bbox_inches="tight", metadata={"Date": None, "Creator": None}
@@ -70,7 +76,7 @@ def plot_load_curves(comparison: Comparison) -> Iterator[tuple[str, str]]:
                 label: (list(points), list(points.values()))
                 for label, points in points_by_label.items()
             }
-            yield name, _render_plot(lines, "Load", "Short programs' p99 slowdown", True)
+            yield name, render_plot(lines, "Load", "Short programs' p99 slowdown", True)
 
 
 def _get_interval_series(run: Run) -> Series:
@@ -109,4 +115,4 @@ def plot_runs(runs_by_label: dict[str, list[Run]]) -> Iterator[str]:
     for get_series, x_label, y_label, is_log in _RUN_PLOTS:
         lines = {label: get_series(run) for label, run in first_runs.items()}
         if any(any(y_values) for _, y_values in lines.values()):
-            yield _render_plot(lines, x_label, y_label, is_log)
+            yield render_plot(lines, x_label, y_label, is_log)

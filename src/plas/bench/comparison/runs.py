@@ -33,6 +33,8 @@ class Run(msgspec.Struct):
     settings: SimulationSettings | None = None
     sample_interval_s: float = SAMPLE_INTERVAL_S
     timeline: list[Sample] = []
+    load: float | None = None
+    """The load on the simulated fleet, whose size can differ from the workload's."""
     goodput: float | None = None
 
 
@@ -83,7 +85,7 @@ def read_comparison(paths: Iterable[Path]) -> Comparison:
             if settings := run.settings:
                 name += f" on {settings.engine_count} {settings.engine_preset} engines"
                 label = _label_policy(settings.policy)
-            comparison[Setup(name, run.workload.load or 0.0)][label].append(run)
+            comparison[Setup(name, run.load or run.workload.load or 0.0)][label].append(run)
     if not comparison:
         raise ConfigError("there are no JSON reports to compare")
     return {setup: dict(sorted(runs.items())) for setup, runs in sorted(comparison.items())}

@@ -14,6 +14,7 @@ import msgspec
 from plas.bench.simulator.settings import SimulationSettings, WorkloadSource
 from plas.bench.simulator.shard import ShardSimulation, SimulationResult
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample, merge_timelines
+from plas.bench.workload import WorkloadMetadata
 from plas.runtime.garbage_collection import configure_garbage_collector
 from plas.runtime.huge_pages import build_huge_page_environment
 
@@ -103,9 +104,22 @@ def simulate_fleet(
     )
 
 
-def describe_simulation(settings: SimulationSettings, result: SimulationResult) -> dict[str, Any]:
+def describe_simulation(
+    settings: SimulationSettings, result: SimulationResult, metadata: WorkloadMetadata
+) -> dict[str, Any]:
     """Return the fields that a simulation adds to its JSON report."""
+    load = metadata.load
+    if load and metadata.engine_count:
+        load = round(load * metadata.engine_count / settings.engine_count, 4)
+    engine_s = sum(
+        SAMPLE_INTERVAL_S * sample.engine_count
+        for index, sample in enumerate(result.timeline)
+        if settings.scoring.contains(index * SAMPLE_INTERVAL_S)
+    )
     return {
+        "workload": metadata,
+        "load": load,
+        "engine_hours": engine_s / 3600,
         "policy": settings.policy.name,
         "settings": msgspec.to_builtins(settings),
         "cpu_s": result.cpu_s,

@@ -7,7 +7,7 @@ import msgspec
 
 from plas.bench.scenarios.generator import GeneratedWorkload
 from plas.bench.workload import ScoringWindow, WorkloadMetadata, WorkloadProgram, read_workload
-from plas.protocol.cost_model import DEFAULT_COST_MODEL, CostModel
+from plas.protocol.cost_model import DEFAULT_COST_MODEL, MAX_NUM_SEQS, CostModel
 from plas.protocol.routing import choose_shard_count, locate_program
 from plas.protocol.settings import Limits, PolicySettings
 
@@ -32,6 +32,15 @@ class SimulationSettings(msgspec.Struct, frozen=True, kw_only=True):
     cost_model: CostModel = DEFAULT_COST_MODEL
     policy_cost_model: CostModel | None = None
     """The cost model that the policy sees, if it differs from the engines' `cost_model`."""
+    cache_tokens: int | None = None
+    """Replaces the cache size of `engine_preset`."""
+    max_num_seqs: int = MAX_NUM_SEQS
+    has_stock_engines: bool = False
+    """Whether each engine is the adapter in front of a model of stock vLLM."""
+    engine_start_s: float | None = None
+    """If set, the fleet follows `plas_desired_engines`, and an engine takes this long to start."""
+    engine_failure_times_s: tuple[float, ...] = ()
+    """At each of these times, every shard loses one engine for good."""
     sends_finish: bool = True
     """Whether a client reports the end of its program, which stock clients do not."""
     probe_tenant: str | None = None
@@ -47,6 +56,8 @@ def build_default_settings(metadata: WorkloadMetadata, engine_count: int) -> Sim
         shard_count=choose_shard_count(engine_count),
         scoring=metadata.scoring,
         cost_model=metadata.cost_model,
+        cache_tokens=metadata.cache_tokens,
+        max_num_seqs=metadata.max_num_seqs or MAX_NUM_SEQS,
         probe_tenant=metadata.probe_tenant,
         calls_per_program_id=metadata.calls_per_program_id,
     )

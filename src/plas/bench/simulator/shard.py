@@ -1,7 +1,6 @@
 """One shard, its engines and its programs in virtual time. Commits and messages take no time."""
 
 import math
-import random
 import time
 from collections.abc import Callable
 
@@ -10,13 +9,12 @@ import msgspec
 from plas.bench.baselines.registry import create_policy
 from plas.bench.outcomes import ProgramOutcome
 from plas.bench.simulator.clients import SimulatedClients
+from plas.bench.simulator.engines import ShardEngines
 from plas.bench.simulator.settings import SimulationSettings, WorkloadSource, iterate_shard_programs
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample
 from plas.engine.host.group import EngineGroup
-from plas.engine.simulated.engine import SimulatedEngine
 from plas.protocol.calls import CallState, Error
-from plas.protocol.cost_model import ENGINE_PRESETS, HOST_TIER_PRESETS
-from plas.protocol.engines import CommandFrame, EngineSpec, Hello, ReportFrame
+from plas.protocol.engines import CommandFrame, Hello, ReportFrame
 from plas.protocol.routing import build_program_key
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.scheduler.shard import Shard
@@ -46,25 +44,8 @@ class ShardSimulation:
         self.group = EngineGroup(index, "host", 1, TIME_SCALE, self._receive_from_host)
         programs = iterate_shard_programs(source, index, settings.shard_count)
         self._clients = SimulatedClients(programs, settings, self.shard.handle_request)
-        speeds = settings.engine_speeds or (1.0,)
-        cache_tokens = ENGINE_PRESETS[settings.engine_preset]
-        for position, engine in enumerate(
-            range(index, settings.engine_count, settings.shard_count)
-        ):
-            speed = speeds[position % len(speeds)]
-            spec = EngineSpec(
-                engine,
-                f"engine-{engine}",
-                cache_tokens,
-                speed,
-                settings.policy_cost_model or settings.cost_model,
-                HOST_TIER_PRESETS.get(settings.engine_preset),
-            )
-            simulated = SimulatedEngine(
-                spec, settings.policy, random.Random(engine), settings.cost_model
-            )
-            simulated.scheduler.on_wait_end = self._clients.program_waits.end_wait
-            self.group.add_engine(simulated, 0)
+        self._engines = ShardEngines(self.group, settings, self._clients.program_waits.end_wait)
+        self._settings = settings
 
     def run(self, on_sample: Callable[[Sample], object] = lambda sample: None) -> SimulationResult:
         started_cpu_s = time.process_time()
@@ -103,6 +84,7 @@ class ShardSimulation:
                 if self._needs_commit:
                     self._exchange_messages()
         self._now = end
+        self._engines.advance(end)
         self._exchange_messages()
 
     def _receive_from_host(self, message: Hello | ReportFrame) -> None:
@@ -139,7 +121,11 @@ class ShardSimulation:
         sample.spent_service_s = (service_us - self._sampled_service_us) / 1e6
         sample.live_program_count = len(self.shard.programs.live)
         self._sampled_service_us = service_us
+        sample.engine_count = self._engines.count_engines()
         self._timeline.append(sample)
+        if (start_s := self._settings.engine_start_s) is not None:
+            desired_count = self.shard.policy.get_desired_engine_count()
+            self._engines.follow_demand(desired_count, start_s, self._now)
 
     def _end_run(self) -> None:
         """Record how long each open call has been waiting, so that starvation is reported."""
@@ -149,7 +135,8 @@ class ShardSimulation:
         self.group.flush(self._now)
         self._exchange_messages()
         self._clients.end_run(self._get_wait_s)
-        self._clients.program_waits.end_run(self._now)
+        if not self._settings.has_stock_engines:
+            self._clients.program_waits.end_run(self._now)
         self.shard.close()
 
     def _get_wait_s(self, tenant: str, program_id: str, call_id: str) -> float:

@@ -28,7 +28,7 @@ class SweepJob(msgspec.Struct, frozen=True):
 def _run_job(job: SweepJob, output_directory: Path) -> Path:
     result = simulate_fleet(job.source, job.settings)
     path = output_directory / job.build_file_name()
-    details = describe_simulation(job.settings, result) | {"workload": job.metadata}
+    details = describe_simulation(job.settings, result, job.metadata)
     write_report(
         path,
         build_report(result.outcomes, job.settings.scoring, job.metadata.probe_tenant),

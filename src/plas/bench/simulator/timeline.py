@@ -20,7 +20,8 @@ class Sample(msgspec.Struct, gc=False):
     spent_service_s: float = 0.0
     """What the engines reported, recomputes included."""
     live_program_count: int = 0
-    """At the end of the interval."""
+    engine_count: int = 0
+    """Both counts are taken at the end of the interval. Engines that start or drain count too."""
 
 
 def merge_timelines(timelines: Iterable[list[Sample]]) -> list[Sample]:

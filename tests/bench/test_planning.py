@@ -1,0 +1,78 @@
+import json
+
+import pytest
+
+from plas.bench.planning import choose_next_sizes
+from plas.cli.main import main
+
+
+def run_command(*arguments):
+    return main(list(map(str, arguments)))
+
+
+@pytest.fixture
+def workload_path(tmp_path):
+    path = tmp_path / "workload.jsonl"
+    options = ("--engines", 3, "--duration-s", 60, "-o", path)
+    assert run_command("workload", "generate", "steady", *options) == 0
+    return path
+
+
+def read_report(command, workload_path, *options, exit_code=0):
+    path = workload_path.with_name("report.json")
+    assert run_command(command, workload_path, "--report", path, *options) == exit_code
+    return json.loads(path.read_text())
+
+
+def test_plan_finds_the_smallest_fleet_that_simulate_confirms(workload_path, tmp_path):
+    plan = read_report("plan", workload_path, "--slowdown", 1.25, "--plot", tmp_path / "plot.svg")
+    engine_count = plan["engine_count"]
+    planned, smaller = (
+        read_report("simulate", workload_path, "--engines", count)["short_p99_slowdown"]
+        for count in (engine_count, engine_count - 1)
+    )
+    assert planned <= 1.25 < smaller
+    assert "Engines" in (tmp_path / "plot.svg").read_text()
+
+
+def test_plan_reports_an_unreachable_target(workload_path):
+    options = ("--slowdown", 1.5, "--engine-speeds", 0.25)
+    assert read_report("plan", workload_path, *options, exit_code=1)["engine_count"] is None
+
+
+def test_simulation_uses_the_recorded_cost_model(tmp_path):
+    call = {"call_id": "c", "depends_on": [], "parent": None, "delay_s": 0}
+    program = {"program_id": "p", "tenant": "t", "arrival_s": 0, "prefix": []}
+    program["calls"] = [call | {"new_tokens": 10, "output_tokens": 100}]
+    program["metadata"] = {"cost_model": {"step_overhead_s": 0.05}}
+    (path := tmp_path / "recorded.jsonl").write_text(json.dumps(program))
+    plan = read_report("plan", path, "--slowdown", 1.01)
+    assert plan["engine_count"] == 1
+    assert plan["fleets"][0]["mean_completion_s"] == pytest.approx(5, rel=0.01)
+
+
+@pytest.mark.parametrize("expected_count", [1, 2, 7, 20, 21, 333, 1000])
+def test_search_ends_at_the_boundary(expected_count):
+    results, sizes = {}, [10, 20]
+    while sizes:
+        results |= {size: size >= expected_count for size in sizes}
+        sizes = choose_next_sizes(results, 1000)
+    assert min(size for size, is_met in results.items() if is_met) == expected_count
+    assert len(results) < 25
+
+
+def test_sweep_gives_every_fleet_the_same_demand_and_labels_its_load(tmp_path, capsys):
+    options = ("--engines", 2, 4, "--periods", 0.02, "--policies", "plas", "--workers", 2)
+    assert run_command("sweep", "steady", "--output-dir", tmp_path, *options) == 0
+    output = capsys.readouterr().out
+    assert "2 small-cache engines, load 0.55" in output
+    assert "4 small-cache engines, load 0.275" in output
+    first, second = (json.loads(path.read_text()) for path in tmp_path.glob("*.json"))
+    assert first["completed_call_count"] == second["completed_call_count"]
+
+
+def test_stock_engines_complete_every_program(workload_path):
+    report = read_report("simulate", workload_path, "--stock-engines", "--no-finish")
+    assert report["unfinished_count"] == 0
+    assert 1 < report["short_p99_slowdown"] < 3
+    assert report["prefill_over_minimum"] < 1.1
