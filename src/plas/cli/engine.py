@@ -22,7 +22,6 @@ from plas.cli.options import (
     parse_speeds,
 )
 from plas.cli.server_options import add_server_arguments, build_server_settings
-from plas.engine.adapter.driver import FleetModel, ServerDriver
 from plas.engine.clock import ModelClock
 from plas.engine.host.process import run_until_stopped
 from plas.engine.host.server import EngineHost
@@ -130,18 +129,22 @@ def _build_spec(
 
 async def _run_host(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     host = EngineHost(config, arguments.cell, arguments.name, arguments.ledger_dir)
-    model, drivers = FleetModel(arguments.server_model), []
-    for index, settings in enumerate(build_server_settings(arguments)):
-        spec, shard = _build_spec(arguments, index, config.get_shard_count(arguments.cell) or 1)
-        driver = ServerDriver(host, config, spec=spec, settings=settings, model=model)
-        drivers.append(driver.run(shard))
-    for index in range(0 if drivers else arguments.engines):
-        spec, shard = _build_spec(arguments, index, config.get_shard_count(arguments.cell) or 1)
-        host.add_engine(SimulatedEngine(spec, config.policy, random.Random()), shard)
-    await run_until_stopped(
-        [*drivers, host.run()],
-        lambda: host.drain(arguments.drain_timeout_s),
-    )
+    shard_count = config.get_shard_count(arguments.cell) or 1
+    services = [host.run()]
+    if arguments.server_url:
+        # The adapter loads NumPy and ZeroMQ, which a host of simulated engines does not need.
+        from plas.engine.adapter.driver import FleetModel, ServerDriver
+
+        model = FleetModel(arguments.server_model)
+        for index, settings in enumerate(build_server_settings(arguments)):
+            spec, shard = _build_spec(arguments, index, shard_count)
+            driver = ServerDriver(host, config, spec=spec, settings=settings, model=model)
+            services.append(driver.run(shard))
+    else:
+        for index in range(arguments.engines):
+            spec, shard = _build_spec(arguments, index, shard_count)
+            host.add_engine(SimulatedEngine(spec, config.policy, random.Random()), shard)
+    await run_until_stopped(services, lambda: host.drain(arguments.drain_timeout_s))
 
 
 async def _run_standalone(arguments: argparse.Namespace) -> None:

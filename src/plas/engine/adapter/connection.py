@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 import httptools
 
 CONNECT_TIMEOUT_S = 3.0
-IDLE_TIMEOUT_S = 1.0
+IDLE_TIMEOUT_S = 2.0
 """Far below the servers' keep-alive timeout of 5 s, so that no request races with it."""
 
 BodyHandler = Callable[[int, bytes], None]

@@ -103,7 +103,7 @@ def assemble_conversation(parts: list[PromptPart], options: bytes) -> Conversati
             messages = zip(_array_decoder.decode(content), outlines, strict=True)
             conversation.messages += [raw for raw, item in messages if item.role != TOOLS_ROLE]
         elif outlines:
-            conversation.messages.append(msgspec.Raw(content[1:-1]))
+            conversation.messages.append(msgspec.Raw(memoryview(content)[1:-1]))
         if part.output is not None:
             conversation.messages.append(_encode_output(part.output))
             json_bytes += len(part.output.tool_calls)

@@ -191,12 +191,12 @@ class ServerEngine:
         self.next_event_at = math.inf
         if self._is_suspended:
             return
-        if now >= self._next_review_at:
+        if is_review_due := now >= self._next_review_at:
             self._review_timeouts(now)
         if self._waiting and not self._is_faulty:
             self._send_requests(now)
         self.next_event_at = min(self.next_event_at, self._next_review_at)
-        self._report_status()
+        self._report_status(is_due=is_review_due)
 
     def report_progress(self, now: float, min_interval_s: float, streaming_only: bool) -> None:
         self.reports += [
@@ -347,7 +347,8 @@ class ServerEngine:
         finished.error_status = status
         self.reports.append(finished)
 
-    def _report_status(self) -> None:
+    def _report_status(self, *, is_due: bool = False) -> None:
+        """Report a change that placement needs at once. Others wait for a frame or a review."""
         requests, spec = self.requests, self.spec
         status = EngineStatus(spec.engine, 0, len(requests.by_attempt), len(self._waiting))
         status.promoted_count = sum(
@@ -363,6 +364,14 @@ class ServerEngine:
                 speed=calibration.speed,
                 cost_model=calibration.cost_model,
             )
-        if status != self._status or status.evicted_programs:
+        previous = self._status
+        is_urgent = (
+            previous is None
+            or status.spec
+            or status.evicted_programs
+            or status.host_evicted_programs
+            or not math.isclose(status.unshared_ratio, previous.unshared_ratio, rel_tol=0.1)
+        )
+        if is_urgent or (status != previous and (is_due or self.reports)):
             self._status = status
             self.reports.append(status)

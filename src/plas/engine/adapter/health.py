@@ -76,11 +76,14 @@ class CircuitBreaker:
 
     async def _wait_for_suspicion(self) -> None:
         while True:
+            started_at = self._host.clock.get_time()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(PROBE_INTERVAL_S):
                     await self._has_failure.wait()
             if self._has_failure.is_set() or self._is_open:
                 return
+            if self._engine.requests.received_at > started_at:
+                continue
             is_trusted = asyncio.get_running_loop().time() < self._healthy_until
             if not is_trusted and self._is_stalled():
                 return

@@ -9,7 +9,7 @@ import zmq
 
 from plas.engine.adapter.kv_events import KvEvent, KvEventBatch
 
-POLL_INTERVAL_S = 0.05
+POLL_INTERVAL_S = 0.25
 """vLLM publishes once per step. Reading several batches at a time saves a wakeup for each."""
 MAX_BATCHES_PER_POLL = 1000
 MAX_BATCH_BYTES = 1 << 26
@@ -37,7 +37,8 @@ async def receive_kv_events(endpoint: str, deliver: Callable[[list[KvEvent] | No
             events: list[KvEvent] = []
             try:
                 for _ in range(MAX_BATCHES_PER_POLL):
-                    _topic, encoded_number, payload = socket.recv_multipart(zmq.NOBLOCK)
+                    # The frames arrive together, and `recv_multipart` takes several times as long.
+                    _topic, encoded_number, payload = (socket.recv(zmq.NOBLOCK) for _ in range(3))
                     if (number := int.from_bytes(encoded_number)) != expected_number:
                         events.clear()
                         deliver(None)
