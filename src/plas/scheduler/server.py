@@ -298,6 +298,7 @@ class SchedulerServer:
             self.scheduler_addresses,
             {shard.index: shard.count_engines(is_draining=True) for shard in shards},
             self.slot_maps.current.version,
+            {shard.index: shard.hosts.model for shard in shards},
         )
 
     def _announce(self, includes_remote_peers: bool = True) -> None:

@@ -120,6 +120,11 @@ class EngineHost:
         self._schedule_flush()
         return group.shard
 
+    def get_cell_model(self) -> str | None:
+        """Return the model of the cell's first shard that has an engine, if one has."""
+        owners = self._directory.owners
+        return next((item.model for item in owners if item.connection and item.engine_count), None)
+
     def update_engine(self, engine: Engine, update: Callable[[float], None]) -> None:
         """Call `update(now)`, which changes `engine`, and send the reports that result."""
         group, now = self._group_by_engine[engine.spec.engine], self.clock.get_time()
