@@ -15,6 +15,7 @@ from plas.deploy.local_resize import resize_local_cluster
 from plas.deploy.resize_connection import resize_fleet
 from plas.deploy.topology import DEFAULT_DATA_DIR
 from plas.runtime.config import ConfigError, load_config
+from plas.runtime.logs import configure_logging
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -41,6 +42,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
+    configure_logging("info")
     size = (arguments.cells, arguments.shards, arguments.engines, arguments.store)
     if arguments.config is None:
         moved_count = resize_local_cluster(arguments.data_dir, *size)

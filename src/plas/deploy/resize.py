@@ -159,7 +159,8 @@ class Coordinator:
             allowed_count = calls_per_engine * stats[shard].engine_count
             step = allowed_count / max(calls_per_slot * slot_count, calls_per_engine)
             progress = min(progress, resize.progress + step)
-        logger.info("%d%% of the moving slots are reassigned", 10 * int(10 * progress))
+        if int(10 * progress) > int(10 * resize.progress):
+            logger.info("%d%% of the moving slots are reassigned", 100 * progress)
         assignment = interpolate_assignment(resize.source, target, progress)
         await self._publish_map(
             slot_map, assignment=assignment, resize=replace(resize, progress=progress)

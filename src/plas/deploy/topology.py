@@ -196,6 +196,7 @@ class ClusterPlan:
         return CellSettings(
             store=store,
             store_members=members,
+            shard_count=self._identity.cell_sizes[cell].shard_count,
             schedulers=schedulers,
             gateways=[] if is_wildcard(self.topology.host) else gateways,
         )

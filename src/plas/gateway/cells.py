@@ -1,6 +1,7 @@
 """A gateway's connections to its own cell, and to other cells while it has requests for them."""
 
 import asyncio
+import itertools
 import logging
 from collections.abc import Callable, Iterator
 
@@ -14,6 +15,7 @@ from plas.runtime.directory import Directory
 
 # Heartbeats between all gateways and all cells would grow with the square of the fleet.
 IDLE_CELL_TIMEOUT_S = 60.0
+MAP_SEARCH_INTERVAL_S = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -43,7 +45,7 @@ class CellLinks:
         on_owner_change: Callable[[ShardQueue], None],
         own_role: PeerRole,
     ) -> None:
-        self._config = config
+        self.config = config
         self.own_cell = own_cell
         """The first remaining cell, once a resize has removed the configured one."""
         self._own_role = own_role
@@ -92,11 +94,11 @@ class CellLinks:
 
     async def run(self) -> None:
         """Run until cancelled. Raises `ConfigError` if the gateway's own cell rejects it."""
-        sweeper = asyncio.create_task(self._close_idle_links())
+        jobs = [asyncio.create_task(job) for job in (self._close_idle_links(), self._find_map())]
         try:
             await self.own_link.directory.run()
         finally:
-            tasks = [sweeper, *(link.task for link in self._links.values() if link.task)]
+            tasks = [*jobs, *(link.task for link in self._links.values() if link.task)]
             for task in tasks:
                 task.cancel()
             await asyncio.wait(tasks)
@@ -108,10 +110,19 @@ class CellLinks:
         role = self._own_role if cell == self.own_cell else "remote"
         link = CellLink(
             Directory(
-                self._config, cell, role, self._slot_maps, self._on_message, report_owner_change
+                self.config, cell, role, self._slot_maps, self._on_message, report_owner_change
             )
         )
         return link
+
+    async def _find_map(self) -> None:
+        """Ask one other cell for the slot map while no cell answers: all may be retired."""
+        for cell in itertools.count(self.own_cell + 1):
+            await asyncio.sleep(MAP_SEARCH_INTERVAL_S)
+            cell %= len(self.config.cells)
+            is_connected = any(link.directory.is_connected() for link in self._links.values())
+            if not is_connected and self.config.get_shard_count(cell):
+                self.use_link(cell)
 
     async def _close_idle_links(self) -> None:
         while True:

@@ -44,6 +44,7 @@ class Gateway:
             config.gateway.min_compressed_bytes,
             config.secret,
         )
+        self.owners.apply_config(config)
         self.server.log_access = log_access if config.gateway.access_log else None
         self.server.limits = HttpLimits(
             body_bytes=config.limits.body_bytes,

@@ -49,6 +49,10 @@ class Owners:
     def slot_map(self) -> SlotMap:
         return self.slot_maps.current
 
+    def apply_config(self, config: ClusterConfig) -> None:
+        self._config = self.cells.config = config
+        self.settings = config.gateway
+
     def locate(self, request: Request) -> int:
         """Set `request.shard` and return the cell."""
         cell, request.shard = self.slot_maps.current.locate_program(

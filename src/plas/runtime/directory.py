@@ -71,6 +71,9 @@ class Directory:
     def get_owner(self, shard: int) -> Owner:
         return self._owners[shard]
 
+    def is_connected(self) -> bool:
+        return any(self._connections.values())
+
     def has_current_map(self) -> bool:
         """Return whether a scheduler has been heard, and has announced no later slot map."""
         version = self._announced_map_version
