@@ -24,6 +24,7 @@ COMMANDS = (
     "workload",
     "replay",
     "simulate",
+    "plan",
     "sweep",
     "compare",
     "bench",
