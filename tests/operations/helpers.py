@@ -1,5 +1,6 @@
 """What the tests of operating a cluster share."""
 
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -7,6 +8,7 @@ from typing import Any
 
 import httpx
 import psutil
+from prometheus_client.parser import text_string_to_metric_families
 
 from plas.client import Call, CallRequest, Client
 from plas.deploy.local import LocalCluster
@@ -32,6 +34,41 @@ def get_response(url: str, key: str | None = None, **options: Any) -> httpx.Resp
 
 def get_status(url: str, key: str | None = None) -> dict[str, Any]:
     return get_response(f"{url}/v1/cluster", key).raise_for_status().json()
+
+
+def read_metrics(url: str) -> dict[tuple[str, ...], float]:
+    """Return each sample by its name, its cell and shard, and its other labels' values."""
+    text = get_response(f"{url}/metrics", "operator-key").text
+    return {
+        (
+            sample.name,
+            *(sample.labels.pop(name) for name in ("cell", "shard") if name in sample.labels),
+            *sample.labels.values(),
+        ): sample.value
+        for family in text_string_to_metric_families(text)
+        for sample in family.samples
+    }
+
+
+def submit_call(url, program_id, call_id="c0", output_tokens=1, key="none", **fields):
+    """Submit a native call once, without waiting for its result."""
+    body = {
+        "messages": [{"role": "user", "content": f"{program_id} {call_id}"}],
+        "max_tokens": output_tokens,
+        "simulation": {"output_tokens": output_tokens},
+        **fields,
+    }
+    return httpx.put(
+        f"{url}/v1/programs/{program_id}/calls/{call_id}",
+        json=body,
+        headers={"Authorization": f"Bearer {key}"},
+        timeout=TIMEOUT_S,
+        trust_env=False,
+    )
+
+
+def signal_process(cluster: LocalCluster, role: str, signal_number: int, index: int = 0) -> None:
+    os.kill(cluster.read_processes(role)[index]["pid"], signal_number)
 
 
 def run_chain(client: Client, program_id: str, call_count: int, text: str = "step") -> list[Call]:

@@ -1,33 +1,34 @@
-"""`/v1/cluster`, `/metrics`, and the dashboard in headless Chromium."""
+"""`/v1/cluster`, `/v1/usage`, `/health`, `/metrics` and `plas status`."""
 
 import os
-import shutil
 import signal
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
-from prometheus_client.parser import text_string_to_metric_families
 
 from plas.client import Client
-from plas.gateway.operations.dashboard import STATIC_FILES, summarize_slowdowns
-from tests.engine.helpers import TIMEOUT_S
+from plas.gateway.operations.dashboard import STATIC_FILES
+from tests.engine.helpers import wait_until
 from tests.operations.helpers import (
-    AUTH_TABLE,
     get_response,
     get_status,
+    read_metrics,
     run_chain,
+    run_plas,
+    signal_process,
+    submit_call,
     write_settings,
 )
 
-MARKUP_ID = "<img src=x onerror=document.title=1>&a=b#"
-CHROMIUM_ARGUMENTS = ["--disable-gpu", "--disable-quic", "--no-proxy-server"]
-
-expect.set_options(timeout=TIMEOUT_S * 1000)
+SETTINGS = """
+[auth]
+operator_keys = ["operator-key"]
+api_keys = { tenant-key = "tenant-a", other-key = "tenant-b", unused-key = "tenant-c" }
+"""
 
 
 @pytest.fixture
 def cluster(start_cluster, tmp_path):
-    settings_path = write_settings(tmp_path, AUTH_TABLE)
+    settings_path = write_settings(tmp_path, SETTINGS)
     return start_cluster(
         "--engines", 6, "--shards", 2, "--time-scale", 20, "--config", settings_path
     )
@@ -39,25 +40,8 @@ def client(cluster):
         yield client
 
 
-@pytest.fixture
-def page():
-    executable_path = shutil.which("chromium")
-    assert executable_path, "chromium is not on PATH; run `make tools`"
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(
-            executable_path=executable_path, args=CHROMIUM_ARGUMENTS
-        )
-        yield browser.new_page(http_credentials={"username": "any", "password": "operator-key"})
-        browser.close()
-
-
-def read_metrics(cluster):
-    text = get_response(f"{cluster.url}/metrics", "operator-key").text
-    return {
-        (sample.name, *sample.labels.values()): sample.value
-        for family in text_string_to_metric_families(text)
-        for sample in family.samples
-    }
+def sum_metric(metrics, name, *extra_labels):
+    return sum(metrics[name, "0", shard, *extra_labels] for shard in "01")
 
 
 def test_operator_routes_need_an_operator_key(cluster, client):
@@ -91,45 +75,113 @@ def test_metrics_count_calls_and_gain_no_series_from_client_input(cluster, clien
     assert later["plas_http_responses_total", "unmatched", "404"] == 10
 
 
-def test_slowdowns_are_grouped_by_call_count():
-    summaries = summarize_slowdowns([(20, float(value)) for value in range(1, 101)] + [(100, 7.0)])
-    assert [(summary["p50"], summary["p99"]) for summary in summaries] == [
-        (None, None),
-        (50, 99),
-        (None, None),
-        (7, 7),
+def test_histograms_count_every_call_and_program_in_wall_seconds(cluster, client):
+    calls = run_chain(client, "p", 3)
+    client.finish_program("p")
+    wait_until(lambda: ("plas_store_disk_free_bytes", "0") in read_metrics(cluster.url))
+    metrics = read_metrics(cluster.url)
+    names = [
+        f"plas_{name}_seconds" for name in ("queue_wait", "time_to_first_token", "call_latency")
     ]
+    assert [sum_metric(metrics, f"{name}_count") for name in names] == [3, 3, 3]
+    _, first_token_s, latency_s = (sum_metric(metrics, f"{name}_sum") for name in names)
+    assert 0 < first_token_s < latency_s
+    assert latency_s >= sum(call.timing.engine_s for call in calls) / 20
+    assert sum_metric(metrics, "plas_program_slowdown_ratio_bucket", "1-5", "+Inf") == 1
+    commit_count = sum_metric(metrics, "plas_commits_total")
+    assert sum_metric(metrics, "plas_commit_latency_seconds_count") == commit_count
+    service_s = sum_metric(metrics, "plas_service_seconds_total")
+    assert service_s == pytest.approx(client.get_program("p").service_us / 1e6)
+    assert sum_metric(metrics, "plas_service_capacity") == 6 * 20
+    assert 2 <= metrics["plas_desired_engines", "0"] <= 6
 
 
-def test_dashboard_shows_the_cluster_and_a_timeline(cluster, client, page):
-    errors, urls = [], []
-    page.on("pageerror", lambda error: errors.append(error))
-    page.on(
-        "console", lambda message: "Content Security" in message.text and errors.append(message)
+def test_a_reloaded_tenant_limit_rejects_new_programs_with_its_reason(cluster, client, tmp_path):
+    assert (
+        submit_call(cluster.url, "first", output_tokens=100_000, key="tenant-key").status_code
+        == 202
     )
-    page.on("request", lambda request: urls.append(request.url))
-    run_chain(client, "finished", 3)
-    client.finish_program("finished")
-    run_chain(client, MARKUP_ID, 4)
+    write_settings(tmp_path, SETTINGS + "[tenants.tenant-a]\nconcurrent_programs = 2\n")
+    assert run_plas("reload", "--data-dir", cluster.data_dir).returncode == 0
+    program_ids = (f"p{index}" for index in range(10_000))
+    wait_until(
+        lambda: (
+            submit_call(
+                cluster.url, next(program_ids), output_tokens=100_000, key="tenant-key"
+            ).status_code
+            == 429
+        )
+    )
+    metrics = read_metrics(cluster.url)
+    assert sum_metric(metrics, "plas_rejections_total", "tenant_program_limit") == 1
+    assert sum_metric(metrics, "plas_shard_state", "serving") == 2
+    assert submit_call(cluster.url, "first", "c1", key="tenant-key").status_code == 202
+    assert submit_call(cluster.url, "first", key="other-key").status_code == 202
 
-    page.goto(f"{cluster.url}/dashboard")
-    expect(page.get_by_role("status")).to_have_text("All shards serving")
-    expect(page.locator("#totals div", has_text="Calls completed").locator("dd")).to_have_text("7")
-    expect(page.locator("#shards tr", has_text="scheduler-0")).to_have_count(2)
-    expect(page.locator("#slowdown-chart rect")).to_have_count(2)
-    expect(page.locator("#engine-chart rect.teal").first).to_be_attached()
-    expect(page.locator("#load-chart polyline").first).not_to_have_attribute("points", "")
 
-    page.get_by_role("button", name=MARKUP_ID).click()
-    expect(page.locator("#timeline-summary")).to_contain_text(f"{MARKUP_ID}: active, 4 calls")
-    expect(page.locator("#timeline-chart rect.blue")).to_have_count(4)
-    assert (page.locator("img").count(), page.title()) == (0, "plas dashboard")
+@pytest.mark.parametrize(
+    ("role", "state"),
+    [("engine", "no_engines"), ("store", "store_unavailable"), ("scheduler", "unreachable")],
+)
+def test_status_and_metrics_report_what_can_serve_now(cluster, role, state):
+    signal_process(cluster, role, signal.SIGSTOP)
+    wait_until(lambda: get_status(cluster.url, "tenant-key")["unavailable_shard_count"] == 2)
+    assert get_status(cluster.url, "tenant-key")["engine_count"] == 0
+    result = run_plas("status", "--data-dir", cluster.data_dir)
+    assert (result.returncode, result.stdout.count(state)) == (1, 2), result.stdout
+    metrics = read_metrics(cluster.url)
+    assert sum_metric(metrics, "plas_shard_up") == 0
+    assert sum_metric(metrics, "plas_shard_state", state) == 2
+    assert metrics.get(("plas_engines", "0", "0"), 0) == 0
+    signal_process(cluster, role, signal.SIGCONT)
+    wait_until(lambda: get_status(cluster.url, "tenant-key")["engine_count"] == 6)
+    assert wait_until(lambda: run_plas("status", "--data-dir", cluster.data_dir).returncode == 0)
 
-    page.get_by_label("Program ID").fill("missing")
-    page.get_by_role("button", name="Show").click()
-    expect(page.locator("#timeline-chart")).to_contain_text("missing")
 
-    os.kill(cluster.read_processes("scheduler")[0]["pid"], signal.SIGSTOP)
-    expect(page.get_by_role("status")).to_have_text("2 of 2 shards unavailable")
-    assert errors == []
-    assert [url for url in urls if not url.startswith((cluster.url, "data:"))] == []
+def test_health_fails_only_if_the_gateway_reaches_no_shard(start_cluster):
+    cluster = start_cluster("--engines", 2, "--shards", 2, "--schedulers", 2)
+    wait_until(
+        lambda: len({shard["owner"] for shard in get_status(cluster.url)["shards"]} - {None}) == 2
+    )
+    os.kill(cluster.pid, signal.SIGSTOP)
+    signal_process(cluster, "store", signal.SIGSTOP)  # No scheduler can take a shard over.
+    signal_process(cluster, "scheduler", signal.SIGKILL)
+    wait_until(lambda: None in [shard["owner"] for shard in get_status(cluster.url)["shards"]])
+    assert get_response(f"{cluster.url}/health").status_code == 200
+    signal_process(cluster, "scheduler", signal.SIGKILL, index=1)
+    assert wait_until(lambda: get_response(f"{cluster.url}/health").status_code == 503)
+
+
+def test_the_proved_bound_depends_on_the_prompt_size(cluster):
+    def get_bound(query):
+        return get_response(f"{cluster.url}/v1/cluster?{query}", "tenant-key")
+
+    queries = ("prompt_tokens=2000", "prompt_tokens=60000", "", "prompt_tokens=2000000000")
+    small, large, default, excessive = (get_bound(q).json()["worst_case_bound_s"] for q in queries)
+    assert small < large < default == excessive
+    assert {get_bound(f"prompt_tokens={text}").status_code for text in ("0", "-1", "x", "")} == {
+        400
+    }
+
+
+def test_usage_is_exact_across_a_failover_and_private_to_its_tenant(cluster, client):
+    def get_usage(key):
+        return get_response(f"{cluster.url}/v1/usage", key).raise_for_status().json()["tenants"]
+
+    calls = [call for name in "abc" for call in run_chain(client, name, 2)]
+    signal_process(cluster, "scheduler", signal.SIGKILL)
+    calls += run_chain(client, "d", 2)
+    with Client(cluster.url, api_key="other-key") as other_client:
+        run_chain(other_client, "a", 1)
+    expected = {"tenant": "tenant-a", "call_count": 8}
+    for name in ("prompt_tokens", "cached_tokens", "output_tokens"):
+        expected[name] = sum(getattr(call.usage, name) for call in calls)
+    expected["service_us"] = sum(client.get_program(name).service_us for name in "abcd")
+    assert get_usage("tenant-key") == [expected]
+    assert [(row["tenant"], row["call_count"]) for row in get_usage("unused-key")] == [
+        ("tenant-c", 0)
+    ]
+    assert [row["call_count"] for row in get_usage("operator-key")] == [8, 1]
+    assert get_response(f"{cluster.url}/v1/usage").status_code == 401
+    signal_process(cluster, "store", signal.SIGSTOP)
+    assert get_response(f"{cluster.url}/v1/usage", "operator-key").status_code == 503

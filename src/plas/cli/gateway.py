@@ -55,4 +55,4 @@ async def _run_gateway(config: ClusterConfig, arguments: argparse.Namespace) -> 
     logger.info("listening on %s", ", ".join(addresses))
     configure_garbage_collector()
     retain_free_heap()
-    await serve(gateway, drain_requested)
+    await serve(gateway, drain_requested, [run_monitor() for run_monitor in gateway.monitors])

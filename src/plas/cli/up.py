@@ -117,6 +117,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="run each process under its own group ID, counted from GID, so that firewall rules "
         "can tell them apart, as those of `plas chaos` do; requires root",
     )
+    add(
+        "--clear-rollback",
+        action="store_true",
+        help="accept that a store has lost acknowledged commits, and serve again",
+    )
     add("--parent-pid", type=int, metavar="PID", help="stop once this parent process has ended")
     add_server_arguments(parser)
 
@@ -128,7 +133,12 @@ def run(arguments: argparse.Namespace) -> int:
         arguments.engines, arguments.engine_hosts = len(arguments.server_url), 1
     data_dir = arguments.data_dir.absolute()
     with lock_cluster(data_dir) as lock_fd:
-        run_cluster(lambda: load_cluster(arguments, data_dir), lock_fd, arguments.parent_pid)
+        run_cluster(
+            lambda: load_cluster(arguments, data_dir),
+            lock_fd,
+            arguments.parent_pid,
+            arguments.clear_rollback,
+        )
     return 0
 
 

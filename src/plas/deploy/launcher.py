@@ -13,6 +13,7 @@ from typing import Any
 import httpx
 import msgspec
 import tomli_w
+import uvloop
 
 from plas.deploy.data_directory import (
     CONFIG_FILE,
@@ -29,6 +30,7 @@ from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.ports import PortReservations, join_address
 from plas.runtime.reload import merge_reloaded_config
 from plas.runtime.security import build_credentials, check_listen_address
+from plas.store.connect import clear_rollback
 
 POLL_INTERVAL_S = 0.05
 SERVER_ENROLMENT_TIMEOUT_S = 5.0
@@ -83,11 +85,13 @@ class Launcher:
         self._adopt_plan(ClusterPlan(topology, identity, ports), identity, config)
         self._supervisor = Supervisor(topology.data_dir, self._plan.url, lock_fd)
 
-    def run(self, should_stop: Callable[[], bool]) -> None:
+    def run(self, should_stop: Callable[[], bool], clears_rollback: bool) -> None:
         had_terminal = sys.stderr.isatty()
         signal.signal(signal.SIGHUP, self._request_reload)
         write_reload_status(self._data_dir, 0.0)
         try:
+            if clears_rollback:
+                self._clear_rollback()
             self._supervisor.start_children(self._plan.processes)
             self._wait_until_ready(should_stop)
             # Closing the terminal sends SIGHUP too, and must not leave the cluster running.
@@ -99,6 +103,12 @@ class Launcher:
                 time.sleep(POLL_INTERVAL_S)
         finally:
             self._supervisor.stop_children()
+
+    def _clear_rollback(self) -> None:
+        """Start only the stores, because a scheduler exits while its store records a rollback."""
+        self._supervisor.start_children([p for p in self._plan.processes if p.role == "store"])
+        for cell in {process.cell for process in self._plan.processes}:
+            uvloop.run(clear_rollback(self._config, cell))
 
     def _request_reload(self, _signal_number: int, _frame: object) -> None:
         self._is_reload_requested = True
@@ -174,7 +184,9 @@ def have_replacements_started(
     return True
 
 
-def run_cluster(load_cluster: ClusterLoader, lock_fd: int, parent_pid: int | None) -> None:
+def run_cluster(
+    load_cluster: ClusterLoader, lock_fd: int, parent_pid: int | None, clears_rollback: bool
+) -> None:
     """Return once a stop signal has arrived or the process `parent_pid` has ended."""
     with PortReservations() as ports:
-        Launcher(load_cluster, ports, lock_fd).run(watch_for_stop(parent_pid))
+        Launcher(load_cluster, ports, lock_fd).run(watch_for_stop(parent_pid), clears_rollback)

@@ -66,6 +66,16 @@ class Authenticator:
             return True
         return not self._operator_digests.isdisjoint(_hash_presented_keys(exchange))
 
+    def identify_caller(self, exchange: Exchange) -> tuple[str, bool]:
+        """Return the tenant, empty for a key that has none, and whether it is an operator."""
+        is_operator = self.is_operator(exchange)
+        try:
+            return self.get_tenant(exchange), is_operator
+        except HttpError:
+            if not is_operator:
+                raise
+            return "", True
+
     def check_operator(self, exchange: Exchange) -> None:
         if self.is_operator(exchange):
             return

@@ -2,7 +2,8 @@
 
 import operator
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
+from typing import Any
 
 from plas.gateway.authentication import Authenticator
 from plas.gateway.http.exchange import Exchange, HttpError
@@ -30,6 +31,8 @@ class Gateway:
         self.router = Router(send_error)
         self.server = HttpServer(self._handle_request, HttpLimits(), self._reject_request)
         self.tls_context: ssl.SSLContext | None = None
+        self.monitors: list[Callable[[], Coroutine[Any, Any, None]]] = []
+        """Loops that poll the shards, which the gateway's process runs while it serves."""
         self.apply_config(config)
 
     def apply_config(self, config: ClusterConfig) -> None:

@@ -2,8 +2,9 @@
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Coroutine, Sequence
 from functools import partial
+from typing import Any
 
 import msgspec
 
@@ -70,23 +71,27 @@ async def listen(gateway: Gateway, addresses: Sequence[str], reuse_port: bool = 
     ]
 
 
-async def serve(gateway: Gateway, drain_requested: asyncio.Event) -> None:
-    """Keep the connections to the schedulers until `drain_requested` is set, then drain."""
-    connections = asyncio.create_task(gateway.owners.cells.run())
-    drained = asyncio.create_task(_drain(gateway, drain_requested))
+async def serve(
+    gateway: Gateway,
+    drain_requested: asyncio.Event,
+    monitors: Sequence[Coroutine[Any, Any, None]] = (),
+) -> None:
+    """Keep the schedulers' connections and run `monitors` until `drain_requested`, then drain."""
     pacing = asyncio.create_task(
         pace_event_loop(
             lambda: gateway.server.event_count + gateway.owners.reply_count,
             gateway.config.batch_pause_s,
         )
     )
+    services = (gateway.owners.cells.run(), _drain(gateway, drain_requested), *monitors)
+    tasks = list(map(asyncio.create_task, services))
     try:
-        done, _ = await asyncio.wait((connections, drained), return_when=asyncio.FIRST_COMPLETED)
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         done.pop().result()
     finally:
-        for task in (connections, drained, pacing):
+        for task in (*tasks, pacing):
             task.cancel()
-        await asyncio.wait((connections, drained, pacing))
+        await asyncio.wait((*tasks, pacing))
         await gateway.server.drain(0)
 
 

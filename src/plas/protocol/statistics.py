@@ -72,14 +72,14 @@ class StoreStatus(msgspec.Struct, gc=False):
 class EngineStats(msgspec.Struct, array_like=True, gc=False):
     spec: EngineSpec
     status: EngineStatus | None
-    state: Literal["serving", "draining", "unresponsive", "lost", "wrong_model"] = "serving"
+    state: Literal["serving", "draining", "unresponsive", "wrong_model"] = "serving"
     attempt_count: int = 0
 
 
 class HostStats(msgspec.Struct, array_like=True, gc=False):
     name: str
     incarnation: int
-    engine_count: int
+    engine_names: list[str]
     """The host's engines in the shard that can serve now."""
 
 

@@ -50,8 +50,8 @@ def build_stats(
     engines = []
     for link in links:
         engines += (host_engines := _list_engines(link))
-        serving_count = sum(engine.state == "serving" for engine in host_engines)
-        load.hosts.append(HostStats(link.host, link.incarnation, serving_count))
+        names = [engine.spec.name for engine in host_engines if engine.state == "serving"]
+        load.hosts.append(HostStats(link.host, link.incarnation, names))
     # Every dispatch and every result waits for a commit, so no engine serves without the store.
     serving_engines = [engine for engine in engines if engine.state == "serving" and has_store]
     load.capacity = statistics.time_scale * sum(engine.spec.speed for engine in serving_engines)
@@ -114,6 +114,7 @@ def _measure_load(shard: Shard, now: float) -> ShardLoad:
         state="overloaded" if overload_reasons else "serving",
         overload_reason=next(iter(overload_reasons), None),
         service_rate=service_us / 1e6 / elapsed_s,
+        desired_engine_count=shard.policy.get_desired_engine_count(),
         rejection_counts=dict(statistics.rejection_counts),
         rejected_program_count=statistics.rejected_program_count,
     )

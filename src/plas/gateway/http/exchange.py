@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import re
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable
@@ -13,6 +14,7 @@ import msgspec
 JSON = b"application/json"
 MAX_RETRY_AFTER_S = 60.0
 
+_INTEGER = re.compile(r"[0-9]{1,10}")
 _ERROR_TYPES = {
     401: "authentication_error",
     403: "permission_error",
@@ -104,6 +106,15 @@ class Exchange(ABC):
             if key == name:
                 return unquote_plus(value) if "%" in value or "+" in value else value
         return None
+
+    def get_integer_query(self, name: str, default: int, low: int, high: int) -> int:
+        text = self.get_query(name)
+        if text is None:
+            return default
+        if not (_INTEGER.fullmatch(text) and low <= int(text) <= high):
+            message = f"`{name}` must be an integer from {low} to {high}, not {text[:50]!r}"
+            raise HttpError(400, "invalid_request", message)
+        return int(text)
 
     @abstractmethod
     def respond(

@@ -1,22 +1,32 @@
-"""Collects the statistics of shards, and builds the reply to `GET /v1/cluster`."""
+"""`GET /v1/cluster`: the fleet's bounds and layout, and what can serve now."""
 
-import asyncio
 from collections import Counter
-from collections.abc import Sequence
+from typing import Literal
 
 import msgspec
 
 from plas.gateway.context import Gateway
-from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.http.exchange import Exchange
+from plas.gateway.operations.collection import (
+    QueryCoalescer,
+    StatsByShard,
+    collect_stats,
+    parse_cell,
+)
 from plas.protocol.calls import GetStats, ShardStats
-from plas.runtime.config import ClusterConfig
+from plas.protocol.slots import CellEntry
+from plas.protocol.statistics import ShardState
 
-# A failed cell delays the status of the others by no more than this.
-STATS_TIMEOUT_S = 1.0
+MAX_PROMPT_TOKENS = 2**31 - 1
+AVAILABLE_STATES = ("serving", "overloaded")
+
+ObservedState = Literal[ShardState, "unreachable"]
 
 
 class CellStatus(msgspec.Struct):
     gateways: list[str]
+    shard_count: int
+    """0 for a cell that a resize has removed."""
 
 
 class ShardStatus(msgspec.Struct):
@@ -24,6 +34,7 @@ class ShardStatus(msgspec.Struct):
 
     cell: int
     shard: int
+    state: ObservedState
     owner: str | None = None
     epoch: int = 0
     engine_count: int = 0
@@ -45,12 +56,16 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     progress_bound_s: float
     worst_case_bound_s: float | None
     grant_us: int
+    map_version: int
+    """Rises whenever a resize moves programs."""
     cell_count: int
     shard_count: int
-    """Per cell."""
+    """Of the cell that has the most."""
     cells: list[CellStatus]
     unavailable_shard_count: int
+    """Shards that did not answer, have no engine that can serve, or cannot commit."""
     engine_count: int
+    """Engines that can serve now."""
     live_program_count: int
     waiting_call_count: int
     running_call_count: int
@@ -61,68 +76,40 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     """Sums of each shard's totals since its last takeover."""
 
 
-StatsByShard = dict[tuple[int, int], ShardStats | None]
-
-
-def parse_cell(gateway: Gateway, exchange: Exchange) -> int | None:
-    """Return the query parameter `cell`, in which `local` stands for the gateway's own cell."""
-    text, cell_count = exchange.get_query("cell"), len(gateway.config.cells)
-    if text is None:
-        return None
-    if text == "local":
-        return gateway.cell
-    if text not in map(str, range(cell_count)):
-        raise HttpError(400, "invalid_cell", f"cell must be `local` or from 0 to {cell_count - 1}")
-    return int(text)
-
-
-async def collect_stats(
-    gateway: Gateway, cells: Sequence[int], include_engines: bool = False
-) -> StatsByShard:
-    """Return each shard's statistics by cell and shard index, or None if it did not answer."""
-
-    async def fetch_stats(cell: int, shard: int) -> ShardStats | None:
-        try:
-            request = GetStats(0, shard, include_engines, include_activity=include_engines)
-            reply = await gateway.owners.fetch(cell, request, STATS_TIMEOUT_S)
-        except HttpError:
-            return None
-        assert isinstance(reply, ShardStats)
-        return reply
-
-    keys = [(cell, shard) for cell in cells for shard in range(gateway.config.shard_count)]
-    replies = await asyncio.gather(*(fetch_stats(cell, shard) for cell, shard in keys))
-    return dict(zip(keys, replies, strict=True))
+def get_shard_state(stats: ShardStats | None) -> ObservedState:
+    return "unreachable" if stats is None else stats.load.state
 
 
 def build_shard_status(cell: int, shard: int, stats: ShardStats | None) -> ShardStatus:
-    if stats is None:
-        return ShardStatus(cell, shard)
-    return ShardStatus(cell, *(getattr(stats, name) for name in ShardStatus.__struct_fields__[1:]))
+    copied_fields = ShardStatus.__struct_fields__[3:] if stats else ()
+    values = (getattr(stats, name) for name in copied_fields)
+    return ShardStatus(cell, shard, get_shard_state(stats), *values)
 
 
 def build_cluster_status(
-    config: ClusterConfig, stats_by_shard: StatsByShard, tenant: str, is_operator: bool
+    gateway: Gateway, stats_by_shard: StatsByShard, tenant: str, is_operator: bool
 ) -> ClusterStatus:
+    config, slot_map = gateway.config, gateway.owners.slot_map
     answers = [stats for stats in stats_by_shard.values() if stats is not None]
-    shards = [build_shard_status(*key, stats) for key, stats in stats_by_shard.items()]
+    shards = [build_shard_status(*address, stats) for address, stats in stats_by_shard.items()]
+    cells = [slot_map.cells.get(cell, CellEntry(0)) for cell in range(max(slot_map.cells) + 1)]
     counters: Counter[str] = Counter()
     for stats in answers:
         counters.update(stats.counters)
-    progress_bound_s = config.policy.get_progress_bound_s()
     return ClusterStatus(
         tenant=tenant,
         auth_enabled=bool(config.auth.api_keys),
         policy=config.policy.name,
         time_scale=config.time_scale,
         promotion_threshold_s=config.policy.promotion_threshold_s,
-        progress_bound_s=progress_bound_s,
-        worst_case_bound_s=max((stats.worst_case_bound_s for stats in answers), default=0.0),
+        progress_bound_s=config.policy.get_progress_bound_s(),
+        worst_case_bound_s=max((stats.worst_case_bound_s for stats in answers), default=None),
         grant_us=config.policy.grant_us,
-        cell_count=len(config.cells),
-        shard_count=config.shard_count,
-        cells=[CellStatus(cell.gateways) for cell in config.cells],
-        unavailable_shard_count=len(stats_by_shard) - len(answers),
+        map_version=slot_map.version,
+        cell_count=len(slot_map.cells),
+        shard_count=max(cell.shard_count for cell in cells),
+        cells=[CellStatus(cell.gateways, cell.shard_count) for cell in cells],
+        unavailable_shard_count=sum(shard.state not in AVAILABLE_STATES for shard in shards),
         engine_count=sum(shard.engine_count for shard in shards),
         live_program_count=sum(shard.live_program_count for shard in shards),
         waiting_call_count=sum(shard.waiting_call_count for shard in shards),
@@ -131,3 +118,26 @@ def build_cluster_status(
         shards=shards if is_operator else [],
         counters=dict(counters) if is_operator else {},
     )
+
+
+class ClusterStatusApi:
+    def __init__(self, gateway: Gateway) -> None:
+        self._gateway = gateway
+        # Queries with `prompt_tokens` have unlimited keys, so they queue apart from the others.
+        self._plain_queries = QueryCoalescer(self._collect_stats)
+        self._bound_queries = QueryCoalescer(self._collect_stats)
+
+    async def get_cluster(self, exchange: Exchange) -> None:
+        gateway = self._gateway
+        tenant, is_operator = gateway.authenticator.identify_caller(exchange)
+        prompt_tokens = exchange.get_integer_query("prompt_tokens", 0, 1, MAX_PROMPT_TOKENS)
+        queries = self._bound_queries if prompt_tokens else self._plain_queries
+        prompt_tokens = min(prompt_tokens, gateway.config.limits.context_tokens)
+        stats_by_shard = await queries.fetch_result((parse_cell(gateway, exchange), prompt_tokens))
+        status = build_cluster_status(gateway, stats_by_shard, tenant, is_operator)
+        exchange.respond(200, msgspec.json.encode(status))
+
+    async def _collect_stats(self, query: tuple[int | None, int]) -> StatsByShard:
+        cell, prompt_tokens = query
+        request = GetStats(0, 0, prompt_tokens=prompt_tokens or None)
+        return await collect_stats(self._gateway, cell, request)

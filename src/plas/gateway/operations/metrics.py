@@ -1,39 +1,102 @@
-"""Prometheus metrics of one gateway and of its cell's shards.
+"""Prometheus metrics of one gateway and of its cell's shards. Durations are wall seconds.
 
-Labels are cell, shard, route template and status, so no client input adds a time series.
+No label takes its value from a client, so no client input adds a time series.
 """
 
+import math
 from collections.abc import Callable, Iterator
+from itertools import accumulate
+from typing import get_args
 
+import msgspec
 from prometheus_client import ProcessCollector, generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    HistogramMetricFamily,
+    Metric,
+)
 from prometheus_client.registry import Collector
+from prometheus_client.utils import floatToGoString
 
 from plas.gateway.context import Gateway
-from plas.gateway.operations.cluster_status import StatsByShard
-from plas.protocol.calls import Counters, ShardStats
+from plas.gateway.http.exchange import Exchange
+from plas.gateway.operations.cluster_status import AVAILABLE_STATES, ObservedState, get_shard_state
+from plas.gateway.operations.collection import StatsByShard, collect_stats
+from plas.policy.interface import RejectionReason
+from plas.protocol.calls import Counters, GetStats, ShardStats
+from plas.protocol.statistics import CALL_COUNT_LABELS, LOAD_WINDOW_S, Histogram
 
 CONTENT_TYPE = b"text/plain; version=0.0.4; charset=utf-8"
 SHARD_LABELS = ("cell", "shard")
 
+ShardMetrics = dict[str, tuple[str, Callable[[ShardStats], float]]]
+"""The description of each metric, and the function that reads its value."""
 
-def sum_used_cache_tokens(stats: ShardStats) -> int:
-    return sum(engine.status.used_cache_tokens for engine in stats.engines if engine.status)
-
-
-SHARD_GAUGES: dict[str, tuple[str, Callable[[ShardStats], float]]] = {
+SHARD_GAUGES: ShardMetrics = {
     "shard_epoch": ("Rises with each takeover", lambda stats: stats.epoch),
-    "engines": ("Engines that accept calls", lambda stats: stats.engine_count),
+    "engines": ("Engines that can serve now", lambda stats: stats.engine_count),
     "live_programs": ("Programs in scheduler memory", lambda stats: stats.live_program_count),
     "waiting_calls": ("Open calls on no engine", lambda stats: stats.waiting_call_count),
     "running_calls": ("Calls bound to an engine", lambda stats: stats.running_call_count),
     "waiters": ("Requests that wait for a result", lambda stats: stats.waiter_count),
-    "cache_used_tokens": ("Tokens in the engines' caches", sum_used_cache_tokens),
+    "cache_used_tokens": (
+        "Tokens in the engines' caches",
+        lambda stats: sum(item.status.used_cache_tokens for item in stats.engines if item.status),
+    ),
     "cache_capacity_tokens": (
         "Size of the engines' caches",
         lambda stats: sum(engine.spec.cache_tokens for engine in stats.engines),
     ),
+    "service_capacity": (
+        "Seconds of service per second that the serving engines can give",
+        lambda stats: stats.load.capacity,
+    ),
+    "utilization_ratio": (
+        f"Service over capacity in the last {LOAD_WINDOW_S} s",
+        lambda stats: compute_utilization([stats]),
+    ),
 }
+SHARD_COUNTERS: ShardMetrics = {
+    "service_seconds": (
+        "Service since the shard's last takeover",
+        lambda stats: stats.counters["service_us"] / 1e6,
+    ),
+    "distinct_programs_rejected": (
+        "Programs that were rejected at least once since the shard's last takeover",
+        lambda stats: stats.load.rejected_program_count,
+    ),
+}
+DURATION_HISTOGRAMS = {
+    "queue_wait": "Time of a completed call in the queues of its shard and its engine",
+    "time_to_first_token": "From a call becoming runnable to its first output token",
+    "call_latency": "From a call becoming runnable to its completion",
+    "commit_latency": "From the start of a commit to its acknowledgement by the store",
+}
+STORE_GAUGES = {
+    "size_bytes": "Size of the store's data",
+    "disk_free_bytes": "Free space on the store's disk",
+    "disk_total_bytes": "Size of the store's disk",
+    "standby_count": "Standbys that stream from the primary",
+    "synchronous_standby_count": "Standbys that confirm commits",
+    "replication_lag_bytes": "How far the slowest standby is behind the primary",
+}
+
+
+def compute_utilization(shards: list[ShardStats]) -> float:
+    capacity = sum(stats.load.capacity for stats in shards)
+    return sum(stats.load.service_rate for stats in shards) / capacity if capacity else 0.0
+
+
+def sum_desired_engines(shards: list[ShardStats]) -> int:
+    """Return the engines that `shards` need. Each shard needs at least one."""
+    return math.ceil(sum(max(1.0, stats.load.desired_engine_count) for stats in shards))
+
+
+def add_histogram(family: HistogramMetricFamily, labels: list[str], histogram: Histogram) -> None:
+    bounds = map(floatToGoString, (*histogram.bounds, math.inf))
+    buckets = list(zip(bounds, accumulate(histogram.counts), strict=True))
+    family.add_metric(labels, buckets, histogram.total)
 
 
 class GatewayCollector(Collector):
@@ -42,11 +105,15 @@ class GatewayCollector(Collector):
         self._shards = [
             ([str(cell), str(shard)], stats) for (cell, shard), stats in stats_by_shard.items()
         ]
+        self._answers = [(labels, stats) for labels, stats in self._shards if stats is not None]
 
     def collect(self) -> Iterator[Metric]:
         yield from ProcessCollector(registry=None).collect()
         yield from self._collect_gateway_metrics()
-        yield from self._collect_shard_metrics()
+        yield from self._collect_cell_metrics()
+        yield from self._collect_shard_states()
+        yield from self._collect_shard_totals()
+        yield from self._collect_histograms()
 
     def _collect_gateway_metrics(self) -> Iterator[Metric]:
         server, owners = self._gateway.server, self._gateway.owners
@@ -56,36 +123,93 @@ class GatewayCollector(Collector):
         for (route, status), count in server.response_counts.items():
             responses.add_metric([route, str(status)], count)
         yield responses
-        yield GaugeMetricFamily(
-            "plas_http_connections", "Open client connections", server.connection_count
-        )
-        yield GaugeMetricFamily(
-            "plas_pending_requests", "Requests that await a scheduler", owners.pending_count
-        )
+        for name, description, value in (
+            ("http_connections", "Open client connections", server.connection_count),
+            ("http_unsent_bytes", "Responses that clients have not read", server.unsent_bytes),
+            ("pending_requests", "Requests that await a scheduler", owners.pending_count),
+        ):
+            yield GaugeMetricFamily(f"plas_{name}", description, value)
         yield CounterMetricFamily(
             "plas_resent_requests", "Requests resent after an owner changed", owners.resend_count
         )
 
-    def _collect_shard_metrics(self) -> Iterator[Metric]:
+    def _collect_cell_metrics(self) -> Iterator[Metric]:
+        answers = [stats for _, stats in self._answers]
+        gauges: list[tuple[str, str, int | None]] = []
+        if len(answers) == len(self._shards):  # A partial sum would make an autoscaler scale in.
+            description = "Engines that the cell's recent demand needs"
+            gauges.append(("desired_engines", description, sum_desired_engines(answers)))
+        if store := next((stats.load.store for stats in answers if stats.load.store), None):
+            for field, value in msgspec.structs.asdict(store).items():
+                # Prometheus reserves the suffix `_count` for histograms.
+                gauges.append((f"store_{field.replace('_count', 's')}", STORE_GAUGES[field], value))
+        for name, description, value in gauges:
+            if value is not None:
+                gauge = GaugeMetricFamily(f"plas_{name}", description, labels=["cell"])
+                gauge.add_metric([str(self._gateway.cell)], value)
+                yield gauge
+
+    def _collect_shard_states(self) -> Iterator[Metric]:
         availability = GaugeMetricFamily(
-            "plas_shard_up", "1 if the shard's owner answered", labels=SHARD_LABELS
+            "plas_shard_up", "1 if the shard can serve now", labels=SHARD_LABELS
+        )
+        states = GaugeMetricFamily(
+            "plas_shard_state", "1 for the shard's current state", labels=(*SHARD_LABELS, "state")
         )
         for labels, stats in self._shards:
-            availability.add_metric(labels, int(stats is not None))
-        yield availability
-        answers = [(labels, stats) for labels, stats in self._shards if stats is not None]
-        for name, (description, read_value) in SHARD_GAUGES.items():
-            gauge = GaugeMetricFamily(f"plas_{name}", description, labels=SHARD_LABELS)
-            for labels, stats in answers:
-                gauge.add_metric(labels, read_value(stats))
-            yield gauge
+            current_state = get_shard_state(stats)
+            availability.add_metric(labels, current_state in AVAILABLE_STATES)
+            for state in get_args(ObservedState):
+                states.add_metric([*labels, state], state == current_state)
+        yield from (availability, states)
+
+    def _collect_shard_totals(self) -> Iterator[Metric]:
+        for family_type, metrics in (
+            (GaugeMetricFamily, SHARD_GAUGES),
+            (CounterMetricFamily, SHARD_COUNTERS),
+        ):
+            for name, (description, read_value) in metrics.items():
+                family = family_type(f"plas_{name}", description, labels=SHARD_LABELS)
+                for labels, stats in self._answers:
+                    family.add_metric(labels, read_value(stats))
+                yield family
         for name in Counters.__struct_fields__:
             description = f"{name.replace('_', ' ').capitalize()} since the shard's last takeover"
             counter = CounterMetricFamily(f"plas_{name}", description, labels=SHARD_LABELS)
-            for labels, stats in answers:
+            for labels, stats in self._answers:
                 counter.add_metric(labels, stats.counters.get(name, 0))
             yield counter
+        rejections = CounterMetricFamily(
+            "plas_rejections",
+            "Rejected requests, retries included, since the shard's last takeover",
+            labels=(*SHARD_LABELS, "reason"),
+        )
+        # A series that starts at 0 lets `rate` see its first increase.
+        zero_counts = dict.fromkeys((*get_args(RejectionReason), "no_engines"), 0)
+        for labels, stats in self._answers:
+            for reason, count in (zero_counts | stats.load.rejection_counts).items():
+                rejections.add_metric([*labels, reason], count)
+        yield rejections
+
+    def _collect_histograms(self) -> Iterator[Metric]:
+        shards = [(labels, stats.histograms) for labels, stats in self._answers if stats.histograms]
+        for name, description in DURATION_HISTOGRAMS.items():
+            family = HistogramMetricFamily(f"plas_{name}_seconds", description, labels=SHARD_LABELS)
+            for labels, histograms in shards:
+                add_histogram(family, labels, getattr(histograms, name))
+            yield family
+        family = HistogramMetricFamily(
+            "plas_program_slowdown_ratio",
+            "Elapsed time over estimated time alone, of programs that ended or left memory",
+            labels=(*SHARD_LABELS, "calls"),
+        )
+        for labels, histograms in shards:
+            for calls, item in zip(CALL_COUNT_LABELS, histograms.program_slowdowns, strict=True):
+                add_histogram(family, [*labels, calls], item)
+        yield family
 
 
-def encode_metrics(gateway: Gateway, stats_by_shard: StatsByShard) -> bytes:
-    return generate_latest(GatewayCollector(gateway, stats_by_shard))
+async def get_metrics(gateway: Gateway, exchange: Exchange) -> None:
+    gateway.authenticator.check_operator(exchange)
+    stats = await collect_stats(gateway, gateway.cell, GetStats(0, 0, include_engines=True))
+    exchange.respond(200, generate_latest(GatewayCollector(gateway, stats)), CONTENT_TYPE)

@@ -1,163 +1,77 @@
-// Polls the gateway and redraws the page. The page keeps the history; the gateway has none.
+// Polls the gateway, and marks the page as stale while the gateway does not answer.
 
-import {
-  createElement, drawEngines, drawSlowdowns, drawTimeSeries, drawTimeline,
-  formatCompact, formatPercent, formatSeconds,
-} from "./charts.js";
+import { formatDuration, getElement } from "./charts.js";
+import { drawHealth, drawOverview } from "./overview.js";
+import { drawTimeline } from "./timeline.js";
 
-const POLL_INTERVAL_MS = 1000;
+const POLL_INTERVAL_MS = 1500;
+const STALE_AFTER_MS = 5000;
 const REQUEST_TIMEOUT_MS = 10_000;
-const MAX_SAMPLES = 300;
 
-const getElement = (id) => document.getElementById(id);
-const formatCount = (value) => Math.round(value).toLocaleString("en");
-
-let samples = [];
-let previousOverview = null;
+let receivedAtMs = null;
+let lastError = "";
+let selectedCell = null;
 let selectedProgram = null;
 
 async function fetchJson(name, parameters) {
   const url = new URL(`${name}?${new URLSearchParams(parameters)}`, import.meta.url);
-  url.username = url.password = ""; // fetch refuses a URL with credentials.
+  url.username = url.password = ""; // fetch rejects a URL with credentials.
   const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.error.message);
-  return body;
+  if (response.ok) return response.json();
+  const { error } = await response.json().catch(() => ({}));
+  throw new Error(error?.message ?? `status ${response.status}`, { cause: error?.code });
 }
 
-/** Adds a sample of rates, unless a takeover has reset a shard's counters since the last poll. */
-function recordSample(overview) {
-  const previous = previousOverview;
-  previousOverview = overview;
-  const listEpochs = ({ cluster }) => cluster.shards.map((shard) => shard.epoch).join();
-  if (!previous || listEpochs(previous) !== listEpochs(overview)) return;
-  const getRate = (name) =>
-    ((overview.cluster.counters[name] ?? 0) - (previous.cluster.counters[name] ?? 0))
-    / (overview.time_unix_s - previous.time_unix_s);
-  samples = [...samples.slice(1 - MAX_SAMPLES), {
-    timeS: overview.time_unix_s,
-    running: overview.cluster.running_call_count,
-    waiting: overview.cluster.waiting_call_count,
-    completed: getRate("calls_completed"),
-    admitted: getRate("programs_admitted"),
-    rejected: getRate("programs_rejected"),
-  }];
+function drawStaleness() {
+  const ageMs = Date.now() - (receivedAtMs ?? Date.now());
+  const cause = lastError || "the gateway does not answer";
+  document.body.classList.toggle("stale", ageMs > STALE_AFTER_MS);
+  if (ageMs > STALE_AFTER_MS) drawHealth(`Stale: data is ${formatDuration(ageMs / 1000)} old (${cause})`, "failing");
+  else if (receivedAtMs === null && lastError) drawHealth(`No data (${cause})`, "failing");
 }
 
-function drawTable(id, headings, rows) {
-  const createRow = (tag, cells, attributes = {}) =>
-    createElement("tr", {}, ...cells.map((cell) => createElement(tag, attributes, cell)));
-  getElement(id).replaceChildren(
-    createRow("th", headings),
-    ...rows.map(({ cells, isFailing }) => createRow("td", cells, isFailing ? { class: "failing" } : {})));
-}
-
-function drawHealth(text, isFailing) {
-  getElement("health").textContent = text;
-  getElement("health").classList.toggle("failing", isFailing);
-}
-
-function drawHeader(cluster) {
-  const scale = cluster.time_scale === 1 ? "" : ` · time scale ${cluster.time_scale}×`;
-  getElement("settings").textContent = `policy ${cluster.policy} · promotion after `
-    + `${cluster.promotion_threshold_s} s · progress bound ${cluster.progress_bound_s} s${scale}`;
-  const cellSelect = getElement("cell");
-  for (let cell = cellSelect.length; cell < cluster.cell_count; cell++) cellSelect.add(new Option(cell));
-  getElement("cell-label").hidden = cluster.cell_count === 1;
-  const count = cluster.unavailable_shard_count;
-  drawHealth(count ? `${count} of ${cluster.shard_count} shards unavailable` : "All shards serving", count > 0);
-}
-
-function drawTotals(cluster) {
-  const { counters } = cluster;
-  const formatShare = (part, total) => (total ? formatPercent(part / total) : "–");
-  const totals = {
-    "Engines": formatCount(cluster.engine_count),
-    "Live programs": formatCount(cluster.live_program_count),
-    "Calls per second": formatCount(samples.at(-1)?.completed ?? 0),
-    "Calls completed": formatCount(counters.calls_completed ?? 0),
-    "Cache hit rate": formatShare(counters.cached_tokens, counters.prompt_tokens),
-    "Calls promoted": formatCount(counters.calls_promoted ?? 0),
-    "Refusals": formatCount(counters.programs_rejected ?? 0),
-    "Attempts lost": formatCount(counters.attempts_lost ?? 0),
-  };
-  getElement("totals").replaceChildren(...Object.entries(totals).map(([label, value]) =>
-    createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value))));
-}
-
-function createProgramButton({ tenant, program_id: programId }) {
-  const button = createElement("button", { title: programId }, programId);
-  button.addEventListener("click", () => {
-    getElement("tenant").value = tenant;
-    getElement("program-id").value = programId;
-    getElement("program-form").requestSubmit();
-  });
-  return button;
-}
-
-function drawOverview({ cluster, slowdowns, engines, programs }) {
-  drawHeader(cluster);
-  drawTotals(cluster);
-  drawTimeSeries(getElement("load-chart"), samples, [
-    { key: "running", label: "on engines", color: "blue" },
-    { key: "waiting", label: "waiting in shards", color: "red" },
-  ]);
-  drawTimeSeries(getElement("admission-chart"), samples, [
-    { key: "rejected", label: "refused", color: "red" },
-    { key: "admitted", label: "admitted", color: "teal" },
-  ]);
-  drawSlowdowns(getElement("slowdown-chart"), slowdowns);
-  drawEngines(getElement("engine-chart"), engines);
-  drawTable("shards", ["Shard", "Owner", "Epoch", "Engines", "Programs"], cluster.shards.map((shard) => ({
-    cells: [shard.shard, shard.owner ?? "unavailable", shard.epoch, shard.engine_count,
-      formatCount(shard.live_program_count)],
-    isFailing: shard.owner === null,
-  })));
-  // Rows that move under the pointer or the keyboard focus could not be selected.
-  if (!getElement("programs").matches(":hover, :has(:focus-visible)")) {
-    drawTable("programs", ["Program", "Tenant", "Calls", "Service"], programs.map((program) => ({
-      cells: [createProgramButton(program), program.tenant, formatCompact(program.call_count),
-        formatSeconds(program.service_us / 1e6)],
-    })));
+async function pollOverview() {
+  const cell = selectedCell;
+  try {
+    const overview = await fetchJson("overview", cell === null ? {} : { cell });
+    [receivedAtMs, lastError] = [Date.now(), ""];
+    if (cell === selectedCell) drawOverview(overview, selectProgram);
+  } catch (error) {
+    lastError = error.name === "TimeoutError" ? "" : error.message;
+    if (error.cause === "invalid_cell") selectedCell = null; // A resize has removed the cell.
   }
+  drawStaleness();
+  setTimeout(pollOverview, POLL_INTERVAL_MS);
 }
 
-async function refreshTimeline() {
-  const program = selectedProgram;
+/** Redraws the timeline of `program` until it has finished or another program is selected. */
+async function pollTimeline(program, otherTenants = null) {
+  if (program !== selectedProgram) return;
   const timeline = await fetchJson("timeline", program).catch((error) => ({ error }));
   if (program !== selectedProgram) return;
   if (timeline.error) {
     getElement("timeline-summary").textContent = "";
     getElement("timeline-chart").textContent = timeline.error.message;
-    return;
+    if (!program.tenant) return; // A search of all tenants is too expensive to repeat.
+  } else {
+    program.tenant = timeline.tenant;
+    otherTenants ??= timeline.other_tenants;
+    drawTimeline(program.program_id, timeline, otherTenants);
+    if (timeline.is_complete) return;
   }
-  getElement("timeline-summary").textContent = `${program.program_id}: ${timeline.status}, `
-    + `${timeline.call_count} calls, ${formatSeconds(timeline.service_us / 1e6)} of service`;
-  drawTimeline(getElement("timeline-chart"), timeline.calls);
+  setTimeout(pollTimeline, POLL_INTERVAL_MS, program, otherTenants);
 }
 
-async function pollGateway() {
-  const cell = getElement("cell").value || "0";
-  try {
-    const overview = await fetchJson("overview", { cell });
-    if (cell === (getElement("cell").value || "0")) {
-      recordSample(overview);
-      drawOverview(overview);
-    }
-  } catch (error) {
-    drawHealth(`No data from the gateway: ${error.message}`, true);
-  }
-  if (selectedProgram) await refreshTimeline();
-  setTimeout(pollGateway, POLL_INTERVAL_MS);
+function selectProgram(tenant, programId) {
+  getElement("program-id").value = programId;
+  selectedProgram = { tenant, program_id: programId };
+  pollTimeline(selectedProgram);
 }
 
-getElement("cell").addEventListener("change", () => {
-  samples = [];
-  previousOverview = null;
-});
+getElement("cell").addEventListener("change", (event) => { selectedCell = event.target.value; });
 getElement("program-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  selectedProgram = { tenant: getElement("tenant").value, program_id: getElement("program-id").value };
-  refreshTimeline();
+  selectProgram(getElement("tenant").value, getElement("program-id").value);
 });
-pollGateway();
+setInterval(drawStaleness, 1000);
+pollOverview();

@@ -1,0 +1,136 @@
+"""Record a running fleet's traffic as a workload file, without any text.
+
+The file has the tenants, times, dependencies and token counts of the completed calls, and the cost
+model of the fleet's engines. SIGINT ends the recording early and writes the file.
+"""
+
+import argparse
+import statistics
+import sys
+import time
+from collections import Counter
+from contextlib import suppress
+
+import httpx
+import msgspec
+
+from plas.bench.files import STANDARD_OUTPUT
+from plas.bench.traces.recording import convert_recording
+from plas.bench.workload import WorkloadMetadata, write_workload
+from plas.cli.gateway_options import add_gateway_arguments, connect_to_gateway
+from plas.cli.options import parse_output_path, parse_positive_float
+from plas.gateway.operations.recording import RECORDING_PATH, RecordingRequest, RecordingResponse
+from plas.protocol.calls import ShardStats
+from plas.protocol.cost_model import CostModel
+from plas.protocol.engines import EngineSpec
+from plas.protocol.slots import ShardAddress
+from plas.protocol.statistics import RecordedCall
+from plas.runtime.config import ConfigError
+
+POLL_INTERVAL_S = 1.0
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_gateway_arguments(parser)
+    parser.add_argument(
+        "--duration-s",
+        type=parse_positive_float,
+        default=3600.0,
+        metavar="S",
+        help="wall seconds to record (default: %(default)s)",
+    )
+    parser.add_argument(
+        "-o",
+        "--output",
+        type=parse_output_path,
+        default=STANDARD_OUTPUT,
+        metavar="FILE",
+        help="the workload file to write (default: standard output)",
+    )
+
+
+class Recorder:
+    def __init__(self, client: httpx.Client, url: str) -> None:
+        self.calls: list[RecordedCall] = []
+        self.engines: list[EngineSpec] = []
+        """The engines of the last poll that found any."""
+        self.gap_counts: Counter[str] = Counter()
+        """By the description of each way in which the recording is incomplete."""
+        self._client = client
+        self._url = url + RECORDING_PATH
+        self._offsets: dict[ShardAddress, int] = {}
+        self._last_stats: dict[ShardAddress, ShardStats] = {}
+
+    def poll_shards(self) -> None:
+        """Fetch the calls that have completed since the last poll. Raises `httpx.HTTPError`."""
+        request = msgspec.json.encode(RecordingRequest(list(self._offsets.items())))
+        body = self._client.post(self._url, content=request).raise_for_status().content
+        engines = []
+        for shard, stats in msgspec.msgpack.decode(body, type=RecordingResponse).shards:
+            if stats is not None:
+                self._add_calls(shard, stats)
+                engines += [engine.spec for engine in stats.engines if engine.state == "serving"]
+        self.engines = engines or self.engines
+
+    def _add_calls(self, shard: ShardAddress, stats: ShardStats) -> None:
+        recorded, previous = stats.recorded_calls, self._last_stats.get(shard, stats)
+        assert recorded is not None
+        self.calls += recorded.calls
+        self._offsets[shard], self._last_stats[shard] = recorded.next_offset, stats
+        rejected_count = stats.load.rejected_program_count - previous.load.rejected_program_count
+        self.gap_counts += Counter(
+            {
+                "calls are missing because a poll was late": recorded.dropped_call_count,
+                "shard takeovers, each of which loses a few seconds of calls": stats.epoch
+                - previous.epoch,
+                "programs were rejected; those that never retried with success are missing": max(
+                    0, rejected_count
+                ),
+            }
+        )
+
+
+def describe_engines(engines: list[EngineSpec]) -> WorkloadMetadata:
+    """Return metadata with the median of each property that the engines have reported."""
+    coefficients = zip(*(msgspec.structs.astuple(spec.cost_model) for spec in engines), strict=True)
+    speeds = tuple(spec.speed for spec in engines)
+    return WorkloadMetadata(
+        scenario="recorded",
+        engine_count=len(engines),
+        engine_speeds=() if set(speeds) == {1.0} else speeds,
+        cost_model=CostModel(*map(statistics.median_low, coefficients)),
+        cache_tokens=statistics.median_low(spec.cache_tokens for spec in engines),
+        max_num_seqs=statistics.median_low(spec.max_num_seqs for spec in engines),
+    )
+
+
+def run(arguments: argparse.Namespace) -> int:
+    with connect_to_gateway(arguments) as (client, url):
+        recorder = Recorder(client, url)
+        recorder.poll_shards()
+        deadline = time.monotonic() + arguments.duration_s
+        with suppress(KeyboardInterrupt):
+            print(f"recording {url} for {arguments.duration_s:g} s", file=sys.stderr, flush=True)
+            while (remaining_s := deadline - time.monotonic()) > 0:
+                _poll_or_warn(recorder)
+                time.sleep(min(POLL_INTERVAL_S, remaining_s))
+        _poll_or_warn(recorder)
+    for description, count in recorder.gap_counts.items():
+        print(f"warning: {count:,} {description}", file=sys.stderr)
+    if not (recorder.calls and recorder.engines):
+        raise ConfigError(f"no call completed on {url} during the recording")
+    metadata = describe_engines(recorder.engines)
+    summary = write_workload(arguments.output, convert_recording(recorder.calls), metadata)
+    print(
+        f"wrote {summary.program_count:,} programs and {summary.call_count:,} calls to {arguments.output}",
+        file=sys.stderr,
+    )
+    return 0
+
+
+def _poll_or_warn(recorder: Recorder) -> None:
+    """A failed poll loses nothing if a later one succeeds, because the shards buffer the calls."""
+    try:
+        recorder.poll_shards()
+    except httpx.HTTPError as error:
+        print(f"warning: a poll failed: {error}", file=sys.stderr)

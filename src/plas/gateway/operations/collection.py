@@ -1,0 +1,112 @@
+"""Sends one request to many shards, at a rate that clients cannot raise."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Hashable, Iterable
+from typing import Generic, TypeVar, cast
+
+from msgspec.structs import replace
+
+from plas.gateway.context import Gateway
+from plas.gateway.http.exchange import Exchange, HttpError
+from plas.protocol.calls import AnyReply, GetStats, GetUsage, ShardStats, ShardUsage
+from plas.protocol.slots import ShardAddress, list_shards
+
+STATS_TIMEOUT_S = 1.0
+"""A failed cell delays the status of the other cells by no more than this."""
+MIN_QUERY_INTERVAL_S = 0.02
+MAX_QUEUED_QUERIES = 256
+
+StatsByShard = dict[ShardAddress, ShardStats | None]
+UsageByShard = dict[ShardAddress, ShardUsage | None]
+"""None stands for a shard that did not answer."""
+
+KeyT = TypeVar("KeyT", bound=Hashable)
+ResultT = TypeVar("ResultT")
+
+
+class QueryCoalescer(Generic[KeyT, ResultT]):
+    """Starts one query per `MIN_QUERY_INTERVAL_S`, which all waiting callers of its key share.
+
+    A caller never joins a query that has started, so its result reflects its own earlier requests.
+    """
+
+    def __init__(self, run_query: Callable[[KeyT], Awaitable[ResultT]]) -> None:
+        self._run_query = run_query
+        self._queued_queries: dict[KeyT, asyncio.Task[ResultT]] = {}
+        self._next_start = 0.0
+
+    async def fetch_result(self, key: KeyT) -> ResultT:
+        if key not in self._queued_queries:
+            if len(self._queued_queries) >= MAX_QUEUED_QUERIES:
+                message = f"the gateway is at its limit of {MAX_QUEUED_QUERIES} queued queries"
+                raise HttpError(503, "gateway_overloaded", message, 1.0)
+            self._queued_queries[key] = asyncio.create_task(self._run_when_due(key))
+        return await asyncio.shield(self._queued_queries[key])
+
+    async def _run_when_due(self, key: KeyT) -> ResultT:
+        now = asyncio.get_running_loop().time()
+        start = max(now, self._next_start)
+        self._next_start = start + MIN_QUERY_INTERVAL_S
+        await asyncio.sleep(start - now)
+        del self._queued_queries[key]
+        return await self._run_query(key)
+
+
+def parse_cell(gateway: Gateway, exchange: Exchange) -> int | None:
+    """Return the query parameter `cell`, in which `local` stands for the gateway's own cell."""
+    text, cells = exchange.get_query("cell"), gateway.owners.slot_map.cells
+    if text is None:
+        return None
+    if text == "local":
+        return gateway.cell
+    if text not in map(str, cells):
+        raise HttpError(400, "invalid_cell", f"cell must be `local` or one of {sorted(cells)}")
+    return int(text)
+
+
+def list_cell_shards(gateway: Gateway, cell: int | None) -> list[ShardAddress]:
+    """Return the current shards of `cell`, or with None, of all cells."""
+    return [
+        shard for shard in list_shards(gateway.owners.slot_map.cells) if cell in (None, shard[0])
+    ]
+
+
+async def query_shards(
+    gateway: Gateway,
+    requests: Iterable[tuple[ShardAddress, GetStats | GetUsage]],
+    timeout_s: float = STATS_TIMEOUT_S,
+) -> dict[ShardAddress, AnyReply | None]:
+    """Send a copy of each request to its shard. A shard that does not answer in time gets None."""
+
+    async def fetch_reply(
+        address: ShardAddress, request: GetStats | GetUsage
+    ) -> tuple[ShardAddress, AnyReply | None]:
+        cell, shard = address
+        try:
+            return address, await gateway.owners.fetch(
+                cell, replace(request, shard=shard), timeout_s
+            )
+        except HttpError:
+            return address, None
+
+    return dict(await asyncio.gather(*(fetch_reply(*item) for item in requests)))
+
+
+async def collect_stats(gateway: Gateway, cell: int | None, request: GetStats) -> StatsByShard:
+    requests = ((shard, request) for shard in list_cell_shards(gateway, cell))
+    return cast(StatsByShard, await query_shards(gateway, requests))
+
+
+async def collect_usage(
+    gateway: Gateway, cell: int | None, timeout_s: float = STATS_TIMEOUT_S
+) -> UsageByShard:
+    requests = ((shard, GetUsage(0, 0)) for shard in list_cell_shards(gateway, cell))
+    return cast(UsageByShard, await query_shards(gateway, requests, timeout_s))
+
+
+def group_by_cell(stats_by_shard: StatsByShard) -> dict[int, list[ShardStats | None]]:
+    """Return the statistics of each cell, in the order of its shards."""
+    cells: dict[int, list[ShardStats | None]] = {}
+    for (cell, _), stats in stats_by_shard.items():
+        cells.setdefault(cell, []).append(stats)
+    return cells
