@@ -135,3 +135,8 @@ def test_without_keys_loopback_and_listed_hosts_are_served(start_scripted, host)
     scripted = start_scripted(auth=AuthSettings(allowed_hosts=["proxy.example"]))
     headers = {"Host": host, "Origin": f"http://{host}"}
     assert scripted.send("GET", "/openapi.json", headers=headers).read_json()[0] == 200
+
+
+def test_a_tenant_key_that_a_browser_has_saved_does_not_serve_a_web_page(https):
+    options = {"auth": ("any", "key-a"), "headers": {"Origin": "https://site.example"}}
+    assert https.post("/v1/chat/completions", json=BODY, **options).status_code == 401

@@ -1,5 +1,7 @@
 import os
 import shutil
+import subprocess
+from contextlib import ExitStack
 
 import pytest
 
@@ -24,3 +26,18 @@ def run_agent(tmp_path):
             )
 
         yield run
+
+
+@pytest.fixture
+def start_process():
+    """Return a function that starts a program. It gets SIGTERM after the test."""
+    with ExitStack() as stack:
+
+        def start(program, *arguments):
+            path = shutil.which(program, path=os.environ["PATH"] + ":/usr/sbin")
+            assert path, f"{program} is not on PATH; run `make tools`"
+            process = stack.enter_context(subprocess.Popen([path, *map(str, arguments)]))
+            stack.callback(process.terminate)
+            return process
+
+        yield start

@@ -15,6 +15,7 @@ from plas.deploy.local import LocalCluster
 from tests.engine.helpers import TIMEOUT_S
 
 PLAS = [sys.executable, "-m", "plas"]
+DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
 AUTH_TABLE = """
 [auth]
 operator_keys = ["operator-key"]
@@ -84,6 +85,14 @@ def run_chain(client: Client, program_id: str, call_count: int, text: str = "ste
         )
         for index in range(call_count)
     ]
+
+
+def read_deploy_file(name, replacements):
+    text = (DEPLOY_DIRECTORY / name).read_text()
+    for old, new in replacements.items():
+        assert old in text
+        text = text.replace(old, str(new))
+    return text
 
 
 def write_settings(directory: Path, text: str) -> Path:

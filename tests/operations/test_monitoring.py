@@ -65,8 +65,8 @@ def test_metrics_count_calls_and_gain_no_series_from_client_input(cluster, clien
             run_chain(client, f"p{index}", 2)
             get_response(f"{cluster.url}/v1/programs/p{index}", "tenant-key")
             get_response(f"{cluster.url}/unknown-{index}")
-        read_metrics(cluster)  # Adds the series of this route.
-        return read_metrics(cluster)
+        read_metrics(cluster.url)  # Adds the series of this route.
+        return read_metrics(cluster.url)
 
     earlier, later = send_requests(range(1)), send_requests(range(1, 10))
     assert earlier.keys() == later.keys()
@@ -91,7 +91,7 @@ def test_histograms_count_every_call_and_program_in_wall_seconds(cluster, client
     commit_count = sum_metric(metrics, "plas_commits_total")
     assert sum_metric(metrics, "plas_commit_latency_seconds_count") == commit_count
     service_s = sum_metric(metrics, "plas_service_seconds_total")
-    assert service_s == pytest.approx(client.get_program("p").service_us / 1e6)
+    assert service_s == pytest.approx(client.get_program("p").attained_service.service_us / 1e6)
     assert sum_metric(metrics, "plas_service_capacity") == 6 * 20
     assert 2 <= metrics["plas_desired_engines", "0"] <= 6
 
@@ -176,7 +176,9 @@ def test_usage_is_exact_across_a_failover_and_private_to_its_tenant(cluster, cli
     expected = {"tenant": "tenant-a", "call_count": 8}
     for name in ("prompt_tokens", "cached_tokens", "output_tokens"):
         expected[name] = sum(getattr(call.usage, name) for call in calls)
-    expected["service_us"] = sum(client.get_program(name).service_us for name in "abcd")
+    expected["service_us"] = sum(
+        client.get_program(name).attained_service.service_us for name in "abcd"
+    )
     assert get_usage("tenant-key") == [expected]
     assert [(row["tenant"], row["call_count"]) for row in get_usage("unused-key")] == [
         ("tenant-c", 0)

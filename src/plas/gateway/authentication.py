@@ -49,7 +49,9 @@ class Authenticator:
         if not self.is_enabled:
             exchange.tenant = find_header_id(exchange.headers, (b"x-tenant-id",)) or DEFAULT_TENANT
             return exchange.tenant
-        for digest in _hash_presented_keys(exchange):
+        # A browser adds a saved Basic password to the requests of other sites' pages too.
+        is_ambient = b"origin" in exchange.headers and _split_authorization(exchange)[0] == b"basic"
+        for digest in () if is_ambient else _hash_presented_keys(exchange):
             if digest in self._tenants:
                 exchange.tenant = self._tenants[digest]
                 return exchange.tenant
@@ -114,8 +116,7 @@ def _hash_presented_keys(exchange: Exchange) -> list[bytes]:
     scheme, key = _split_authorization(exchange)
     if scheme == b"basic":
         try:
-            # A browser adds a saved password to the requests of other sites' pages too.
-            key = b"" if b"origin" in exchange.headers else base64.b64decode(key).partition(b":")[2]
+            key = base64.b64decode(key).partition(b":")[2]
         except ValueError:
             key = b""
     keys = (key, exchange.headers.get(b"x-api-key"))
