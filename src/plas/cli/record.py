@@ -1,7 +1,7 @@
 """Record a running fleet's traffic as a workload file, without any text.
 
 The file has the tenants, times, dependencies and token counts of the completed calls, and the cost
-model of the fleet's engines. SIGINT ends the recording early and writes the file.
+model of the fleet's engines. SIGINT or SIGTERM ends the recording early and writes the file.
 """
 
 import argparse
@@ -9,7 +9,6 @@ import statistics
 import sys
 import time
 from collections import Counter
-from contextlib import suppress
 
 import httpx
 import msgspec
@@ -19,6 +18,7 @@ from plas.bench.traces.recording import convert_recording
 from plas.bench.workload import WorkloadMetadata, write_workload
 from plas.cli.gateway_options import add_gateway_arguments, connect_to_gateway
 from plas.cli.options import parse_output_path, parse_positive_float
+from plas.deploy.launcher import watch_for_stop
 from plas.gateway.operations.recording import RECORDING_PATH, RecordingRequest, RecordingResponse
 from plas.protocol.calls import ShardStats
 from plas.protocol.cost_model import CostModel
@@ -109,12 +109,11 @@ def run(arguments: argparse.Namespace) -> int:
         recorder = Recorder(client, url)
         recorder.poll_shards()
         deadline = time.monotonic() + arguments.duration_s
-        with suppress(KeyboardInterrupt):
-            print(f"recording {url} for {arguments.duration_s:g} s", file=sys.stderr, flush=True)
-            while (remaining_s := deadline - time.monotonic()) > 0:
-                _poll_or_warn(recorder)
-                time.sleep(min(POLL_INTERVAL_S, remaining_s))
-        _poll_or_warn(recorder)
+        should_stop = watch_for_stop(parent_pid=None)
+        print(f"recording {url} for {arguments.duration_s:g} s", file=sys.stderr, flush=True)
+        while not should_stop() and (remaining_s := deadline - time.monotonic()) > 0:
+            time.sleep(min(POLL_INTERVAL_S, remaining_s))
+            _poll_or_warn(recorder)
     for description, count in recorder.gap_counts.items():
         print(f"warning: {count:,} {description}", file=sys.stderr)
     if not (recorder.calls and recorder.engines):
@@ -122,7 +121,8 @@ def run(arguments: argparse.Namespace) -> int:
     metadata = describe_engines(recorder.engines)
     summary = write_workload(arguments.output, convert_recording(recorder.calls), metadata)
     print(
-        f"wrote {summary.program_count:,} programs and {summary.call_count:,} calls to {arguments.output}",
+        f"wrote {summary.program_count:,} programs and {summary.call_count:,} calls "
+        f"to {arguments.output}",
         file=sys.stderr,
     )
     return 0
