@@ -98,7 +98,9 @@ def test_unusable_address_is_rejected_in_one_line(tmp_path, host, cause):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
         config_path = tmp_path / "config.toml"
-        config_path.write_text(f'[[cells]]\nstore = ""\nschedulers = ["127.0.0.1:{port}"]\n')
+        config_path.write_text(
+            f'[[cells]]\nstore = "sqlite://127.0.0.1:1"\nschedulers = ["127.0.0.1:{port}"]\n'
+        )
         command = [sys.executable, "-m", "plas", "gateway", "--config", config_path]
         result = subprocess.run(
             [*command, "--listen", f"{host}:{port}"], capture_output=True, text=True, timeout=60

@@ -40,6 +40,7 @@ class Gateway:
         if config.tls is not None:
             self.tls_context = renew_server_context(config.tls, self.tls_context)
         self.config = config
+        self.owners.settings = config.gateway
         self.authenticator = Authenticator(config.auth)
         self.prompts = PromptEncoder(
             config.limits,

@@ -4,6 +4,7 @@ from collections import Counter
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange
@@ -14,7 +15,7 @@ from plas.gateway.operations.collection import (
     parse_cell,
 )
 from plas.protocol.calls import GetStats, ShardStats
-from plas.protocol.slots import CellEntry
+from plas.protocol.slots import CellEntry, SlotMap
 from plas.protocol.statistics import ShardState
 
 MAX_PROMPT_TOKENS = 2**31 - 1
@@ -56,8 +57,9 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     progress_bound_s: float
     worst_case_bound_s: float | None
     grant_us: int
-    map_version: int
-    """Rises whenever a resize moves programs."""
+    slot_map: SlotMap | None
+    """Tells the SDK the cell of each program. It is null until the first resize."""
+    is_resizing: bool
     cell_count: int
     shard_count: int
     """Of the cell that has the most."""
@@ -86,6 +88,11 @@ def build_shard_status(cell: int, shard: int, stats: ShardStats | None) -> Shard
     return ShardStatus(cell, shard, get_shard_state(stats), *values)
 
 
+def hide_internal_addresses(slot_map: SlotMap) -> SlotMap:
+    cells = {index: replace(cell, schedulers=[]) for index, cell in slot_map.cells.items()}
+    return replace(slot_map, cells=cells, resize=None)
+
+
 def build_cluster_status(
     gateway: Gateway, stats_by_shard: StatsByShard, tenant: str, is_operator: bool
 ) -> ClusterStatus:
@@ -105,7 +112,8 @@ def build_cluster_status(
         progress_bound_s=config.policy.get_progress_bound_s(),
         worst_case_bound_s=max((stats.worst_case_bound_s for stats in answers), default=None),
         grant_us=config.policy.grant_us,
-        map_version=slot_map.version,
+        slot_map=hide_internal_addresses(slot_map) if slot_map.version else None,
+        is_resizing=slot_map.resize is not None,
         cell_count=len(slot_map.cells),
         shard_count=max(cell.shard_count for cell in cells),
         cells=[CellStatus(cell.gateways, cell.shard_count) for cell in cells],
