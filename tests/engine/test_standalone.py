@@ -140,3 +140,11 @@ def test_kv_events_report_the_eviction_of_the_oldest_session(urls: list[str]):
                 else:
                     evicted_sessions |= set(map(sessions_by_hash.get, event["block_hashes"]))
     assert evicted_sessions - {None} == {"a"}
+
+
+def test_stream_interval_sets_the_least_chunk(urls: list[str]):
+    body = {"messages": [FIRST_MESSAGE], "max_tokens": 1000, "ignore_eos": True}
+    chunks = stream_chat(urls[0], body | {"stream_interval": 300})
+    lengths = [len(text) // 4 for text in map(get_chunk_text, chunks) if text]
+    assert sum(lengths) == 1000
+    assert all(length >= 300 for length in lengths[1:-1])

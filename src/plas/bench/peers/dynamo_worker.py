@@ -17,6 +17,9 @@ from dynamo.runtime import DistributedRuntime, dynamo_worker
 from plas.bench.simulated_vllm.vocabulary import EOS_ID, SPECIAL_NAMES, decode_words, encode_text
 from plas.protocol.cost_model import MAX_NUM_SEQS, MAX_STEP_TOKENS
 
+CHUNK_TOKENS = 256
+"""Chunks are most of Dynamo's CPU time. Its routers act on the first one, which is sent at once."""
+
 
 def build_chat_request(request: dict[str, Any]) -> bytes:
     """Restore the messages of a prompt in which each one starts with the token of its role."""
@@ -32,6 +35,7 @@ def build_chat_request(request: dict[str, Any]) -> bytes:
             "max_tokens": request["stop_conditions"]["max_tokens"],
             "ignore_eos": True,
             "stream": True,
+            "stream_interval": CHUNK_TOKENS,
             "stream_options": {"include_usage": True},
         }
     )

@@ -27,6 +27,8 @@ class CompletionBody(Parameters, kw_only=True):
     max_completion_tokens: TokenCount | None = None
     stream: bool | None = None
     stream_options: StreamOptions | None = None
+    stream_interval: TokenCount | None = None
+    """The least number of tokens in a chunk, except in the first and the last."""
     priority: int = 0
     session_id: str | None = None
     cache_salt: str | None = None
@@ -51,6 +53,7 @@ class Completion:
     def __init__(self, exchange: Exchange, body: CompletionBody, dispatch: Dispatch) -> None:
         self.dispatch = dispatch
         self.session_id = body.session_id
+        self.stream_interval = body.stream_interval
         self.unsent_text = ""
         self.sent_length = 0
         self._exchange = exchange
@@ -66,8 +69,7 @@ class Completion:
 
     def send_text(self) -> None:
         """Stream `unsent_text`."""
-        if self.unsent_text:
-            self._exchange.write(self._render_delta({}, None))
+        self._exchange.write(self._render_delta({}, None))
 
     def send_result(self, result: Finished) -> None:
         text = result.text[len(self.dispatch.resumed_text) :]

@@ -16,7 +16,7 @@ class KvEventPublisher:
 
     def __init__(self) -> None:
         self._socket: zmq.Socket[bytes] = zmq.Context.instance().socket(zmq.PUB)
-        port = self._socket.bind_to_random_port(f"tcp://{LOOPBACK}")
+        port: int = self._socket.bind_to_random_port(f"tcp://{LOOPBACK}")
         self.endpoint = f"tcp://{LOOPBACK}:{port}"
         self._batch_numbers = itertools.count()
         self._events: list[dict[str, object]] = []

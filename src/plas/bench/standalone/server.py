@@ -24,6 +24,8 @@ from plas.protocol.segments import BYTES_PER_TOKEN, count_tokens
 from plas.protocol.settings import Limits, PolicySettings
 
 UNLIMITED_CEILING_US = 1 << 60
+CHUNK_CHECK_INTERVAL_S = 0.1
+"""Model seconds between the checks of streams that have a `stream_interval`."""
 METRICS_CONTENT_TYPE = b"text/plain; version=0.0.4"
 
 _body_decoder = msgspec.json.Decoder(CompletionBody)
@@ -56,6 +58,7 @@ class StandaloneEngine:
         )
         self._clock = clock
         self._alarm = Alarm(clock, self._advance_engine)
+        self._chunk_alarm = Alarm(clock, self.send_stream_chunks)
         self._attempt_ids = itertools.count(1)
         self._completions: dict[int, Completion] = {}
         self._unstarted_streams: set[int] = set()
@@ -76,11 +79,15 @@ class StandaloneEngine:
         router.add("POST", "/v1/chat/completions", self._create_completion)
         self.server = HttpServer(router.dispatch, HttpLimits())
 
-    def send_stream_chunks(self) -> None:
-        self._engine.report_progress(self._clock.get_time(), 0.0, streaming_only=True)
+    def send_stream_chunks(self, now: float | None = None) -> None:
+        now = now or self._clock.get_time()
+        self._engine.report_progress(now, 0.0, streaming_only=True)
         self._deliver_reports()
         for completion in self._completions.values():
-            completion.send_text()
+            if len(completion.unsent_text) >= (completion.stream_interval or 1) * BYTES_PER_TOKEN:
+                completion.send_text()
+        if any(completion.stream_interval for completion in self._completions.values()):
+            self._chunk_alarm.bring_forward(now + CHUNK_CHECK_INTERVAL_S)
 
     def _create_completion(self, exchange: Exchange) -> None:
         body = decode_json(_body_decoder, exchange.body, "request body")
