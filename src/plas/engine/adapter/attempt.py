@@ -81,7 +81,10 @@ class Attempt:
 
     def needs_grant(self) -> bool:
         """Return whether the ceiling is below what the next request could cost."""
-        return self.service_us + self._unconfirmed_us + self._bound_us > self.ceiling_us
+        return self._bound_us > self.compute_unused_grant_us()
+
+    def compute_unused_grant_us(self) -> int:
+        return self.ceiling_us - self.service_us - self._unconfirmed_us
 
     def start_request(self, now: float) -> None:
         self._queue_s += now - self.queued_at
@@ -112,7 +115,10 @@ class Attempt:
         else:
             bound_us = min(self._bound_us, self._bound_service_us(prompt_tokens))
         service_us = 0
-        if token_count or extent == "complete":
+        if (report := completion.plugin_report) is not None:
+            service_us = bound_us = report.service_us
+            self._prefill_tokens += report.prefill_tokens
+        elif token_count or extent == "complete":
             service_us = compute_call_service_us(prompt_tokens, cached_tokens, token_count)
             self._prefill_tokens += prompt_tokens - (reported_tokens or 0)
         elif extent != "unknown":

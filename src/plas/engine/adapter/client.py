@@ -92,7 +92,8 @@ class _EventParser(_Buffer):
             raise ServerError(f"error event: {_get_error_message(chunk.error)}", status)
         for choice in chunk.choices:
             if choice.finish_reason:
-                if choice.finish_reason in TRUNCATING_FINISH_REASONS:
+                is_truncated = choice.finish_reason in TRUNCATING_FINISH_REASONS
+                if is_truncated and chunk.get_plugin_report() is None:
                     raise ServerError(f"finish_reason is {choice.finish_reason!r}")
                 self.is_finished = True
             if not self._has_output:

@@ -16,6 +16,7 @@ from plas.engine.adapter.conversation import Conversation
 from plas.engine.adapter.kv_events import KvEvent
 from plas.engine.adapter.open_requests import OpenRequest, OpenRequests
 from plas.engine.adapter.pacing import Pacer
+from plas.engine.adapter.plugin import PluginClient
 from plas.engine.adapter.requests import Request
 from plas.engine.adapter.server_info import ServerInfo
 from plas.policy import batching
@@ -81,6 +82,9 @@ class ServerEngine:
         self.next_event_at = math.inf
         self.requests = OpenRequests(self.spec, info.max_num_seqs, time_scale)
         self._pacer = Pacer(self.requests, self.spec.cache_tokens)
+        self._plugin = None
+        if info.has_plugin:
+            self._plugin = PluginClient(self.requests, settings.promotion_threshold_s, time_scale)
         self._server = server
         self._settings = settings
         self._time_scale = time_scale
@@ -94,7 +98,9 @@ class ServerEngine:
 
     def handle_command(self, command: EngineCommand, now: float) -> None:
         if isinstance(command, ReleaseContext):
-            return  # A stock server has no way to release a context.
+            if self._plugin is not None:  # A stock server has no way to release a context.
+                self._plugin.release_contexts(command)
+            return
         if isinstance(command, Dispatch):
             self._add_attempt(command, now)
         elif (attempt := self._attempts.get(command.attempt_id)) is None:
@@ -106,6 +112,8 @@ class ServerEngine:
         elif isinstance(command, SetService):
             attempt.attained_service_us = command.attained_service_us
             attempt.update_level()
+            if self._plugin is not None:
+                self._plugin.update_service(command)
         elif isinstance(command, Stream):
             attempt.is_streaming = True
             self.reports.append(attempt.build_progress(now, from_start=True))
@@ -148,8 +156,11 @@ class ServerEngine:
 
     def complete_request(self, attempt_id: int, now: float) -> None:
         request = self.requests.by_attempt[attempt_id]
+        completion = request.attempt.output.completion
+        if completion.plugin_report and (cause := completion.plugin_report.abort_cause):
+            self.end_attempt(attempt_id, "aborted", cause, now)
+            return
         attempt = self._attempts.pop(attempt_id)
-        completion = attempt.output.completion
         self._settle_request(request, "complete", now)
         reason = completion.finish_reason
         finished = attempt.build_finished(
@@ -246,6 +257,9 @@ class ServerEngine:
             if attempt.conversation is None or attempt.needs_grant():
                 continue
             is_promoted = attempt.scheduling.level == batching.PROMOTED_LEVEL
+            if self._plugin is not None:
+                self._send_request(attempt, attempt.conversation, now)
+                continue
             if not (requests.has_free_slot() or (is_promoted and self._preempt_request(now))):
                 return
             if not self._pacer.admit_request(attempt, now):
@@ -257,7 +271,7 @@ class ServerEngine:
         dispatch = attempt.dispatch
         del self._waiting[dispatch.attempt_id]
         attempt.start_request(now)
-        self.requests.add_request(attempt, now)
+        self.requests.add_request(attempt, now, is_paced=self._plugin is not None)
         is_limited = dispatch.sampling.max_tokens < self._context_tokens
         request = Request(
             conversation=conversation,
@@ -268,6 +282,8 @@ class ServerEngine:
             session_id=self.requests.cache.open_session(dispatch),
             is_streaming=attempt.is_streaming,
         )
+        if self._plugin is not None:
+            request.plugin_arguments = self._plugin.build_arguments(attempt, now)
         self._server.send_request(dispatch, request)
 
     def _preempt_request(self, now: float) -> bool:
@@ -288,7 +304,7 @@ class ServerEngine:
 
     def _review_timeouts(self, now: float) -> None:
         requests = self.requests
-        for request in requests.detect_queued_requests(now):
+        for request in () if self._plugin else requests.detect_queued_requests(now):
             self._finish_attempt(request.attempt, "aborted", "the server queued the request", now)
         for request in list(requests.by_attempt.values()):
             if now - request.received_at > TOKEN_TIMEOUT_S * self._time_scale:

@@ -58,7 +58,8 @@ class OpenRequests:
     def has_free_slot(self) -> bool:
         return len(self.by_attempt) < self.slot_count
 
-    def add_request(self, attempt: Attempt, now: float) -> None:
+    def add_request(self, attempt: Attempt, now: float, *, is_paced: bool = False) -> None:
+        """If the server paces the prefill (`is_paced`), its duration is not a sample."""
         dispatch, ratio = attempt.dispatch, self.cache.token_ratio
         cached_tokens, _ = self.cache.match_prefix(dispatch)
         prompt_tokens = math.ceil(ratio * dispatch.prompt_tokens) or 1
@@ -69,7 +70,7 @@ class OpenRequests:
             cached_tokens=min(int(ratio * cached_tokens), prompt_tokens - 1),
             sent_at=now,
             received_at=now,
-            is_first_prefill=not self.prefilling,
+            is_first_prefill=not (self.prefilling or is_paced),
         )
         self.by_attempt[dispatch.attempt_id] = self.prefilling[dispatch.attempt_id] = request
         self.prompt_tokens += prompt_tokens

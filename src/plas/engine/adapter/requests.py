@@ -26,6 +26,7 @@ class Request(msgspec.Struct, gc=False):
     """A request with a lower rank has the higher priority."""
     session_id: str = ""
     is_streaming: bool = False
+    plugin_arguments: dict[str, str] | None = None
 
 
 def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) -> bytes:
@@ -59,6 +60,8 @@ def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) 
         body["session_id"] = request.session_id
         if not request.is_streaming:
             body["stream_interval"] = UNSTREAMED_CHUNK_TOKENS
+    if request.plugin_arguments:
+        body["vllm_xargs"] = request.plugin_arguments  # A client cannot choose its own priority.
     if tenant_salt is not None:
         _isolate_cache(body, info, tenant_salt)
     return msgspec.json.encode(body)

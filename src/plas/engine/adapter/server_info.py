@@ -37,6 +37,8 @@ class ServerInfo(msgspec.Struct, kw_only=True):
     needs_tenant_marker: bool = False
     """`cache_salt` has no verified effect, so only different prompts separate tenants' caches."""
     kv_event_endpoint: str | None = None
+    has_plugin: bool = False
+    """The server runs `plas.engine.vllm`, which orders and paces the requests by itself."""
     warnings: list[str] = []
     """Each names an option that the server lacks, and the consequence."""
 
