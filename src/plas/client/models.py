@@ -5,6 +5,8 @@ from typing import Any, Literal
 
 import msgspec
 
+from plas.protocol.slots import SlotMap
+
 
 class Simulation(msgspec.Struct, gc=False):
     output_tokens: int
@@ -104,3 +106,5 @@ class ClusterInfo(msgspec.Struct):
     """The tenant of the request for this information."""
     auth_enabled: bool = False
     cells: list[Cell] = []
+    slot_map: SlotMap | None = None
+    """None until the fleet's first resize."""

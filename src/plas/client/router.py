@@ -14,6 +14,8 @@ from plas.client.models import ClusterInfo
 from plas.protocol.routing import locate_program
 
 MIN_RETRY_DELAY_S = 0.05
+DISCOVERY_INTERVAL_S = 60.0
+"""After a resize, gateways forward the requests of a client whose list of cells is stale."""
 
 
 class Router:
@@ -33,6 +35,7 @@ class Router:
         self._retry_timeout_s = retry_timeout_s
         self._channels: dict[tuple[Endpoint, ...], Channel] = {}
         self._discovery: asyncio.Task[None] | None = None
+        self._discovered_at = 0.0
         self._is_closed = False
 
     async def close(self) -> None:
@@ -66,18 +69,26 @@ class Router:
 
     async def discover_cells(self) -> None:
         """Fill `cell_channels`. Concurrent callers share one request."""
+        await asyncio.shield(self._start_discovery())
+
+    def _start_discovery(self) -> asyncio.Task[None]:
         if self._discovery is None or self._discovery.done():
+            self._discovered_at = time.monotonic()
             self._discovery = asyncio.create_task(self._load_cells())
             # asyncio logs an exception that nobody retrieves, as when every caller is cancelled.
             self._discovery.add_done_callback(lambda task: task.cancelled() or task.exception())
-        await asyncio.shield(self._discovery)
+        return self._discovery
 
     def select_channel(self, tenant: str, program_id: str) -> Channel:
+        if time.monotonic() - self._discovered_at > DISCOVERY_INTERVAL_S:
+            self._start_discovery()
         cell_count = len(self.cell_channels)
         if cell_count == 1:
             return self.cell_channels[0]
         if self._cluster.auth_enabled or not tenant:
             tenant = self._cluster.tenant
+        if (slot_map := self._cluster.slot_map) is not None:
+            return self.cell_channels[slot_map.locate_program(tenant, program_id)[0]]
         return self.cell_channels[locate_program(tenant, program_id, cell_count, 1)[0]]
 
     async def _load_cells(self) -> None:
@@ -86,6 +97,7 @@ class Router:
         if len(self._cluster.cells) <= 1:
             self.cell_channels = [self._get_channel(self._endpoints)]
             return
+        self.cell_channels = []
         requires_tls = self._endpoints[0].uses_tls
         for cell in self._cluster.cells:
             endpoints = [parse_endpoint(url) for url in cell.gateways]

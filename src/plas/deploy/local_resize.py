@@ -2,9 +2,10 @@
 
 import fcntl
 import shutil
-import time
+from contextlib import suppress
 from pathlib import Path
 
+import psutil
 import uvloop
 from msgspec.structs import replace
 
@@ -83,8 +84,10 @@ def resize_local_cluster(
         engine_counts = {cell: size.target_engine_count for cell, size in enumerate(sizes)}
         moved_count = uvloop.run(resize_fleet(load_config(data_dir / CONFIG_FILE), engine_counts))
         sizes = [replace(size, engine_count=size.target_engine_count) for size in sizes]
+        retired_cells = {cell for cell, size in enumerate(sizes) if not size.shard_count}
+        stores = _find_stores(data_dir, retired_cells)
         _apply_sizes(data_dir, sizes)
-        _remove_stores(data_dir, {cell for cell, size in enumerate(sizes) if not size.shard_count})
+        _remove_stores(data_dir, retired_cells, stores)
     return moved_count
 
 
@@ -98,13 +101,20 @@ def _apply_sizes(data_dir: Path, sizes: list[CellSize]) -> None:
         raise
 
 
-def _remove_stores(data_dir: Path, cells: set[int]) -> None:
+def _find_stores(data_dir: Path, cells: set[int]) -> list[psutil.Process]:
+    processes = []
+    for entry in read_process_list(data_dir).processes:
+        if entry.role == "store" and entry.cell in cells:
+            with suppress(psutil.NoSuchProcess):
+                processes.append(psutil.Process(entry.pid))
+    return processes
+
+
+def _remove_stores(data_dir: Path, cells: set[int], processes: list[psutil.Process]) -> None:
     """Delete the stores of retired `cells` once they have stopped. Their logs still hold text."""
-    deadline = time.monotonic() + STOP_TIMEOUT_S
-    while any(p.role == "store" and p.cell in cells for p in read_process_list(data_dir).processes):
-        if time.monotonic() > deadline:
-            raise ConfigError(f"the stores of cells {sorted(cells)} have not stopped; resize again")
-        time.sleep(0.1)
+    _, running = psutil.wait_procs(processes, STOP_TIMEOUT_S)
+    if running:
+        raise ConfigError(f"the stores of cells {sorted(cells)} have not stopped; resize again")
     for cell in cells:
         for path in (*data_dir.glob(f"store-{cell}"), *data_dir.glob(f"store-{cell}-*")):
             shutil.rmtree(path)

@@ -6,6 +6,7 @@ crash, restart and run concurrently. journal/resizing.md gives the reasons for t
 
 import logging
 from collections.abc import Awaitable, Iterable
+from copy import copy
 from typing import Protocol, TypeVar
 
 from msgspec.structs import replace
@@ -85,11 +86,11 @@ class Coordinator:
         while True:
             slot_map = self._fleet.get_slot_map()
             resize = slot_map.resize
-            if resize_id is not None and (resize is None or resize.resize_id != resize_id):
-                return
-            if resize is not None and resize.target_cells == self._cells:
+            if resize_id is None and resize is not None and resize.target_cells == self._cells:
                 resize_id = resize.resize_id
             try:
+                if resize_id is not None and (resize is None or resize.resize_id != resize_id):
+                    return await self._spread_map(slot_map)
                 if resize is None or (resize.target is None and resize_id is None):
                     await self._add_shards(slot_map)
                 elif resize.target is None:
@@ -111,6 +112,17 @@ class Coordinator:
         decided = fleet.get_slot_map()
         for cell in slot_map.cells | decided.cells:
             fleet.offer_slot_map(cell, decided)
+
+    async def _spread_map(self, slot_map: SlotMap) -> None:
+        """Wait until every shard has `slot_map`, so that none refers to a removed shard."""
+
+        async def wait_for_shard(cell: int, shard: int) -> None:
+            request = ListPrograms(0, shard, slot_map.version, None)
+            while not isinstance(await self._fleet.fetch(cell, copy(request)), ProgramKeys):
+                self._fleet.offer_slot_map(cell, slot_map)
+                await self._fleet.sleep(POLL_INTERVAL_S)
+
+        await self._fleet.gather(wait_for_shard(*shard) for shard in list_shards(slot_map.cells))
 
     async def _add_shards(self, slot_map: SlotMap) -> None:
         cells = dict(self._cells)

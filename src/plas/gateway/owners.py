@@ -119,6 +119,8 @@ class Owners:
 
     async def fetch(self, cell: int, request: Request | ShardRequest, timeout_s: float) -> AnyReply:
         """Return the reply to a request that does not wait. Raises `HttpError`."""
+        if not self.slot_map.has_shard((cell, request.shard)):
+            raise _build_removed_error(request.shard)
         operation = FutureOperation(self._loop.create_future())
         self.start(operation, cell, request)
         try:
@@ -200,8 +202,7 @@ class Owners:
             if isinstance(operation.request, Request):
                 self._reroute(operation)
             else:
-                message = f"a resize has removed shard {operation.request.shard}"
-                self.fail(operation, _build_unavailable_error("outcome_unknown", message))
+                self.fail(operation, _build_removed_error(operation.request.shard))
         self.cells.close_removed_links()
 
     def _follow_redirect(self, operation: Operation, reply: Redirect | MoveNeeded) -> None:
@@ -326,6 +327,10 @@ class Owners:
 
 def _build_unavailable_error(code: str, message: str) -> HttpError:
     return HttpError(503, code, message, UNAVAILABLE_RETRY_AFTER_S)
+
+
+def _build_removed_error(shard: int) -> HttpError:
+    return _build_unavailable_error("outcome_unknown", f"shard {shard} is not in the slot map")
 
 
 def _build_timeout_error(shard: int, timeout_s: float) -> HttpError:
