@@ -44,12 +44,13 @@ class ChatMessage(msgspec.Struct, gc=False, omit_defaults=True):
 
 
 _tool_calls_decoder = msgspec.json.Decoder(list[ToolCall])
+_decompress = zstandard.ZstdDecompressor().decompress
 _canonical_encoder = msgspec.json.Encoder(order="sorted")
 
 
 def decompress_content(content: bytes) -> bytes:
     """Return the JSON array of a `Submit.content`."""
-    return zstandard.decompress(content) if content.startswith(zstandard.FRAME_HEADER) else content
+    return _decompress(content) if content.startswith(zstandard.FRAME_HEADER) else content
 
 
 def decode_tool_calls(tool_calls: bytes) -> list[ToolCall]:
