@@ -1,7 +1,6 @@
 """The native API: programs, calls and results."""
 
 import math
-import re
 from functools import partial
 
 import msgspec
@@ -29,7 +28,6 @@ MAX_SEQUENCE = 2**31 - 1
 DEFAULT_PAGE_SIZE = 100
 MAX_PAGE_SIZE = 1000
 
-_INTEGER = re.compile(r"[0-9]{1,10}")
 _request_decoder = msgspec.json.Decoder(CallRequest)
 _encoder = msgspec.json.Encoder()
 
@@ -111,8 +109,8 @@ class NativeApi:
     def _get_results(self, exchange: Exchange, program_id: str) -> None:
         tenant = self._authorize(exchange, program_id)
         wait_s = _parse_wait_s(exchange)
-        after = _parse_integer(exchange, "after", 0, 0, MAX_SEQUENCE)
-        limit = _parse_integer(exchange, "limit", DEFAULT_PAGE_SIZE, 1, MAX_PAGE_SIZE)
+        after = exchange.get_integer_query("after", 0, 0, MAX_SEQUENCE)
+        limit = exchange.get_integer_query("limit", DEFAULT_PAGE_SIZE, 1, MAX_PAGE_SIZE)
         request = calls.GetResults(0, 0, tenant, program_id, after, limit, wait_s > 0)
         self._start(exchange, request, wait_s)
 
@@ -145,12 +143,3 @@ def _parse_wait_s(exchange: Exchange) -> float:
     if not 0 <= wait_s <= MAX_WAIT_S:
         raise build_request_error(f"`wait_s` must be a number from 0 to {MAX_WAIT_S}, not {text!r}")
     return wait_s
-
-
-def _parse_integer(exchange: Exchange, name: str, default: int, low: int, high: int) -> int:
-    text = exchange.get_query(name)
-    if text is None:
-        return default
-    if not (_INTEGER.fullmatch(text) and low <= int(text) <= high):
-        raise build_request_error(f"`{name}` must be an integer from {low} to {high}, not {text!r}")
-    return int(text)

@@ -15,7 +15,8 @@ from plas.gateway.compatible.responses_bodies import Response
 from plas.gateway.compatible.responses_request import InputItem, ResponsesRequest
 from plas.gateway.identifiers import ID_PATTERN, MAX_ID_LENGTH
 from plas.gateway.native import CALL_PATH, PROGRAM_PATH
-from plas.gateway.operations.cluster_status import ClusterStatus
+from plas.gateway.operations.cluster_status import MAX_PROMPT_TOKENS, ClusterStatus
+from plas.gateway.operations.usage import UsageResponse
 from plas.gateway.sampling import JsonObject, Tool
 from plas.protocol.chat import ChatMessage
 
@@ -23,6 +24,7 @@ _ID_SCHEMA = {"type": "string", "minLength": 1, "maxLength": MAX_ID_LENGTH, "pat
 _QUERY_SCHEMAS = {
     "wait_s": {"type": "number", "minimum": 0, "maximum": native.MAX_WAIT_S, "default": 0},
     "after": {"type": "integer", "minimum": 0, "maximum": native.MAX_SEQUENCE, "default": 0},
+    "prompt_tokens": {"type": "integer", "minimum": 1, "maximum": MAX_PROMPT_TOKENS},
     "limit": {
         "type": "integer",
         "minimum": 1,
@@ -113,7 +115,16 @@ def _list_endpoints() -> list[Endpoint]:
         Endpoint(
             "get", "/v1/models", "list_models", "List models", models.ModelList, _COMMON_ERRORS
         ),
-        Endpoint("get", "/v1/cluster", "get_cluster", "Get the status", ClusterStatus, (400, 401)),
+        Endpoint(
+            "get",
+            "/v1/cluster",
+            "get_cluster",
+            "Get the status",
+            ClusterStatus,
+            _COMMON_ERRORS,
+            query_names=("prompt_tokens",),
+        ),
+        Endpoint("get", "/v1/usage", "get_usage", "Get usage", UsageResponse, _COMMON_ERRORS),
         Endpoint("get", "/metrics", "get_metrics", "Get Prometheus metrics", None, (401, 403)),
         Endpoint("get", "/health", "check_health", "Check the shards' owners", Health, (503,)),
     ]
