@@ -1,4 +1,4 @@
-"""The scheduler's driver during an outage of the store."""
+"""The scheduler's driver: its pipeline, its backlog, reloads and fatal errors."""
 
 import asyncio
 from contextlib import closing
@@ -9,10 +9,12 @@ from plas.bench.baselines.registry import create_policy
 from plas.protocol import calls
 from plas.protocol.engines import Sampling
 from plas.protocol.segments import pack_segment
+from plas.protocol.settings import Limits, TenantSettings
 from plas.runtime.config import CellSettings, ClusterConfig
 from plas.scheduler import server as server_module
-from plas.scheduler.server import SchedulerServer, choose_commit_interval_s
-from plas.store.interface import Layout, StoreUnavailableError
+from plas.scheduler.pipeline import MAX_COMMITS_IN_FLIGHT, choose_commit_interval_s
+from plas.scheduler.server import SchedulerServer
+from plas.store.interface import CommitStatus, Layout, StorePermanentError, StoreUnavailableError
 from tests.store.memory_store import MemoryStore
 from tests.store.servers import wait_until
 
@@ -25,19 +27,20 @@ class InterruptedStore:
     async def commit(self, batches):
         if not self.is_available:
             raise StoreUnavailableError("injected outage")
-        return self.database.commit(batches)
+        outcomes = self.database.commit(batches)
+        if outcomes[0].status == CommitStatus.COMMIT_MISSING:
+            raise StoreUnavailableError("the previous batch is not committed yet")
+        return outcomes
 
 
 class RecordingConnection:
     def __init__(self):
         self.error_codes = {}
+        self.silent_ticks = 0
 
     def send(self, message):
         if isinstance(message, calls.Reply):
             self.error_codes[message.request_id] = getattr(message, "code", None)
-
-    def flush(self):
-        pass
 
 
 def build_submit(request_id):
@@ -45,38 +48,126 @@ def build_submit(request_id):
     return calls.Submit(request_id, 0, "tenant", f"p{request_id}", *fields)
 
 
-async def submit_during_outage(database):
+def build_config(**fields):
     cell = CellSettings(store="sqlite://127.0.0.1:1", schedulers=["127.0.0.1:2"])
-    store, connection = InterruptedStore(database), RecordingConnection()
-    server = SchedulerServer(
-        ClusterConfig(cells=[cell], shard_count=1), "scheduler", store, create_policy
-    )
-    server.add_shard(0, database.acquire_shard(0, 0, 1))
-    server.accept_connection(connection)
-    commits = asyncio.create_task(server.run_commits())
-    for request_id in range(100):
-        server.receive_messages(connection, [build_submit(request_id)])
-        await asyncio.sleep(0)
-    # One request is in the commit in flight, and ten fill the backlog.
-    assert connection.error_codes == dict.fromkeys(range(11, 100), "scheduler_overloaded")
-    store.is_available = True
-    await wait_until(lambda: len(connection.error_codes) == 100)
-    server.receive_messages(connection, [build_submit(100)])
-    await wait_until(lambda: 100 in connection.error_codes)
-    assert list(connection.error_codes.values()).count("scheduler_overloaded") == 89
-    commits.cancel()
+    return ClusterConfig(cells=[cell], shard_count=2, **fields)
 
 
-def test_backlog_is_limited_until_the_store_returns(monkeypatch):
-    monkeypatch.setattr(server_module, "MAX_BACKLOG_BYTES", 100_000)
+@pytest.fixture
+def store():
     with closing(MemoryStore()) as database:
-        database.open(Layout(0, 1, 1))
-        asyncio.run(submit_during_outage(database))
+        database.open(Layout(0, 1, 2))
+        yield InterruptedStore(database)
 
 
-@pytest.mark.parametrize(
-    ("messages_per_s", "shard_count", "expected_s"),
-    [(100, 8, 0.0), (4000, 1, 0.003), (4000, 2, 0.006), (4000, 8, 0.010)],
-)
-def test_commit_interval_grows_with_the_shard_count(messages_per_s, shard_count, expected_s):
-    assert choose_commit_interval_s(messages_per_s, shard_count) == expected_s
+def start_server(store):
+    server = SchedulerServer(build_config(), "scheduler", store, create_policy)
+    server.add_shard(0, store.database.acquire_shard(0, 0, 1))
+    server.accept_connection(connection := RecordingConnection())
+    return server, connection, asyncio.create_task(server.run_commits())
+
+
+async def submit_in_turn(server, connection, request_ids):
+    for request_id in request_ids:
+        server.receive_messages(connection, [build_submit(request_id)])
+        for _ in range(10):
+            await asyncio.sleep(0)
+
+
+def test_backlog_is_limited_until_the_store_returns(monkeypatch, store):
+    async def submit_during_outage():
+        server, connection, _ = start_server(store)
+        await submit_in_turn(server, connection, range(100))
+        accepted_count = MAX_COMMITS_IN_FLIGHT + 10
+        rejections = dict.fromkeys(range(accepted_count, 100), "scheduler_overloaded")
+        assert connection.error_codes == rejections
+        store.is_available = True
+        await wait_until(lambda: len(connection.error_codes) == 100)
+        server.receive_messages(connection, [build_submit(100)])
+        await wait_until(lambda: 100 in connection.error_codes)
+        assert list(connection.error_codes.values()).count("scheduler_overloaded") == len(
+            rejections
+        )
+
+    monkeypatch.setattr(server_module, "MAX_BACKLOG_BYTES", 100_000)
+    asyncio.run(submit_during_outage())
+
+
+def test_reply_waits_for_all_earlier_commits_in_flight(store):
+    async def end_commits_out_of_order():
+        commit_ends = []
+
+        async def commit(batches):
+            outcomes = store.database.commit(batches)
+            commit_ends.append(asyncio.Event())
+            await commit_ends[-1].wait()
+            return outcomes
+
+        store.commit = commit
+        server, connection, _ = start_server(store)
+        for request_id in range(2):
+            server.receive_messages(connection, [calls.GetUsage(request_id, 0)])
+            await wait_until(lambda count=request_id: len(commit_ends) > count)
+        commit_ends[1].set()
+        await asyncio.sleep(0.05)
+        assert not connection.error_codes
+        commit_ends[0].set()
+        await wait_until(lambda: list(connection.error_codes) == [0, 1])
+
+    asyncio.run(end_commits_out_of_order())
+
+
+@pytest.mark.parametrize("method_name", ["handle_request", "handle_disconnect", "tick"])
+def test_exception_in_a_shard_stops_the_scheduler_before_another_commit(store, method_name):
+    async def inject_exception():
+        store.is_available = True
+        server, connection, commits = start_server(store)
+        shard = server.shards[0]
+
+        def apply_half_of_a_change(*_arguments):
+            shard.handle_usage_request(0, calls.GetUsage(0, 0))
+            raise ZeroDivisionError
+
+        setattr(shard, method_name, apply_half_of_a_change)
+        ticks = asyncio.create_task(server.run_ticks())
+        if method_name != "tick":
+            server.receive_messages(connection, [build_submit(1)])
+            server.forget_connection(connection)
+        with pytest.raises(ZeroDivisionError):
+            await asyncio.gather(commits, ticks)
+
+    asyncio.run(inject_exception())
+    assert store.database.acquire_shard(0, 1, 2).commit_number == 0
+
+
+def test_permanent_store_error_stops_the_scheduler(store):
+    async def commit(_batches):
+        raise StorePermanentError("the disk is corrupt")
+
+    async def submit_call():
+        server, connection, commits = start_server(store)
+        server.receive_messages(connection, [build_submit(1)])
+        await commits
+
+    store.commit = commit
+    with pytest.raises(StorePermanentError):
+        asyncio.run(submit_call())
+
+
+def test_reload_reaches_the_shard_and_its_policy(store):
+    async def reload_config():
+        store.is_available = True
+        server, connection, _ = start_server(store)
+        received_settings, tenants = [], {"tenant": TenantSettings(weight=3)}
+        server.shards[0].policy.set_tenants = lambda *fields: received_settings.append(fields)
+        server.apply_config(build_config(limits=Limits(context_tokens=50), tenants=tenants))
+        server.receive_messages(connection, [build_submit(1)])
+        await wait_until(lambda: connection.error_codes == {1: "context_limit_exceeded"})
+        assert received_settings == [(tenants, 0.5)]
+
+    asyncio.run(reload_config())
+
+
+@pytest.mark.parametrize(("messages_per_s", "expected_s"), [(100, 0), (600, 0.003), (9000, 0.006)])
+def test_commit_interval_grows_with_the_load(messages_per_s, expected_s):
+    assert choose_commit_interval_s(messages_per_s) == expected_s

@@ -16,11 +16,12 @@ from plas.protocol.wire import ToScheduler
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.garbage_collection import configure_garbage_collector, retain_free_heap
 from plas.runtime.ports import join_address
+from plas.runtime.reload import reload_on_hangup
 from plas.runtime.security import build_credentials, check_listen_address, is_wildcard
 from plas.scheduler.ownership import Ownership
-from plas.scheduler.server import CommitMissingError, SchedulerServer
+from plas.scheduler.server import SchedulerServer
 from plas.store.connect import create_store
-from plas.store.interface import Layout, Store, StoreRefusedError, StoreUnavailableError
+from plas.store.interface import Layout, Store, StorePermanentError, StoreUnavailableError
 
 HANDOVER_TIMEOUT_S = 10.0
 
@@ -47,8 +48,8 @@ def run(arguments: argparse.Namespace) -> int:
     retain_free_heap()
     try:
         uvloop.run(_serve(config, arguments))
-    except (StoreRefusedError, CommitMissingError) as error:
-        raise ConfigError(str(error)) from error
+    except* StorePermanentError as group:
+        raise ConfigError(str(group.exceptions[0])) from None
     return 0
 
 
@@ -97,6 +98,9 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     name = arguments.name or address
     store = create_store(config, arguments.cell)
     server = SchedulerServer(config, name, store, create_policy, arguments.cell)
+    reload_on_hangup(
+        config, lambda: load_node_config(arguments.config, arguments.cell), server.apply_config
+    )
     ownership = Ownership(
         server, store, name, address, len(config.cells[arguments.cell].schedulers)
     )
@@ -115,6 +119,7 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
             server.run_ticks(),
             server.run_commits(),
             server.run_pacing(),
+            server.poll_store_status(),
         )
         tasks += map(asyncio.create_task, coroutines)
         loop = asyncio.get_running_loop()

@@ -67,7 +67,7 @@ class Attempts:
     ) -> None:
         self._last_attempt_id = epoch << EPOCH_SHIFT
         self._grant_us = grant_us
-        self._context_tokens = limits.context_tokens
+        self._limits = limits
         self._commits = commits
         self._hosts = hosts
         self._counters = counters
@@ -93,8 +93,8 @@ class Attempts:
         sampling = record.sampling
         if engine.spec.is_server:
             ceiling_us = max(ceiling_us, self._estimate_max_service_us(call, engine.spec))
-        elif call.prompt_tokens + sampling.max_tokens > self._context_tokens:
-            max_tokens = self._context_tokens - call.prompt_tokens
+        elif call.prompt_tokens + sampling.max_tokens > self._limits.context_tokens:
+            max_tokens = max(1, self._limits.context_tokens - call.prompt_tokens)
             sampling = msgspec.structs.replace(sampling, max_tokens=max_tokens)
         attempt_record = AttemptRecord(
             attempt_id,
@@ -195,7 +195,7 @@ class Attempts:
 
     def _estimate_max_service_us(self, call: OpenCall, spec: EngineSpec) -> int:
         """Return a ceiling for the whole call, because a real server cannot wait for a grant."""
-        context_tokens = spec.context_tokens or self._context_tokens
+        context_tokens = spec.context_tokens or self._limits.context_tokens
         prompt_tokens = SERVER_PROMPT_RATIO * call.prompt_tokens + SERVER_TEMPLATE_TOKENS
         output_tokens = min(call.record.sampling.max_tokens, context_tokens)
         prompt_tokens = min(prompt_tokens, context_tokens)

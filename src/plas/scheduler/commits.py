@@ -41,6 +41,7 @@ class Transaction(msgspec.Struct):
     """
 
     number: int
+    started_at: float = 0.0
     programs: dict[str, Program] = {}
     admitted_keys: set[str] = set()
     """The programs whose first call is in this transaction."""

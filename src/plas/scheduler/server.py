@@ -4,6 +4,8 @@ import asyncio
 import logging
 import secrets
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from itertools import count
 
 from plas.policy.interface import PolicyFactory
@@ -16,44 +18,29 @@ from plas.protocol.statistics import StoreStatus
 from plas.protocol.wire import Announcement, PeerRole, Ping, ToScheduler
 from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
+from plas.scheduler.pipeline import CommitPipeline, choose_commit_interval_s
 from plas.scheduler.shard import Shard
 from plas.scheduler.slot_guard import SlotGuard
 from plas.scheduler.slot_maps import StoredSlotMap
 from plas.scheduler.stats_reply import build_stats
 from plas.store.interface import (
     Acquisition,
-    Batch,
     CommitStatus,
     Outcome,
     Store,
     StoreUnavailableError,
 )
 
-# Each commit has a fixed cost in CPU and disk flushes, so commits are spaced to hold this many
-# messages per shard, within a limit on the added latency. See journal/commit-interval.md.
-TARGET_BATCH_MESSAGES = 12
-MAX_COMMIT_INTERVAL_S = 0.010
-COMMIT_RETRY_INTERVAL_S = 0.05
-# Every request holds memory until a commit. While one commit is in flight, which lasts as long as
-# an outage of the store, the scheduler accepts only this much for the next.
+# Every request holds memory until a commit. While the pipeline is full, which lasts as long as an
+# outage of the store, the scheduler accepts only this much for the next commit.
 MAX_BACKLOG_BYTES = 128 << 20
 REQUEST_OVERHEAD_BYTES = 1024
 RESPONSIVE_SILENT_TICKS = 4
 MAX_SILENT_TICKS = 24
 EXPIRY_INTERVAL_TICKS = 8
+STORE_STATUS_INTERVAL_S = 5.0
 
 logger = logging.getLogger(__name__)
-
-
-class CommitMissingError(Exception):
-    """The store has lost a commit that it acknowledged."""
-
-
-def choose_commit_interval_s(messages_per_s: float, shard_count: int) -> float:
-    """Return the least time between the starts of two commits."""
-    if messages_per_s * MAX_COMMIT_INTERVAL_S < 2:
-        return 0.0  # Waiting would rarely gather a second message.
-    return min(MAX_COMMIT_INTERVAL_S, TARGET_BATCH_MESSAGES * shard_count / messages_per_s)
 
 
 class SchedulerServer:
@@ -72,6 +59,7 @@ class SchedulerServer:
         self.store_status: StoreStatus | None = None
         self._config = config
         self._name = name
+        self._cell = cell
         self._store = store
         self._create_policy = create_policy
         self._peers: dict[rpc.Connection, int] = {}
@@ -80,9 +68,10 @@ class SchedulerServer:
         self.slot_maps = StoredSlotMap(
             store, cell, config.build_initial_map(), self._apply_slot_map
         )
-        self._cell = cell
         self._peer_ids = count()
         self._has_events = asyncio.Event()
+        self._pipeline = CommitPipeline(store, self._has_events)
+        self._failure: Exception | None = None
         self._message_count = 0
         self._backlog_bytes = 0
         self._commit_interval_s = 0.0
@@ -106,6 +95,7 @@ class SchedulerServer:
             usage_origin=secrets.randbits(63),
             guard=SlotGuard((self._cell, index), self.slot_maps),
         )
+        self._configure_shards()
         logger.info(
             "acquired shard %d at epoch %d with %d live programs",
             index,
@@ -114,6 +104,32 @@ class SchedulerServer:
         )
         self._announce()
 
+    def apply_config(self, config: ClusterConfig) -> None:
+        """Use the limits, the tenants' settings and the retention of a reloaded `config`."""
+        self._config = config
+        self._configure_shards()
+
+    def _configure_shards(self) -> None:
+        slot_counts = self.slot_maps.current.assignment.count_slots()
+        with self._stop_on_error():
+            for index, shard in self.shards.items():
+                shard_share = slot_counts[self._cell, index] / slot_counts.total()
+                shard.set_limits(self._config.limits)
+                shard.policy.set_tenants(self._config.tenants, shard_share)
+
+    @contextmanager
+    def _stop_on_error(self) -> Iterator[None]:
+        """Discard all shards after an exception, and make `run_commits` raise it.
+
+        The exception can have left a half-applied change, which must never be committed.
+        """
+        try:
+            yield
+        except Exception as error:
+            self._failure = self._failure or error
+            self.shards.clear()
+            self._has_events.set()
+
     def drop_shard(self, index: int) -> None:
         shard = self.shards.pop(index, None)
         if shard is not None:
@@ -121,6 +137,7 @@ class SchedulerServer:
             shard.close()
 
     def _apply_slot_map(self) -> None:
+        self._configure_shards()
         for index in self.shards.keys() - range(self.slot_maps.get_shard_count()):
             self.drop_shard(index)
         self._announce()
@@ -134,8 +151,9 @@ class SchedulerServer:
         peer = self._peers.pop(connection)
         del self._connections[peer]
         self._roles.pop(connection, None)
-        for shard in self.shards.values():
-            shard.handle_disconnect(peer)
+        with self._stop_on_error():
+            for shard in self.shards.values():
+                shard.handle_disconnect(peer)
 
     def count_responsive_peers(self, role: PeerRole) -> int:
         return sum(
@@ -148,6 +166,10 @@ class SchedulerServer:
             connection.close()
 
     def receive_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
+        with self._stop_on_error():
+            self._handle_messages(connection, messages)
+
+    def _handle_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
         peer, now, shards = self._peers[connection], self.read_clock(), self.shards
         self._message_count += len(messages)
         for message in messages:
@@ -190,85 +212,77 @@ class SchedulerServer:
         for tick in count():
             initial_message_count = self._message_count
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-            now, retention_s = self.read_clock(), self._config.retention_s
-            for shard in self.shards.values():
-                shard.tick(now)
-                self._send_outbox(shard)
-                if retention_s is not None and tick % EXPIRY_INTERVAL_TICKS == 0:
-                    shard.expire_programs(int(now / self._config.time_scale - retention_s))
+            with self._stop_on_error():
+                self._tick_shards(expires_programs=tick % EXPIRY_INTERVAL_TICKS == 0)
             for connection in list(self._peers):
                 connection.silent_ticks += 1
                 if connection.silent_ticks > MAX_SILENT_TICKS:
                     connection.close()
             self._commit_interval_s = choose_commit_interval_s(
-                (self._message_count - initial_message_count) / HEARTBEAT_INTERVAL_S,
-                len(self.shards),
+                (self._message_count - initial_message_count) / HEARTBEAT_INTERVAL_S
             )
             self._announce(includes_remote_peers=False)
             self._has_events.set()
+
+    def _tick_shards(self, expires_programs: bool) -> None:
+        now, retention_s = self.read_clock(), self._config.retention_s
+        for shard in self.shards.values():
+            shard.tick(now)
+            self._send_outbox(shard)
+            if expires_programs and retention_s is not None:
+                shard.expire_programs(int(now / self._config.time_scale - retention_s))
+
+    async def poll_store_status(self) -> None:
+        while True:
+            status = None
+            with suppress(StoreUnavailableError):
+                status = await self._store.read_status()
+            self.store_status = status
+            await asyncio.sleep(STORE_STATUS_INTERVAL_S)
 
     async def run_pacing(self) -> None:
         await pace_event_loop(lambda: self._message_count, self._config.batch_pause_s)
 
     async def run_commits(self) -> None:
-        """Raises `CommitMissingError`."""
-        while True:
-            await self._has_events.wait()
-            self._has_events.clear()
+        """Run until a shard raises an exception or the store a `StorePermanentError`."""
+        try:
+            while True:
+                await self._has_events.wait()
+                self._has_events.clear()
+                if self._failure is not None:
+                    raise self._failure
+                with self._stop_on_error():
+                    self._advance_pipeline()
+                await self._sleep_until(self._pipeline.started_at + self._commit_interval_s)
+        finally:
+            self._pipeline.cancel_commits()
+
+    def _advance_pipeline(self) -> None:
+        now = self.read_clock()
+        for shard, outcome in self._pipeline.take_outcomes():
+            self._apply_outcome(shard, outcome, now)
+        if self._pipeline.has_capacity():
             self._backlog_bytes = 0
-            started_at, now = time.monotonic(), self.read_clock()
-            shards, batches = [], []
-            for shard in self.shards.values():
-                batch = shard.take_batch(now)
-                if batch is not None:
-                    shards.append(shard)
-                    batches.append(batch)
-            if not batches:
-                continue
-            outcomes = await self._commit_until_known(batches)
-            now = self.read_clock()
-            for shard, outcome in zip(shards, outcomes, strict=True):
-                self._apply_outcome(shard, outcome, now)
-            await self._sleep_until(started_at + self._commit_interval_s)
+            self._pipeline.start_commit(self.shards.values(), now)
 
     async def _sleep_until(self, deadline: float) -> None:
-        """Block the event loop, so that the next commit's messages are handled in one wakeup.
-
-        No message can be answered before that commit, so this delays nothing.
-        """
-        for connection in self._peers:
-            connection.flush()
-        await asyncio.sleep(0)  # The transports write.
+        """Block the event loop, so that the next commit's messages are handled in one wakeup."""
+        for _ in range(2):
+            await asyncio.sleep(0)  # The commit and the replies are encoded, and then written.
         remaining_s = deadline - time.monotonic()
         if remaining_s > 0:
             time.sleep(remaining_s)
-            await asyncio.sleep(0)  # The transports read.
-
-    async def _commit_until_known(self, batches: list[Batch]) -> list[Outcome]:
-        failure_counts = count()
-        while True:
-            try:
-                return await self._store.commit(batches)
-            except StoreUnavailableError as error:
-                if next(failure_counts) % 100 == 0:
-                    logger.warning("repeating a commit of unknown outcome: %s", error)
-                await asyncio.sleep(COMMIT_RETRY_INTERVAL_S)
+            for _ in range(3):
+                await asyncio.sleep(0)  # The transports read, and a commit returns its outcome.
 
     def _apply_outcome(self, shard: Shard, outcome: Outcome, now: float) -> None:
-        if outcome.status == CommitStatus.COMMIT_MISSING:
-            raise CommitMissingError(
-                f"the store has lost acknowledged commit {shard.commit_number} or epoch "
-                f"{shard.epoch} of shard {shard.index}; it may have been restored from an old disk"
-            )
         if self.shards.get(shard.index) is not shard:
             return
-        if outcome.status == CommitStatus.FENCED:
+        if outcome.status != CommitStatus.COMMITTED:
             self.drop_shard(shard.index)
             return
         shard.complete_batch(outcome.reads, now)
         self._send_outbox(shard)
-        if outcome.reads:
-            self._has_events.set()
 
     def _send_outbox(self, shard: Shard) -> None:
         connections = self._connections

@@ -1,6 +1,10 @@
 """One shard under one epoch: a sans-I/O state machine over its programs and engines."""
 
 import math
+from collections import deque
+from copy import copy
+
+import msgspec
 
 from plas.policy.interface import PolicyFactory
 from plas.protocol.calls import Counters, GetUsage, MergeUsage, ProgramRequest, ShardUsage
@@ -49,8 +53,9 @@ class Shard:
     """Times are model seconds. A peer is any integer that identifies a connection.
 
     The driver passes events in, calls `tick` once per heartbeat interval, and sends what appears in
-    `outbox`. After events it calls `take_batch`, commits the batch, and calls `complete_batch`; it
-    repeats a commit of unknown outcome, and discards the shard if the commit is fenced.
+    `outbox`. After events it calls `take_batch`, commits the batch, and calls `complete_batch` for
+    each batch in order. It repeats a commit of unknown outcome, and discards the shard if a commit
+    is fenced or a method raises an exception.
 
     Without an `acquisition` there is no store: idle programs stay in memory, and the driver calls
     `commit_in_memory` instead. The simulator runs that way.
@@ -81,9 +86,10 @@ class Shard:
         self._time_scale = time_scale
         self._ticked_at = now
         self._holds_calls_until = now + ATTACH_GRACE_S * time_scale
-        self._committing: Transaction | None = None
+        self._committing: deque[Transaction] = deque()
+        """The transactions whose batches are in flight, oldest first."""
         self._commits = commits = CommitQueue(self.commit_number)
-        self.limits = limits
+        self.limits = limits = copy(limits)
         self.hosts = hosts = HostLinks(index, self.epoch, commits, self.outbox)
         replay = Replay(acquisition.records if acquisition else ())
         if replay.shard is not None:
@@ -156,6 +162,11 @@ class Shard:
         for key, snapshot in replay.snapshots.items():
             self._take_over_program(key, snapshot, now)
 
+    def set_limits(self, limits: Limits) -> None:
+        """Update the shard's own copy of the limits, which its parts and its policy share."""
+        for name, value in msgspec.structs.asdict(limits).items():
+            msgspec.structs.force_setattr(self.limits, name, value)
+
     def handle_request(self, peer: int, request: ProgramRequest, now: float) -> None:
         self._requests.handle_request(peer, request, now)
 
@@ -217,7 +228,7 @@ class Shard:
             for stored in result.programs:
                 key = stored.key
                 is_in_use = key in self.programs.by_key or key in self._requests.loading
-                if not is_in_use and key not in self._commits.transaction.programs:
+                if not (is_in_use or self.has_uncommitted_change(key)):
                     self.lifecycle.delete_program(restore_dormant_program(stored, now), now)
                     has_deleted = True
             if has_deleted:
@@ -225,26 +236,35 @@ class Shard:
 
         self._commits.reads.add(PendingRead("", "", read, delete_programs))
 
-    def take_batch(self, now: float) -> Batch | None:
-        """Run the policy, and return the next commit unless one is in flight or none is needed."""
-        if self._committing is not None:
+    def has_uncommitted_change(self, key: str) -> bool:
+        """Return whether a row that a completed commit has read for `key` can be out of date."""
+        transactions = (*self._committing, self._commits.transaction)
+        return any(key in transaction.programs for transaction in transactions)
+
+    def take_batch(self, now: float, max_in_flight: int = 1) -> Batch | None:
+        """Run the policy and return the next commit, if one is needed and the limit allows it."""
+        if len(self._committing) >= max_in_flight:
             return None
         self._schedule(now)
         assert self._log is not None
         wall_time = now / self._time_scale
         if not (self._commits.needs_commit() or self._log.needs_commit(wall_time)):
             return None
-        self._committing = self._commits.take_transaction()
-        self.statistics.commit_started_at = now
+        transaction = self._commits.take_transaction()
+        transaction.started_at = now
+        self._committing.append(transaction)
+        self.statistics.commit_started_at = self._committing[0].started_at
         shard_record = ShardRecord(self._usage.origin, self.hosts.model)
-        return self._log.build_batch(self._committing, self.programs.live, shard_record, wall_time)
+        return self._log.build_batch(transaction, self.programs.live, shard_record, wall_time)
 
     def complete_batch(self, results: list[ReadResult], now: float) -> None:
-        transaction, self._committing = self._committing, None
-        assert transaction is not None
+        """Send what waited for the oldest batch in flight. `results` are that batch's reads."""
+        transaction = self._committing.popleft()
         self.commit_number += 1
         self.counters.commits += 1
         self.statistics.record_commit_end(now)
+        if self._committing:
+            self.statistics.commit_started_at = self._committing[0].started_at
         self._commits.reads.requeue(transaction.reads[len(results) :])
         for pending, result in zip(transaction.reads, results, strict=False):
             pending.on_result(result, now)

@@ -1,0 +1,78 @@
+"""Group commit for all shards of a scheduler, with several commits in flight."""
+
+import asyncio
+import logging
+import time
+from collections import deque
+from collections.abc import Iterable, Iterator
+from itertools import count
+
+from plas.scheduler.shard import Shard
+from plas.store.interface import Batch, Outcome, Store, StoreUnavailableError
+
+# A commit spends most of its time waiting for the network, the disk and the standbys, in which the
+# store can already execute the next ones.
+MAX_COMMITS_IN_FLIGHT = 3
+# Each commit has a fixed cost in CPU and disk flushes, so a busy scheduler spaces its commits.
+# journal/commit-pipeline.md has the measurements.
+MAX_COMMIT_INTERVAL_S = 0.006
+BUSY_MESSAGES_PER_S = 1200
+IDLE_MESSAGES_PER_S = 200
+RETRY_INTERVAL_S = 0.05
+
+logger = logging.getLogger(__name__)
+
+
+def choose_commit_interval_s(messages_per_s: float) -> float:
+    """Return the least time between the starts of two commits."""
+    if messages_per_s < IDLE_MESSAGES_PER_S:
+        return 0.0  # Waiting would rarely gather a second message.
+    return MAX_COMMIT_INTERVAL_S * min(1.0, messages_per_s / BUSY_MESSAGES_PER_S)
+
+
+class CommitPipeline:
+    """Starts commits in order, repeats each until its outcome is known, and ends them in order."""
+
+    def __init__(self, store: Store, on_outcome: asyncio.Event) -> None:
+        self.started_at = 0.0
+        """The `time.monotonic` at which the latest commit started."""
+        self._store = store
+        self._on_outcome = on_outcome
+        self._commits: deque[tuple[list[Shard], asyncio.Task[list[Outcome]]]] = deque()
+
+    def has_capacity(self) -> bool:
+        return len(self._commits) < MAX_COMMITS_IN_FLIGHT
+
+    def start_commit(self, shards: Iterable[Shard], now: float) -> None:
+        """Commit the next batch of each of `shards` that has one."""
+        started_at = time.monotonic()
+        batches = {
+            shard: batch
+            for shard in shards
+            if (batch := shard.take_batch(now, MAX_COMMITS_IN_FLIGHT)) is not None
+        }
+        if batches:
+            self.started_at = started_at
+            task = asyncio.create_task(self._commit_until_known(list(batches.values())))
+            task.add_done_callback(lambda _: self._on_outcome.set())
+            self._commits.append((list(batches), task))
+
+    def take_outcomes(self) -> Iterator[tuple[Shard, Outcome]]:
+        """Yield the outcomes of the oldest commits that have ended, or raise a commit's error."""
+        while self._commits and self._commits[0][1].done():
+            shards, task = self._commits.popleft()
+            yield from zip(shards, task.result(), strict=True)
+
+    def cancel_commits(self) -> None:
+        for _, task in self._commits:
+            task.cancel()
+
+    async def _commit_until_known(self, batches: list[Batch]) -> list[Outcome]:
+        failure_counts = count()
+        while True:
+            try:
+                return await self._store.commit(batches)
+            except StoreUnavailableError as error:
+                if next(failure_counts) % 100 == 0:
+                    logger.warning("repeating a commit of unknown outcome: %s", error)
+                await asyncio.sleep(RETRY_INTERVAL_S)
