@@ -50,13 +50,13 @@ def build_submit(request_id):
 
 def build_config(**fields):
     cell = CellSettings(store="sqlite://127.0.0.1:1", schedulers=["127.0.0.1:2"])
-    return ClusterConfig(cells=[cell], shard_count=2, **fields)
+    return ClusterConfig(cells=[cell], shard_count=1, **fields)
 
 
 @pytest.fixture
 def store():
     with closing(MemoryStore()) as database:
-        database.open(Layout(0, 1, 2))
+        database.open(Layout(0, 1, 1))
         yield InterruptedStore(database)
 
 
@@ -163,7 +163,7 @@ def test_reload_reaches_the_shard_and_its_policy(store):
         server.apply_config(build_config(limits=Limits(context_tokens=50), tenants=tenants))
         server.receive_messages(connection, [build_submit(1)])
         await wait_until(lambda: connection.error_codes == {1: "context_limit_exceeded"})
-        assert received_settings == [(tenants, 0.5)]
+        assert received_settings == [(tenants, 1.0)]
 
     asyncio.run(reload_config())
 

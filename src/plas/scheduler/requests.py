@@ -103,6 +103,9 @@ class RequestHandler:
             self._programs.forget_if_unused(program)
 
     def _finish_load(self, key: str, result: ReadResult, now: float) -> None:
+        if (program := self._programs.by_key.get(key)) is not None:  # A resize has imported it.
+            self._serve_dormant(key, program, self.loading.pop(key), now)
+            return
         stored = result.programs[0] if result.programs else None
         if self._guard and (detour := self._guard.find_detour(key, stored)):
             for peer, request in self.loading.pop(key):
