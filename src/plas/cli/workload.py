@@ -17,6 +17,7 @@ from plas.bench.traces.arrivals import assign_arrivals, repeat_conversations
 from plas.bench.traces.limits import Adjustment, ImportLimits
 from plas.bench.traces.reader import read_conversations
 from plas.bench.workload import ScoringWindow, WorkloadMetadata, WorkloadProgram, write_workload
+from plas.cli import record
 from plas.cli.options import (
     DEFAULT_ENGINE_COUNT,
     parse_non_negative_float,
@@ -44,6 +45,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     _add_generate_arguments(generate)
     _add_import_arguments(actions.add_parser("import", help="import recorded conversations"))
+    record.add_arguments(
+        actions.add_parser(
+            "record", help="record a running fleet's traffic", description=record.__doc__
+        )
+    )
 
 
 def _add_generate_arguments(generate: argparse.ArgumentParser) -> None:
@@ -193,6 +199,8 @@ def _import_traces(arguments: argparse.Namespace) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
+    if arguments.action == "record":
+        return record.run(arguments)
     if arguments.action == "generate":
         _generate_workload(arguments)
     else:
