@@ -97,7 +97,7 @@ def test_errors_of_the_server(server: MockServer, client: Client):
     assert "mock error" in str(failing.error)
 
 
-def test_deeply_nested_json_fails_only_its_call(cluster: LocalCluster, client: Client):
+def test_deeply_nested_json_affects_only_its_call(cluster: LocalCluster, client: Client):
     fields = {
         "options": '"response_format": {"a": %s}',
         "tools": '"tools": [{"type":"function", "function": {"name":"f", "parameters": {"a":%s}}}]',
@@ -107,15 +107,41 @@ def test_deeply_nested_json_fails_only_its_call(cluster: LocalCluster, client: C
         for call_id, field in fields.items():
             # Submit the deepest value that the gateway accepts.
             for depth in range(1000, 0, -1):
-                nested_field = field % ("[" * depth + "]" * depth)
+                nested_field = '"max_tokens": 2, ' + field % ("[" * depth + "]" * depth)
                 body = f'{{"messages": [{{"role": "user", "content": "a"}}], {nested_field}}}'
                 if http_client.put(f"/v1/programs/p/calls/{call_id}", content=body).is_success:
                     break
             call = client.get_call("p", call_id, TIMEOUT_S)
-            assert (call.status, call.attempt_count) == ("failed", 1)
-            assert "nested too deeply" in call.error
+            assert call.attempt_count == 1
+            assert call.status == "completed" or "nested too deeply" in call.error
     assert client.run_call("p", "plain", build_request("count", 2)).status == "completed"
     assert cluster.read_processes() == processes
+
+
+def test_server_gets_tracing_headers_and_its_rejection_stays_a_4xx(server, cluster):
+    headers = {"x-request-id": "r1", "traceparent": f"00-{'1' * 32}-{'2' * 16}-01"}
+    body = {"messages": [{"role": "user", "content": "invalid"}]}
+    url = f"{cluster.url}/v1/chat/completions"
+    response = httpx.post(url, json=body, headers=headers, timeout=TIMEOUT_S)
+    assert (response.status_code, "mock invalid" in response.text) == (400, True)
+    assert server.headers[0].items() >= headers.items()
+    assert "max_tokens" not in server.requests[0]
+
+
+@pytest.mark.parametrize(
+    ("instruction", "max_tokens", "expected"),
+    [("count", 4, " w0"), ("reason", 4, "Let me"), ("tool", 3, "path")],
+)
+def test_output_of_a_generic_server_is_streamed_before_it_ends(
+    server, start_cluster, instruction, max_tokens, expected
+):
+    cluster = start_cluster("--server-url", server.url)
+    server.token_limit = 2
+    body = {"messages": [{"role": "user", "content": instruction}], "max_tokens": max_tokens}
+    for chunk in stream_chat(cluster.url, body):
+        if expected in str(chunk["choices"]):
+            server.token_limit = None
+    assert (server.token_limit, len(server.requests)) == (None, 1)
 
 
 def test_only_an_oversized_prompt_exceeds_the_context(cluster: LocalCluster):

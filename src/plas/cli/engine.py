@@ -133,9 +133,10 @@ async def _run_host(config: ClusterConfig, arguments: argparse.Namespace) -> Non
     services = [host.run()]
     if arguments.server_url:
         # The adapter loads NumPy and ZeroMQ, which a host of simulated engines does not need.
-        from plas.engine.adapter.driver import FleetModel, ServerDriver
+        from plas.engine.adapter.driver import ServerDriver
+        from plas.engine.adapter.fleet_model import FleetModel
 
-        model = FleetModel(arguments.server_model)
+        model = FleetModel(arguments.server_model, host.get_cell_model)
         for index, settings in enumerate(build_server_settings(arguments)):
             spec, shard = _build_spec(arguments, index, shard_count)
             driver = ServerDriver(host, config, spec=spec, settings=settings, model=model)

@@ -4,8 +4,9 @@ import asyncio
 import logging
 
 from plas.engine.adapter.client import ServerClient, ServerError
-from plas.engine.adapter.discovery import Model, discover_server, fetch_model, send_probe
+from plas.engine.adapter.discovery import discover_server, send_probe
 from plas.engine.adapter.enrolment import Enrolment
+from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.health import PROBE_INTERVAL_S, STALL_TIMEOUT_S, StallError
 from plas.engine.adapter.server_info import ServerInfo, ServerSettings
 from plas.engine.host.server import EngineHost
@@ -17,22 +18,6 @@ STABLE_ENROLMENT_S = 600.0
 MAX_REJOIN_DELAY_S = 8.0
 
 logger = logging.getLogger(__name__)
-
-
-class FleetModel:
-    """The one model that all servers of a host must serve. It does not change once it is known."""
-
-    def __init__(self, name: str | None) -> None:
-        self.name = name
-        self._lock = asyncio.Lock()
-
-    async def fetch_from(self, client: ServerClient) -> Model:
-        """Return the server's entry for the model. Raises `ServerError`."""
-        if self.name is None:
-            async with self._lock:  # The first server in the order of the options decides.
-                if self.name is None:
-                    self.name = (await fetch_model(client, None)).id
-        return await fetch_model(client, self.name)
 
 
 class ServerDriver:
@@ -57,6 +42,7 @@ class ServerDriver:
         stall_timeout_s, rejoin_delay_s = STALL_TIMEOUT_S, 0.0
         loop = asyncio.get_running_loop()
         try:
+            await asyncio.sleep(PROBE_INTERVAL_S)  # The shards announce the cell's model meanwhile.
             while True:
                 info = await self._wait_until_healthy(needs_canary=rejoin_delay_s > 0)
                 enrolment = Enrolment(
@@ -65,6 +51,7 @@ class ServerDriver:
                     self._client,
                     spec=self._spec,
                     info=info,
+                    model=self._model,
                     stall_timeout_s=stall_timeout_s,
                 )
                 self._log_enrolment(info, enrolment.engine.spec)
@@ -84,13 +71,14 @@ class ServerDriver:
         client, logged_error = self._client, ""
         while True:
             try:
-                model = await self._model.fetch_from(client)
+                model = await self._model.fetch_entry(client)
                 isolates_tenants = bool(self._config.auth.api_keys)
                 info = await discover_server(client, self._settings, model, isolates_tenants)
                 if needs_canary:
                     await send_probe(client, info)
                 if self._host.is_draining:
                     await asyncio.Future()
+                self._model.check_name(info.model)
                 return info
             except ServerError as error:
                 if str(error) != logged_error:

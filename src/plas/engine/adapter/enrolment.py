@@ -14,6 +14,7 @@ from plas.engine.adapter.chunks import Chunk
 from plas.engine.adapter.client import ServerClient, ServerError
 from plas.engine.adapter.conversation import assemble_conversation
 from plas.engine.adapter.engine import ServerEngine
+from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.health import CircuitBreaker
 from plas.engine.adapter.kv_events import KvEvent
 from plas.engine.adapter.requests import Request, encode_request
@@ -43,6 +44,7 @@ class Enrolment:
         *,
         spec: EngineSpec,
         info: ServerInfo,
+        model: FleetModel,
         stall_timeout_s: float,
     ) -> None:
         self.engine = ServerEngine(
@@ -57,7 +59,9 @@ class Enrolment:
         self._config = config
         self._client = client
         self._info = info
-        self._breaker = CircuitBreaker(host, self.engine, client, info, stall_timeout_s)
+        self._breaker = CircuitBreaker(
+            host, self.engine, client, info=info, model=model, stall_timeout_s=stall_timeout_s
+        )
         self._tasks: dict[int, asyncio.Task[None]] = {}
         self._busy_counts: Counter[int] = Counter()
         self._task_group = asyncio.TaskGroup()

@@ -13,6 +13,7 @@ from functools import partial
 from plas.engine.adapter.client import ServerClient, ServerError
 from plas.engine.adapter.discovery import ModelMismatchError, fetch_model, send_probe
 from plas.engine.adapter.engine import ServerEngine
+from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.host.server import EngineHost
 
@@ -33,13 +34,16 @@ class CircuitBreaker:
         host: EngineHost,
         engine: ServerEngine,
         client: ServerClient,
+        *,
         info: ServerInfo,
+        model: FleetModel,
         stall_timeout_s: float,
     ) -> None:
         self._host = host
         self._engine = engine
         self._client = client
         self._info = info
+        self._model = model
         self._stall_timeout_s = stall_timeout_s
         self._is_open = False
         self._healthy_until = 0.0
@@ -80,6 +84,7 @@ class CircuitBreaker:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(PROBE_INTERVAL_S):
                     await self._has_failure.wait()
+            self._model.check_name(self._info.model)
             if self._has_failure.is_set() or self._is_open:
                 return
             if self._engine.requests.received_at > started_at:
