@@ -11,9 +11,8 @@ from plas.protocol.engines import EngineSpec, Hello, ReportFrame, Work
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.wire import Announcement
 from plas.scheduler.leases import LeaseTable
-from plas.scheduler.log import CommitRecord
 from plas.scheduler.programs import decode_snapshot
-from plas.scheduler.records import ProgramRecord
+from plas.scheduler.records import CommitRecord, ProgramRecord
 from plas.scheduler.shard import Shard
 from plas.scheduler.validation import validate_state
 from plas.store.interface import CommitStatus, Layout, ProgramStatus, SchedulerRow
@@ -44,7 +43,6 @@ class StoreNode(Node):
 
     def commit(self, batch):
         [outcome] = self.database.commit([batch])
-        assert outcome.status != CommitStatus.COMMIT_MISSING
         is_new = batch.number > self._commit_numbers.get(batch.shard, 0)
         if outcome.status == CommitStatus.COMMITTED and is_new:
             self._commit_numbers[batch.shard] = batch.number
@@ -62,6 +60,7 @@ class StoreNode(Node):
 
 class SchedulerNode(Node):
     guard = None
+    max_in_flight = 1
 
     def __init__(self, name, cluster):
         super().__init__(name, cluster.network, cluster.max_clock_drift)
@@ -71,7 +70,7 @@ class SchedulerNode(Node):
     def boot(self):
         self.boot_count += 1
         self.incarnation = self.network.rng.getrandbits(60) + 1
-        self.shard = self.batch = None
+        self.shard = None
         self.leases = LeaseTable()
         self.call_later(self.network.rng.uniform(0, 1), self.tick)
 
@@ -114,7 +113,7 @@ class SchedulerNode(Node):
                 usage_origin=self.incarnation,
                 guard=self.guard,
             )
-            self.batch = None
+            self.outcomes = {}
             cluster.shards[acquisition.epoch] = self.shard
 
     def receive(self, source, message):
@@ -134,28 +133,35 @@ class SchedulerNode(Node):
             self.shard.handle_disconnect(self.cluster.peers.index(source))
 
     def flush(self):
-        batch = self.shard.take_batch(self.read_clock())
+        batch = self.shard.take_batch(self.read_clock(), self.max_in_flight)
         if batch is not None:
-            self.batch = batch
-            self.send_batch(batch)
+            self.send_batch(self.shard, batch)
         for peer, message in self.shard.outbox:
             self.network.send(self, self.cluster.peers[peer], message)
         self.shard.outbox.clear()
 
-    def send_batch(self, batch):
+    def send_batch(self, shard, batch):
+        """Repeat `batch` until its outcome is known, and apply the outcomes in order."""
+        is_oldest = batch.number == shard.commit_number + 1
+
+        def is_pending():
+            is_known = batch.number <= shard.commit_number or batch.number in self.outcomes
+            return self.shard is shard and not is_known
+
         def apply_outcome(outcome):
-            if self.batch is not batch:
-                return
-            self.batch = None
-            if outcome.status == CommitStatus.FENCED:
+            if outcome.status == CommitStatus.COMMIT_MISSING:
+                assert not is_oldest, "only a batch that overtakes another one can miss a commit"
+            elif is_pending() and outcome.status == CommitStatus.FENCED:
                 self.shard = None
-            else:
-                self.shard.complete_batch(outcome.reads, self.read_clock())
+            elif is_pending():
+                self.outcomes[batch.number] = outcome
+                while next_outcome := self.outcomes.pop(shard.commit_number + 1, None):
+                    shard.complete_batch(next_outcome.reads, self.read_clock())
                 self.flush()
 
-        if self.batch is batch:
+        if is_pending():
             self.cluster.store.call(self, apply_outcome, self.cluster.store.commit, batch)
-            self.call_later(COMMIT_TIMEOUT_S, self.send_batch, batch)
+            self.call_later(COMMIT_TIMEOUT_S, self.send_batch, shard, batch)
 
 
 class PeerNode(Node):

@@ -40,7 +40,7 @@ class ResizingScheduler(SchedulerNode):
             if self.guard.slot_maps.current.has_shard(self.guard.address):
                 on_stored()
             else:
-                self.shard = self.batch = None
+                self.shard = None
 
         store, body = self.cluster.store, msgspec.msgpack.encode(slot_map)
         shard_count = slot_map.get_shard_count(self.guard.address[0])

@@ -24,6 +24,13 @@ def test_promises_hold_under_each_baseline(policy):
         assert Cluster(seed, policy).run().total() > 0
 
 
+@pytest.mark.parametrize("first_seed", range(1000, 1100, SEEDS_PER_TEST))
+def test_promises_hold_with_pipelined_commits(first_seed):
+    for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
+        print(f"seed {seed}")
+        assert Cluster(seed, max_in_flight=3).run().total() > 0
+
+
 def test_drain_waits_for_a_delayed_dispatch_to_an_engine_that_has_rejoined():
     assert Cluster(313322).run().total() > 0
 
@@ -37,11 +44,11 @@ def test_seed_replays_exactly():
 def send_before_commit(monkeypatch):
     take_batch = Shard.take_batch
 
-    def take_batch_and_send(shard, now):
-        batch = take_batch(shard, now)
+    def take_batch_and_send(shard, *arguments):
+        batch = take_batch(shard, *arguments)
         if batch is not None:
-            shard._send_messages(shard._committing)
-            shard._committing.replies, shard._committing.commands = [], {}
+            shard._send_messages(shard._committing[-1])
+            shard._committing[-1].replies, shard._committing[-1].commands = [], {}
         return batch
 
     monkeypatch.setattr(Shard, "take_batch", take_batch_and_send)
