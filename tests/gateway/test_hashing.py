@@ -20,7 +20,7 @@ indexes = st.integers(0, len(TEXT) - 1) | st.sampled_from([BLOCK_BYTES - 1, BLOC
 
 
 def compute_key(secret, pieces):
-    hasher = PromptHasher(KeyedHash(secret), b"")
+    hasher = PromptHasher(KeyedHash(secret), False)
     for piece in pieces:
         hasher.add_bytes(piece)
     return hasher.compute_key()

@@ -68,6 +68,7 @@ def test_request_is_right_or_is_corrected_after_base_unknown(scripted, head, tur
         actual = scripted.owner.receive(calls.Submit)
         expected = build_submit("default", "p", "c", call, is_incremental=False)
     expected.request_id = actual.request_id
+    actual.sampling.request_id = actual.sampling.traceparent = ""
     expected.wait = calls.Wait.STREAM if "stream" in body else calls.Wait.ADMISSION_AND_FINAL
     assert actual == expected
     scripted.owner.send_call(actual)

@@ -182,7 +182,7 @@ def test_reply_without_a_tool_call_ends_the_program(http, api, task, has_session
 @pytest.mark.parametrize("has_call_ids", [False, True])
 def test_conversation_without_tools_is_one_program(http, api, task, has_call_ids):
     agent, responses = Agent(http, api, task, has_tools=False), []
-    for turn in range(4):
+    for turn in range(10):
         agent.run_step(headers={"Idempotency-Key": f"key-{turn}"} if has_call_ids else {})
         responses.append(agent.response)
         agent.add_user_message(f"turn {turn}" * 3000)
@@ -192,7 +192,7 @@ def test_conversation_without_tools_is_one_program(http, api, task, has_call_ids
             http.send(response.request).headers["X-Program-Id"] == response.headers["X-Program-Id"]
         )
     assert (
-        http.get(f"/v1/programs/{responses[0].headers['X-Program-Id']}").json()["call_count"] == 4
+        http.get(f"/v1/programs/{responses[0].headers['X-Program-Id']}").json()["call_count"] == 10
     )
 
 

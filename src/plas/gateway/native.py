@@ -85,7 +85,7 @@ class NativeApi:
             raise HttpError(413, "too_many_dependencies", message)
         tools = NO_TOOLS_MESSAGE if body.parent and body.tools == [] else encode_tools(body.tools)
         call = CallInput(encode_messages(body.messages), tools, body, body.parent, depends_on)
-        call.retains_prompt = True
+        call.decoded_messages, call.retains_prompt = body.messages, True
         submit = self._gateway.prompts.build_submit(
             tenant, program_id, check_id(call_id, "call_id"), call, is_incremental=False
         )

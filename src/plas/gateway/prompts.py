@@ -64,6 +64,8 @@ class CallInput(msgspec.Struct, gc=False):
     """Replaces the hashes of `messages`, which can then omit the messages of the base."""
     extensions: JsonObject | None = None
     """Further fields of the server's request. They override `parameters`."""
+    decoded_messages: Sequence[ChatMessage] = ()
+    """The last of `messages`, if the caller has them in this form. `build_submit` consumes them."""
     retains_prompt: bool = False
     merges_system_messages: bool = False
     program_tag: str = ""
@@ -114,12 +116,8 @@ class PromptEncoder:
         submit.content = content if is_short else self._compressor.compress(content)
         return submit
 
-    def start_hasher(self, retains_prompt: bool) -> PromptHasher:
-        """The salt keeps a retained prompt from extending one whose text will be dropped."""
-        return PromptHasher(self.hash, b"r" if retains_prompt else b"t")
-
     def _compute_keys(self, call: CallInput, start: int) -> PromptKeys:
-        hasher, separator = self.start_hasher(call.retains_prompt), call.separator
+        hasher, separator = PromptHasher(self.hash, call.retains_prompt), call.separator
         if call.tools_message and not call.has_parent_tools:
             hasher.add_bytes(call.tools_message + separator)
         base_key = b""
@@ -206,8 +204,8 @@ def _decode_new_messages(call: CallInput, is_incremental: bool) -> list[ChatMess
     end, keys = len(call.messages), call.keys
     check_message_count(end)
     start = end - keys.new_count if keys and keys.base_key and is_incremental else 0
-    messages = []
-    for index in range(end - 1, start - 1, -1):
+    messages, call.decoded_messages = list(reversed(call.decoded_messages)), ()
+    for index in range(end - len(messages) - 1, start - 1, -1):
         message = decode_json(_message_decoder, call.messages[index], "messages", index)
         messages.append(message)
         if is_incremental and not keys and message.role == "assistant":

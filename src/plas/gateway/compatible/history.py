@@ -5,17 +5,22 @@ scheduler verifies: it knows the hash of the span only if the span is exactly th
 earlier call, and those were parsed then. Otherwise the gateway parses the whole body.
 """
 
+import re
 from collections.abc import Sequence
 
 import msgspec
 
-from plas.gateway.errors import build_request_error
+from plas.gateway.errors import build_request_error, decode_json
 from plas.gateway.hashing import EncodedMessage
 
 MIN_BODY_BYTES = 32 * 1024
 """Below this, the search saves nothing."""
 PLACEHOLDER = b"0"
 ASSISTANT_FIELD = (b"role", b"assistant")
+
+_search_user_role = re.compile(rb'"role": ?"user"').search
+_search_element_end = re.compile(rb'\}, ?\{"(?:role|content)"').search
+_elements_decoder = msgspec.json.Decoder(list[msgspec.Raw])
 
 
 class HistorySearch(msgspec.Struct, frozen=True):
@@ -31,8 +36,10 @@ def detect_separator(body: bytes) -> bytes:
     return b", " if body.startswith(b" ", body.find(b":") + 1) else b","
 
 
-def cut_history(body: bytes, search: HistorySearch) -> tuple[memoryview, bytes] | None:
-    """Return the history, and the body with `PLACEHOLDER` in its place."""
+def cut_history(
+    body: bytes, search: HistorySearch, min_output_count: int = 1
+) -> tuple[memoryview, bytes] | None:
+    """Return the history, and the body in which `PLACEHOLDER` replaces it."""
     separator = detect_separator(body)
     colon = b":" + separator[1:]
     array_opening = b'"%b"%b[' % (search.array_name, colon)
@@ -43,7 +50,7 @@ def cut_history(body: bytes, search: HistorySearch) -> tuple[memoryview, bytes] 
     output_index = start
     for name, value in search.output_fields:
         field, index = b'"%b"%b"%b"' % (name, colon, value), len(body)
-        for _ in range(search.output_count):
+        for _ in range(max(search.output_count, min_output_count)):
             index = max(output_index, body.rfind(field, output_index, index))
         output_index = index
     end = body.rfind(b'}%b{"' % separator, start, output_index + 1) + 1
@@ -61,3 +68,14 @@ def restore_history(
     if not elements or bytes(elements[0]) != PLACEHOLDER:
         raise build_request_error("the history was cut from another array")
     return [history, *elements[1:]]
+
+
+def expose_opening(elements: Sequence[EncodedMessage]) -> Sequence[EncodedMessage]:
+    """If `elements` start with a history, split off its elements up to the first user message."""
+    if not elements or not isinstance(history := elements[0], memoryview):
+        return elements
+    role = _search_user_role(history)
+    boundary = role and _search_element_end(history, role.end())
+    end = boundary.start() + 1 if boundary else len(history)
+    opening = decode_json(_elements_decoder, b"[%b]" % bytes(history[:end]), "request body")
+    return [*opening, *([history[end:]] if boundary else []), *elements[1:]]

@@ -8,7 +8,12 @@ from typing import Any, Protocol
 import msgspec
 
 from plas.gateway.compatible.delivery import Completion, StreamedCompletion
-from plas.gateway.compatible.history import MIN_BODY_BYTES, HistorySearch, cut_history
+from plas.gateway.compatible.history import (
+    MIN_BODY_BYTES,
+    HistorySearch,
+    cut_history,
+    expose_opening,
+)
 from plas.gateway.compatible.programs import (
     Session,
     build_reply_alias,
@@ -97,7 +102,9 @@ def submit_request(
     submission.call_id = call_id or generate_call_id()
     if call_id is None:
         submission.has_generated_id, submission.is_retry = True, is_sdk_retry(headers)
-    if len(data) >= MIN_BODY_BYTES and (parts := cut_history(data, search)):
+    # A reply alias includes the input that precedes the last output.
+    output_count = 1 if program_id or session else 2
+    if len(data) >= MIN_BODY_BYTES and (parts := cut_history(data, search, output_count)):
         history, remaining_data = parts
         try:
             submission.start(
@@ -170,7 +177,9 @@ class _Submission(msgspec.Struct):
             self._send_submit()
             return
         messages = (
-            request.translate_outline() if request.translate_outline else request.call.messages
+            request.translate_outline()
+            if request.translate_outline
+            else expose_opening(request.call.messages)
         )
         root = derive_root(self.tenant, messages)
         submit.program_id = self._build_successor_id(root)

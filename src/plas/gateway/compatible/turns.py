@@ -12,8 +12,9 @@ from typing import Generic, TypeVar
 import msgspec
 from xxhash import xxh3_64_intdigest
 
+from plas.gateway.compatible.history import expose_opening
 from plas.gateway.errors import decode_json
-from plas.gateway.hashing import EncodedMessage
+from plas.gateway.hashing import EncodedMessage, PromptHasher
 from plas.gateway.prompts import (
     CallInput,
     PromptEncoder,
@@ -66,12 +67,12 @@ class Conversation(Generic[ItemT]):
         """
         self._preamble = call.messages
         bounds = self._find_turn_bounds(self._format.unstable_turn_count + 1)
-        turns = [
-            encode_messages(self.translate_items(start, end)) if end else []
-            for start, end in pairwise(bounds)
-        ]
+        turns: list[list[bytes]] = []
+        for start, end in pairwise(bounds):
+            call.decoded_messages = self.translate_items(start, end) if end else []
+            turns.append(encode_messages(call.decoded_messages) if end else [])
         last_turn, last_start = self._last_turn, self._last_start = turns[-1], bounds[-2]
-        hasher = prompts.start_hasher(call.retains_prompt)
+        hasher = PromptHasher(prompts.hash, call.retains_prompt)
         name = self._format.array_name.encode()
         hasher.add_bytes(b"".join([name, call.tools_message or b"", *call.messages]))
         hasher.add_messages(self._items[: bounds[0]], self._separator)
@@ -90,15 +91,16 @@ class Conversation(Generic[ItemT]):
     def translate_outline(self) -> list[EncodedMessage]:
         """Return the prompt without the messages between its first and its previous input.
 
-        This follows `translate_prompt`. It raises `HttpError` if the items are not all parsed.
+        Call this after `translate_prompt`. It raises `HttpError` if it needs unparsed history.
         """
         messages: list[ChatMessage] = []
-        index, end = 0, self._last_start
-        while index < end and not (messages and messages[-1].role == "user"):
-            self._format.append_item(messages, self._decode_item(index))
-            index += 1
-        if index < end:
-            self._format.append_item(messages, self._decode_item(end - 1))
+        opening = expose_opening(self._items[: self._last_start])
+        for index, item in enumerate(opening):
+            if messages and messages[-1].role == "user":
+                self._format.append_item(messages, self._decode_item(self._last_start - 1))
+                break
+            decoded_item = decode_json(self._format.decoder, item, self._format.array_name, index)
+            self._format.append_item(messages, decoded_item)
         return [*self._preamble, *encode_messages(messages), *self._last_turn]
 
     def _decode_item(self, index: int) -> ItemT:
