@@ -3,45 +3,44 @@
 import json
 from functools import partial
 
+import httpx
 import pytest
 
-from tests.engine.mock_server import run_mock_server
+from tests.gateway.model_server import build_tool_deltas, run_model_server
 from tests.operations.agents import write_codex_config
 from tests.operations.helpers import write_settings
 
 
 @pytest.fixture
 def server():
-    with run_mock_server() as server:
-        server.final_choice = {"finish_reason": "stop"}
+    with run_model_server() as server:
         yield server
 
 
 @pytest.fixture
-def run_codex(server, start_cluster, run_agent, tmp_path):
+def cluster(server, start_cluster, tmp_path):
     settings_path = write_settings(tmp_path, "[limits]\ncontext_tokens = 13000\n")
-    cluster = start_cluster("--server-url", server.url, "--config", settings_path)
+    return start_cluster("--server-url", server.url, "--config", settings_path)
+
+
+@pytest.fixture
+def run_codex(cluster, run_agent, tmp_path):
     write_codex_config(tmp_path, cluster.url)
     # Codex's own sandbox needs user namespaces, which a container can lack.
     options = ("--skip-git-repo-check", "--sandbox=danger-full-access")
     return partial(run_agent, "codex", "exec", *options, PLAS_API_KEY="unused")
 
 
-def build_tool_delta(call_ids, name, **arguments):
-    function = {"name": name, "arguments": json.dumps(arguments)}
-    return {
-        "tool_calls": [
-            {"index": index, "id": call_id, "function": function}
-            for index, call_id in enumerate(call_ids)
-        ]
-    }
+def build_tool_calls(name, call_count=1, **arguments):
+    tools = (build_tool_deltas(name, json.dumps(arguments), index=i) for i in range(call_count))
+    return [delta for deltas in tools for delta in deltas]
 
 
 def test_plain_and_namespaced_tools_are_offered_and_run(server, run_codex):
-    server.scripted_deltas = [
-        build_tool_delta(["a"], "exec_command", cmd="echo product=$((6 * 7))"),
-        build_tool_delta(["b"], "goals__get_goal"),
-        {"content": "Done."},
+    server.scripts = [
+        build_tool_calls("exec_command", cmd="echo product=$((6 * 7))"),
+        build_tool_calls("goals__get_goal"),
+        [{"content": "Done."}],
     ]
     assert run_codex("Multiply.").strip() == "Done."
     request = server.requests[-1]
@@ -53,12 +52,37 @@ def test_plain_and_namespaced_tools_are_offered_and_run(server, run_codex):
 
 
 def test_compaction_that_overflows_the_context_is_repeated_with_less(server, run_codex):
-    server.scripted_deltas = [
-        build_tool_delta(["a", "b", "c", "d"], "exec_command", cmd="seq 8000"),
-        {"content": "Summary of the count."},
-        {"content": "Done."},
+    server.scripts = [
+        build_tool_calls("exec_command", 4, cmd="seq 8000"),
+        [{"content": "Summary of the count."}],
+        [{"content": "Done."}],
     ]
     assert run_codex("--config=model_auto_compact_token_limit=12000", "Count.").strip() == "Done."
     first, compaction, last = (request["messages"] for request in server.requests)
     assert compaction[: len(first)] != first
     assert "Summary of the count." in json.dumps(last)
+
+
+def test_long_answer_is_complete(server, run_codex):
+    server.scripts = [[{"content": "word "}] * 6000]
+    assert run_codex('--config=web_search="cached"', "Write.").split() == ["word"] * 6000
+
+
+def test_reasoning_returns_to_the_server_and_a_custom_tool_runs(server, run_codex, tmp_path):
+    patch = "*** Begin Patch\n*** Add File: new.txt\n+hello\n*** End Patch\n"
+    server.scripts = [[{"reasoning": "A patch."}, *build_tool_calls("apply_patch", input=patch)]]
+    # Codex offers its custom tool only to the models that it knows.
+    assert run_codex("--model=gpt-5.5", "Add a file.").strip() == "Done."
+    assert (tmp_path / "home" / "new.txt").read_text() == "hello\n"
+    assert server.requests[-1]["messages"][-2]["reasoning"] == "A patch."
+
+
+def test_subagent_belongs_to_the_program_of_its_parent(server, cluster, run_codex):
+    wait_for_other_agent = "echo >> arrivals; until [ $(wc -l < arrivals) = 2 ]; do sleep 0.1; done"
+    server.scripts = [
+        build_tool_calls("multi_agent_v1__spawn_agent", message="Subtask."),
+        *[build_tool_calls("exec_command", cmd=wait_for_other_agent)] * 2,
+    ]
+    run_codex("Delegate.")
+    assert "Subtask." in [request["messages"][-1]["content"] for request in server.requests]
+    assert httpx.get(f"{cluster.url}/v1/cluster").json()["counters"]["programs_admitted"] == 1

@@ -64,11 +64,11 @@ def build_unsupported_error(field: str, reason: str) -> HttpError:
 
 
 def check_vendor_tool(index: int, tool_type: str, tool_count: int) -> None:
-    """Reject `tools[index]`, which no server can offer, unless it is an optional web search.
+    """Reject `tools[index]`, which no server can offer, unless it is an optional search.
 
-    Agents list a web search among their tools by default, and work without it.
+    Agents list a web search and a tool search among their tools by default, and work without them.
     """
-    if tool_count == 1 or not tool_type.startswith("web_search"):
+    if tool_count == 1 or not tool_type.startswith(("web_search", "tool_search")):
         reason = f"a tool of type {tool_type!r} needs a model or a service of the vendor"
         raise build_unsupported_error(f"tools[{index}]", reason)
 
