@@ -39,9 +39,11 @@ class _Handler(BaseHTTPRequestHandler):
         self.send_header("Content-Type", "text/event-stream")
         self.end_headers()
         with suppress(ConnectionError):
-            self._send_deltas(script, body.get("max_tokens", CONTEXT_TOKENS))
+            self._send_deltas(
+                script, len(str(body["messages"])), body.get("max_tokens", CONTEXT_TOKENS)
+            )
 
-    def _send_deltas(self, script, max_tokens):
+    def _send_deltas(self, script, prompt_tokens, max_tokens):
         finish_reason = "length" if len(script) > max_tokens else "stop"
         for step in [{"role": "assistant"}, *script[:max_tokens]]:
             if isinstance(step, threading.Event):
@@ -50,7 +52,7 @@ class _Handler(BaseHTTPRequestHandler):
                 finish_reason = "tool_calls" if "tool_calls" in step else finish_reason
                 self._send_chunk(choices=[{"index": 0, "delta": step}])
         self._send_chunk(choices=[{"index": 0, "delta": {}, "finish_reason": finish_reason}])
-        usage = {"prompt_tokens": 10, "completion_tokens": min(len(script), max_tokens)}
+        usage = {"prompt_tokens": prompt_tokens, "completion_tokens": min(len(script), max_tokens)}
         self._send_chunk(choices=[], usage=usage)
         self.wfile.write(b"data: [DONE]\n\n")
 

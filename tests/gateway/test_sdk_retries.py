@@ -1,4 +1,4 @@
-"""How the official packages react to refusals and failed calls."""
+"""How the official packages react to rejections and failed calls."""
 
 from concurrent.futures import ThreadPoolExecutor
 

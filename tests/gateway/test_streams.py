@@ -6,6 +6,7 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
+from plas.gateway.compatible import delivery
 from plas.protocol import calls
 from plas.runtime.config import GatewaySettings
 
@@ -103,11 +104,25 @@ def test_cancelled_call_ends_the_stream_in_an_error(scripted, path):
     assert_ends_in_error(stream, "call_cancelled")
 
 
-def test_refusal_is_an_http_status(scripted, path):
+def test_rejection_is_an_http_status(scripted, path):
     stream = scripted.send("POST", path, {**BODIES[path], "stream": True})
     scripted.owner.send_error(scripted.owner.receive(calls.Submit), "program_rejected", 2.0)
     assert stream.read_error() == (429, "program_rejected")
     assert stream.response.headers["Retry-After"] == "2"
+
+
+@pytest.mark.parametrize(
+    ("error_status", "expected"), [(400, (400, "invalid_request")), (401, (502, "call_failed"))]
+)
+def test_prompt_rejection_by_the_server_is_an_http_status(
+    scripted, monkeypatch, path, error_status, expected
+):
+    monkeypatch.setattr(delivery, "MAX_STREAM_START_DELAY_S", 600)
+    stream = scripted.send("POST", path, {**BODIES[path], "stream": True})
+    submit = scripted.owner.receive(calls.Submit)
+    scripted.owner.send_call(submit, "running")
+    scripted.owner.send_call(submit, "failed", error="rejected", error_status=error_status)
+    assert stream.read_error() == expected
 
 
 def test_keep_alives_cover_the_wait(start_scripted, path):

@@ -6,6 +6,7 @@ import re
 
 from xxhash import xxh3_64_hexdigest
 
+from plas.gateway.hashing import EncodedMessage
 from plas.gateway.http.exchange import HttpError
 from plas.protocol.chat import ChatMessage
 from plas.protocol.routing import SUCCESSOR_SEPARATOR
@@ -88,12 +89,13 @@ def find_program_tag(message: ChatMessage) -> str:
     return tags[-1] if tags else ""
 
 
-def remove_program_tags(message: ChatMessage) -> bool:
-    """Restore the server's tool call IDs, which some models need. Return whether any changed."""
-    has_changed = False
-    if match := _TAG.match(message.tool_call_id or ""):
-        message.tool_call_id, has_changed = match.string[match.end() :], True
-    for tool_call in message.tool_calls or ():
-        if match := _TAG.match(tool_call.id):
-            tool_call.id, has_changed = match.string[match.end() :], True
-    return has_changed
+def remove_program_tag(message: ChatMessage, encoded_message: EncodedMessage) -> EncodedMessage:
+    """Return `encoded_message` with the server's own tool call IDs, which some models need."""
+    tool_call_id = message.tool_calls[-1].id if message.tool_calls else message.tool_call_id
+    if not (match := _TAG.match(tool_call_id or "")):
+        return encoded_message
+    # Quotes inside a JSON string are escaped, so these patterns cannot match in any text.
+    tag = match[0].encode()
+    return (
+        bytes(encoded_message).replace(b'id":"' + tag, b'id":"').replace(b'id": "' + tag, b'id": "')
+    )

@@ -14,7 +14,7 @@ from xxhash import xxh3_64_intdigest
 from plas.gateway.errors import build_request_error, decode_json
 from plas.gateway.hashing import EncodedMessage, KeyedHash, PromptHasher
 from plas.gateway.http.exchange import HttpError
-from plas.gateway.identifiers import find_program_tag, remove_program_tags
+from plas.gateway.identifiers import find_program_tag, remove_program_tag
 from plas.gateway.sampling import (
     JsonObject,
     Parameters,
@@ -99,14 +99,14 @@ class PromptEncoder:
             submit.prompt_key = keys.prompt_key
             submit.base_key = (is_incremental and keys.base_key) or 0
         encoded_messages = list(call.messages[start:])
-        for index, message in enumerate(messages):
-            if message.role == "assistant":
-                call.program_tag = find_program_tag(message)
-            if (message.tool_calls or message.tool_call_id) and remove_program_tags(message):
-                encoded_messages[index] = _json_encoder.encode(message)
         is_opening = call.parent is None and not submit.base_key
         if call.merges_system_messages and _merge_system_messages(messages, is_opening):
             encoded_messages[:] = encode_messages(messages)
+        for index, message in enumerate(messages):
+            if message.role == "assistant":
+                call.program_tag = find_program_tag(message)
+            if message.tool_calls or message.tool_call_id:
+                encoded_messages[index] = remove_program_tag(message, encoded_messages[index])
         if call.tools_message and not (call.has_parent_tools or submit.base_key):
             messages.insert(0, _decode_tools(call.tools_message))
             encoded_messages.insert(0, call.tools_message)

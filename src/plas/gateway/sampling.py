@@ -58,7 +58,7 @@ class Parameters(msgspec.Struct, gc=False, kw_only=True, omit_defaults=True):
     reasoning_effort: str | None = None
     chat_template_kwargs: JsonObject | None = None
     continue_final_message: bool | None = None
-    """The output continues a final assistant message, in place of starting a new one."""
+    """The output continues a final assistant message, instead of starting a new one."""
 
 
 class Function(msgspec.Struct, gc=False, omit_defaults=True):

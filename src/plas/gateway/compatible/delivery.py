@@ -11,7 +11,7 @@ from plas.protocol.calls import Admitted, Call
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX
 
 MAX_STREAM_START_DELAY_S = 0.25
-"""The start of a stream waits this long for the first text, with which it then shares a write."""
+"""The start of a stream waits this long for the first output, or for a server's rejection."""
 
 _CLIENT_ERROR_STATUSES = (400, 413, 415, 422)
 """A server's other statuses, such as 401 and 404, are not caused by the client's request."""
@@ -65,53 +65,60 @@ class Completion(Operation):
 
 
 class StreamedCompletion(Completion):
-    """The stream starts once the call is admitted, so that a rejection is an HTTP status."""
+    """The stream starts with its first output or after a delay. Earlier errors are statuses."""
 
-    __slots__ = ("_is_start_sent", "_keep_alive_slot")
+    __slots__ = ("_admitted", "_is_started", "_keep_alive_slot")
 
     def __init__(self, gateway: Gateway, exchange: Exchange, renderer: Renderer) -> None:
         super().__init__(gateway, exchange, renderer)
-        self._is_start_sent = False
+        self._admitted: Admitted | None = None
+        self._is_started = False
         self._keep_alive_slot: set[Callable[[], None]] | None = None
-        """Set when the stream starts."""
 
     def handle_progress(self, reply: Admitted | calls.TextDelta) -> None:
         if isinstance(reply, Admitted):
-            if self._keep_alive_slot is None:
+            if self._admitted is None:
+                self._admitted = reply
                 self._identify_call(reply.program_id, reply.call_id)
-                self._start_stream(reply)
-        elif self._keep_alive_slot is not None and (events := self._renderer.render_preview(reply)):
-            self._exchange.write(events)
+                self._schedule_keep_alive(MAX_STREAM_START_DELAY_S)
+        elif self._admitted is not None:
+            if not self._is_started:
+                self._start_stream(self._admitted)
+            if events := self._renderer.render_preview(reply):
+                self._exchange.write(events)
 
     def handle_error(self, error: HttpError) -> None:
-        if self._keep_alive_slot is None:
-            super().handle_error(error)
-        else:
-            self._cancel_keep_alive()
+        self._cancel_keep_alive()
+        if self._is_started:
             self._exchange.end_stream(self._renderer.render_stream_error(error))
+        else:
+            super().handle_error(error)
 
     def handle_disconnect(self) -> None:
         super().handle_disconnect()
         self._cancel_keep_alive()
 
     def _deliver_result(self, call: Call) -> None:
-        if self._keep_alive_slot is None:
-            self._start_stream(call)
         self._cancel_keep_alive()
+        if not self._is_started:
+            self._start_stream(call)
         self._exchange.end_stream(self._renderer.render_stream_end(call))
 
     def _start_stream(self, call: Admitted | Call) -> None:
+        self._is_started = True
         self._exchange.start_stream(self._id_headers, self._renderer.render_stream_start(call))
-        self._keep_alive_slot = self._gateway.timers.add(
-            self._send_keep_alive, MAX_STREAM_START_DELAY_S
-        )
+
+    def _schedule_keep_alive(self, delay_s: float) -> None:
+        self._keep_alive_slot = self._gateway.timers.add(self._send_keep_alive, delay_s)
 
     def _send_keep_alive(self) -> None:
-        """The first expiry only sends the start of the stream, unless text has sent it."""
-        self._exchange.write(self._renderer.render_keep_alive() if self._is_start_sent else b"")
-        self._is_start_sent = True
-        interval_s = self._gateway.config.gateway.keep_alive_interval_s
-        self._keep_alive_slot = self._gateway.timers.add(self._send_keep_alive, interval_s)
+        if self._is_started:
+            self._exchange.write(self._renderer.render_keep_alive())
+        else:
+            assert self._admitted is not None
+            self._start_stream(self._admitted)
+            self._exchange.write(b"")
+        self._schedule_keep_alive(self._gateway.config.gateway.keep_alive_interval_s)
 
     def _cancel_keep_alive(self) -> None:
         if self._keep_alive_slot is not None:

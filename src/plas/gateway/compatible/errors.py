@@ -24,7 +24,7 @@ class AnthropicError(msgspec.Struct, gc=False):
 
 
 class StreamedError(HttpError):
-    """A refusal that its API reports as the `events` of a stream, with status 200."""
+    """A rejection that its API reports as the `events` of a stream, with status 200."""
 
     def __init__(self, error: HttpError, events: bytes) -> None:
         super().__init__(error.status, error.code, error.message)

@@ -1,6 +1,6 @@
-"""Fields of a request that its API does not define. Servers do, so they are forwarded unread."""
+"""Fields of a request that its API does not define. Servers do, so they are forwarded."""
 
-from typing import Any, Generic, TypeVar
+from typing import Generic, TypeVar
 
 import msgspec
 
@@ -9,6 +9,8 @@ from plas.gateway.http.exchange import HttpError
 from plas.gateway.sampling import JsonObject
 
 BodyT = TypeVar("BodyT", bound=msgspec.Struct)
+
+MAX_FIELD_COUNT = 256
 
 _UNSUPPORTED_FIELDS = {
     name: reason
@@ -49,7 +51,11 @@ class BodyDecoder(Generic[BodyT]):
             return self._decoder.decode(data), {}
         except (msgspec.DecodeError, UnicodeError, RecursionError):
             fields = decode_json(_fields_decoder, data, "request body")
-        extensions: dict[str, Any] = {}
+        if len(fields) > MAX_FIELD_COUNT:
+            raise build_request_error(
+                f"the body has {len(fields)} fields; the limit is {MAX_FIELD_COUNT}"
+            )
+        extensions: JsonObject = {}
         for name in sorted(fields.keys() - self._field_names):
             value = fields.pop(name)
             if name not in _UNSUPPORTED_FIELDS:

@@ -103,7 +103,7 @@ class ResponseRenderer(Renderer):
         return self._render_event("in_progress", response=response)
 
     def render_stream_error(self, error: HttpError) -> bytes:
-        # Codex retries every code but these two and those of quotas.
+        # The API has a fixed set of codes, and clients retry `server_error`.
         code = "invalid_prompt" if error.code == "invalid_request" else "server_error"
         message = f"{error.code}: {error.message}"
         if is_context_overflow(error):
@@ -116,7 +116,7 @@ class ResponseRenderer(Renderer):
     def translate_error(self, error: HttpError) -> HttpError:
         if self._is_streaming and is_context_overflow(error):
             # Some versions of Codex recognize an overflow only by this event.
-            self._response.id, self._event_count = self._id.encode(), 0
+            self._response.id = self._id.encode()
             events = self._render_event("created", response=self._response)
             return StreamedError(error, events + self.render_stream_error(error))
         is_missing = error.code in _MISSING_PARENT_CODES or (
