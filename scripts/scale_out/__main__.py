@@ -20,12 +20,12 @@ def build_parser() -> argparse.ArgumentParser:
     add = steps.add_parser("configure", help="write the fleet's files (all machines)").add_argument
     add("--host", required=True, help="this machine, as the lists name it")
     add("--servers", nargs="+", required=True, metavar="HOST")
-    add("--clients", nargs="*", default=[], metavar="HOST", help="one per cell, or none")
+    add("--clients", nargs="+", required=True, metavar="HOST")
     add("--cells", type=int, required=True, dest="cell_count")
     add("--engines-per-server", type=int, default=200)
     add("--processes-per-role", type=int, default=1)
     add("--time-scale", type=float, default=1.0)
-    add("--retention-s", type=float)
+    add("--initial-cells", type=int, required=True, dest="initial_cell_count")
 
     add = steps.add_parser("serve", help="run this machine's roles (servers)").add_argument
     add("--store-directory", type=Path, required=True)
@@ -39,13 +39,13 @@ def build_parser() -> argparse.ArgumentParser:
     add = steps.add_parser("load", help="replay the load (clients)").add_argument
     add("--start-at", type=float, required=True, metavar="UNIX_TIME")
     add("--stop-s", type=float, required=True, help="on the workload's clock")
-    add("--workers", type=int, default=1)
+    add("--api", choices=load.APIS, required=True)
     add("--history", action="store_true")
 
-    steps.add_parser("export", help="prepare the history and the ledger (all machines)")
-    steps.add_parser("share", help="serve what `export` wrote (all machines)")
+    steps.add_parser("export", help="split the ledger by client (servers)")
+    steps.add_parser("share", help="serve what `export` wrote (servers)")
 
-    add = steps.add_parser("check", help="check one cell (clients)").add_argument
+    add = steps.add_parser("check", help="check this client's programs (clients)").add_argument
     add("--outage", nargs="+", action="append", default=[], metavar="START END HOST")
 
     add = steps.add_parser("summarize", help="combine copies of DIRECTORY/results").add_argument
@@ -71,13 +71,13 @@ def run_step(arguments: argparse.Namespace, fleet: Fleet, directory: Path) -> in
             )
         case "load":
             timing = arguments.start_at, arguments.stop_s
-            load.run_load(fleet, directory, *timing, arguments.workers, arguments.history)
+            load.run_load(fleet, directory, arguments.api, *timing, arguments.history)
         case "export":
             check.export_evidence(fleet, directory)
         case "share":
             check.serve_evidence(fleet, directory)
         case "check":
-            return check.check_cell(fleet, directory, arguments.outage)
+            return check.check_client(fleet, directory, arguments.outage)
     return 0
 
 

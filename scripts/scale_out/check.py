@@ -1,8 +1,9 @@
-"""Brings each cell's histories and ledgers to one machine, and runs `plas check` on them."""
+"""Brings the ledger entries of each client's programs to that client, and runs `plas check`."""
 
 import functools
 import http.server
 import os
+import random
 import shutil
 import subprocess
 import time
@@ -10,12 +11,13 @@ import urllib.request
 from contextlib import ExitStack
 from pathlib import Path
 
-from plas.bench.checker.evidence import LEDGER_INTERVAL_S
-from plas.bench.history import Event, HistoryWriter, Outage, read_history
+import msgspec
+
+from plas.bench.checker.evidence import LEDGER_INTERVAL_S, read_ledgers
+from plas.bench.history import HistoryWriter, Outage
 from plas.deploy.status_client import create_status_client
 from plas.runtime.children import PLAS_COMMAND
 from scripts.scale_out.fleet import FILE_PORT, Fleet, derive_key
-from scripts.scale_out.load import locate_cell
 
 MAX_CLOCK_SKEW_S = 0.25
 
@@ -32,23 +34,17 @@ def wait_until_idle(fleet: Fleet) -> None:
 
 
 def export_evidence(fleet: Fleet, directory: Path) -> None:
-    """Write this machine's ledger, and its history split by cell, to the directory `export`."""
+    """Split this server's ledger by client, into the directory `export`."""
     export_directory = directory / "export"
     export_directory.mkdir(exist_ok=True)
-    if (directory / "ledger").exists():
-        wait_until_idle(fleet)
-        shutil.make_archive(str(export_directory / "ledger"), "tar", directory / "ledger")
-    if not (directory / "history.jsonl").exists():
-        return
+    wait_until_idle(fleet)
     with ExitStack() as stack:
-        writers = {
-            cell: stack.enter_context(HistoryWriter(export_directory / f"history-{cell}.jsonl"))
-            for cell in (range(fleet.cell_count) if fleet.clients else [fleet.get_cell()])
-        }
-        for record in read_history(directory / "history.jsonl"):
-            is_event = isinstance(record, Event)
-            for cell in [locate_cell(fleet, record.program_id)] if is_event else writers:
-                writers[cell].write(record)
+        files = [
+            stack.enter_context((export_directory / f"{client}.jsonl").open("wb"))
+            for client in fleet.clients
+        ]
+        for line in read_ledgers([directory / "ledger"]):
+            files[int(line.program_id.partition(".")[0])].write(msgspec.json.encode(line) + b"\n")
 
 
 def serve_evidence(fleet: Fleet, directory: Path) -> None:
@@ -70,26 +66,19 @@ def download_file(host: str, name: str, directory: Path) -> Path:
     return path
 
 
-def check_cell(fleet: Fleet, directory: Path, outages: list[list[str]]) -> int:
+def check_client(fleet: Fleet, directory: Path, outages: list[list[str]]) -> int:
     """Each outage is its start and end in Unix seconds, followed by the hosts that were killed."""
-    cell, evidence_directory = fleet.get_cell(), directory / "evidence"
-    evidence_directory.mkdir(exist_ok=True)
-    histories = [
-        download_file(host, f"history-{cell}.jsonl", evidence_directory)
-        for host in fleet.list_clients(cell)
-    ]
-    for host in fleet.list_servers(cell):
-        archive = download_file(host, "ledger.tar", evidence_directory)
-        shutil.unpack_archive(archive, evidence_directory / "ledger" / host, filter="data")
-    with HistoryWriter(evidence_directory / "outages.jsonl") as writer:
+    ledger_directory = directory / "evidence"
+    ledger_directory.mkdir(exist_ok=True)
+    for host in random.sample(fleet.servers, len(fleet.servers)):
+        download_file(host, f"{fleet.host}.jsonl", ledger_directory)
+    with HistoryWriter(directory / "history-outages.jsonl") as writer:
         for started_at, ended_at, *hosts in outages:
-            # Only a fault in this cell permits a rerun or a longer wait.
-            for host in set(hosts) & set(fleet.list_servers(cell)):
-                times = float(started_at), float(ended_at)
-                writer.write(Outage("machine killed", host, *times, (f"{host}/",)))
-    command = [*PLAS_COMMAND, "check", *histories]
-    command += [evidence_directory / "outages.jsonl", "--ledger", evidence_directory / "ledger"]
-    command += [f"--url={url}" for url in fleet.list_gateway_urls(cell)]
-    command += [f"--max-clock-skew-s={MAX_CLOCK_SKEW_S}"]
+            times, prefixes = (float(started_at), float(ended_at)), [f"{host}/" for host in hosts]
+            writer.write(Outage("machines killed", " ".join(hosts), *times, tuple(prefixes)))
+    command = [*PLAS_COMMAND, "check", *sorted(directory.glob("history-*.jsonl"))]
+    command += ["--ledger", ledger_directory, f"--max-clock-skew-s={MAX_CLOCK_SKEW_S}"]
+    command += [f"--url={url}" for url in fleet.list_gateway_urls(fleet.get_cell())]
     command += ["--report", directory / "results" / "check.json"]
-    return subprocess.call(command, env={**os.environ, "PLAS_API_KEY": derive_key("api")})
+    api_key = derive_key(fleet.get_tenant(fleet.host))
+    return subprocess.call(command, env={**os.environ, "PLAS_API_KEY": api_key})

@@ -11,7 +11,6 @@ from plas.protocol.routing import choose_shard_count
 from plas.runtime.config import AuthSettings, CellSettings, ClusterConfig
 
 STORE_PORT, FILE_PORT, FIRST_SCHEDULER_PORT, FIRST_GATEWAY_PORT = 7000, 7001, 7100, 7200
-TENANT = "benchmark"
 
 
 def derive_key(purpose: str) -> str:
@@ -22,10 +21,10 @@ def derive_key(purpose: str) -> str:
 
 
 class Fleet(msgspec.Struct):
-    """Server i belongs to cell i modulo `cell_count`. A cell's first server has its store.
+    """Server i belongs to cell i modulo `cell_count`.
 
-    Each of `clients` sends programs to all cells. If there are none, each cell's first server sends
-    that cell's programs, and runs no scheduler or gateway.
+    A cell's first server has its store, and the others have its schedulers and gateways. Each
+    client sends programs to all cells. Cells from `initial_cell_count` on wait for `plas resize`.
     """
 
     host: str
@@ -33,23 +32,26 @@ class Fleet(msgspec.Struct):
     servers: list[str]
     clients: list[str]
     cell_count: int
+    initial_cell_count: int
     engines_per_server: int
     processes_per_role: int
     time_scale: float
-    retention_s: float | None
 
     def get_cell(self) -> int:
-        hosts = self.servers if self.host in self.servers else self.clients
-        return hosts.index(self.host) % self.cell_count
+        if self.host in self.servers:
+            return self.servers.index(self.host) % self.cell_count
+        return self.clients.index(self.host) % self.initial_cell_count
+
+    def get_tenant(self, client: str) -> str:
+        """Give the first tenant half of the clients, the second a quarter, and so on."""
+        number = self.clients.index(client) + 1
+        return f"tenant-{(number & -number).bit_length()}"
 
     def list_servers(self, cell: int) -> list[str]:
         return self.servers[cell :: self.cell_count]
 
     def list_control_servers(self, cell: int) -> list[str]:
-        return self.list_servers(cell)[0 if self.clients else 1 :]
-
-    def list_clients(self, cell: int) -> list[str]:
-        return self.clients or [self.servers[cell]]
+        return self.list_servers(cell)[1:]
 
     def list_addresses(self, cell: int, first_port: int) -> list[str]:
         return [
@@ -85,8 +87,11 @@ class Fleet(msgspec.Struct):
             shard_count=choose_shard_count(engines_per_cell),
             secret=derive_key("cluster"),
             time_scale=self.time_scale,
-            retention_s=self.retention_s,
-            auth=AuthSettings({derive_key("api"): TENANT}, [derive_key("operator")]),
+            initial_cell_count=self.initial_cell_count,
+            auth=AuthSettings(
+                {derive_key(tenant): tenant for tenant in map(self.get_tenant, self.clients)},
+                [derive_key("operator")],
+            ),
         )
 
 

@@ -1,10 +1,8 @@
 """Replays one client machine's share of the load."""
 
-import itertools
 import json
 import math
 from collections import Counter
-from collections.abc import Iterator
 from pathlib import Path
 
 from plas.bench.live.replay import run_replay
@@ -12,9 +10,10 @@ from plas.bench.live.replay_worker import ReplayJob
 from plas.bench.live.target import Target, probe_target
 from plas.bench.report import SHORT_PROGRAM_MAX_CALLS
 from plas.bench.workload import WorkloadProgram, read_workload, write_workload
-from plas.protocol.routing import locate_program
-from scripts.scale_out.fleet import TENANT, Fleet, derive_key
+from scripts.scale_out.fleet import Fleet, derive_key
 
+APIS = ("native", "chat")
+PROGRAMS_PER_CHAT_PROGRAM = 10
 # A program is scored only if the run is long enough for it to finish at this slowdown. The rule
 # does not depend on the outcome, so a run can stop soon after its last arrival.
 MIN_OBSERVABLE_SLOWDOWN = 5
@@ -23,43 +22,26 @@ UNFINISHED_BIN = 100 * HISTOGRAM_BINS_PER_OCTAVE
 
 
 def cut_workload(fleet: Fleet, source: Path, directory: Path, start_s: float, end_s: float) -> None:
-    """Keep the arrivals from `start_s` to `end_s`, under IDs that are unique in the fleet."""
-    cell = fleet.get_cell()
-
-    def list_programs() -> Iterator[WorkloadProgram]:
-        for program in read_workload(source):
-            if program.arrival_s >= end_s:
-                return
-            if program.arrival_s >= start_s:
-                program.arrival_s -= start_s
-                program.metadata = None
-                candidates = (f"{fleet.host}.{program.program_id}.{n}" for n in itertools.count())
-                program.program_id = next(
-                    candidate
-                    for candidate in candidates
-                    if fleet.clients or locate_cell(fleet, candidate) == cell
-                )
-                yield program
-
-    write_workload(directory / "workload.jsonl", list_programs())
-
-
-def locate_cell(fleet: Fleet, program_id: str) -> int:
-    return locate_program(TENANT, program_id, fleet.cell_count, 1)[0]
+    """Write the arrivals from `start_s` to `end_s` to one file per API, under unique IDs."""
+    programs: dict[str, list[WorkloadProgram]] = {api: [] for api in APIS}
+    for index, program in enumerate(read_workload(source)):
+        if start_s <= program.arrival_s < end_s:
+            program.arrival_s -= start_s
+            program.metadata, program.tenant = None, fleet.get_tenant(fleet.host)
+            program.program_id = f"{fleet.clients.index(fleet.host)}.{program.program_id}"
+            programs["native" if index % PROGRAMS_PER_CHAT_PROGRAM else "chat"].append(program)
+    for api in APIS:
+        write_workload(directory / f"workload-{api}.jsonl", programs[api])
 
 
 def run_load(
-    fleet: Fleet,
-    directory: Path,
-    start_at: float,
-    stop_s: float,
-    worker_count: int,
-    has_history: bool,
+    fleet: Fleet, directory: Path, api: str, start_at: float, stop_s: float, has_history: bool
 ) -> None:
-    """Write results/load.json, with a histogram that can be summed over the clients."""
-    target = Target(fleet.list_gateway_urls(fleet.get_cell()), api_key=derive_key("api"))
+    """Write results/load-API.json, with a histogram that can be summed over the clients."""
+    urls = fleet.list_gateway_urls(fleet.get_cell())
+    target = Target(urls, api, api_key=derive_key(fleet.get_tenant(fleet.host)))
     job = ReplayJob(
-        workload_path=directory / "workload.jsonl",
+        workload_path=directory / f"workload-{api}.jsonl",
         target=probe_target(target),
         time_scale=fleet.time_scale,
         share_index=0,
@@ -67,8 +49,10 @@ def run_load(
         worker_index=0,
         id_suffix="",
         stop_s=stop_s,
-        history_path=directory / "history.jsonl" if has_history else None,
+        history_path=directory / f"history-{api}.jsonl" if has_history else None,
     )
+    # Each chat worker uses one gateway, which forwards to every cell.
+    worker_count = len(urls) if api == "chat" else 1
     result = run_replay(job, worker_count, 0, start_at)
     short_slowdown_bins = Counter(
         UNFINISHED_BIN
@@ -90,4 +74,4 @@ def run_load(
         "max_wait_s": max(outcome.max_wait_s for outcome in result.outcomes),
         "short_slowdown_bins": short_slowdown_bins,
     }
-    (directory / "results" / "load.json").write_text(json.dumps(summary))
+    (directory / "results" / f"load-{api}.json").write_text(json.dumps(summary))

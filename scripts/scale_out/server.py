@@ -68,6 +68,7 @@ def take_sample(fleet: Fleet, directory: Path, client: httpx.Client) -> dict:
             memory_bytes += process.memory_info().rss
     sample = {
         "time_s": round(time.time(), 2),
+        "is_added": fleet.get_cell() >= fleet.initial_cell_count,
         "cpu_s": cpu_s,
         "memory_mb": memory_bytes >> 20,
         "machine_cpu_percent": psutil.cpu_percent(),
@@ -76,7 +77,7 @@ def take_sample(fleet: Fleet, directory: Path, client: httpx.Client) -> dict:
         sample["cell"] = {
             "engines": status["engine_count"],
             "live_programs": status["live_program_count"],
-            "calls": status["counters"]["calls_completed"],
+            "calls": status["counters"].get("calls_completed", 0),
             "epochs": sum(shard["epoch"] for shard in status["shards"]),
         }
     return sample

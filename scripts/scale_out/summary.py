@@ -19,6 +19,8 @@ def summarize_cpu(paths: list[Path], start_at: float, end_at: float) -> dict:
         samples = map(json.loads, path.read_text().splitlines())
         samples = [sample for sample in samples if start_at <= sample["time_s"] < end_at]
         first, last = samples[0], samples[-1]
+        if first.get("is_added"):
+            continue
         cpu_s.update(last["cpu_s"])
         cpu_s.subtract(first["cpu_s"])
         machine_loads.append(max(sample["machine_cpu_percent"] for sample in samples[1:]))
@@ -85,10 +87,10 @@ def summarize_checks(verdicts: list[dict]) -> dict:
 
 def summarize_results(directories: list[Path], start_at: float, end_at: float) -> dict:
     def find_files(name: str) -> list[Path]:
-        return [path for directory in directories if (path := directory / name).exists()]
+        return [path for directory in directories for path in directory.glob(name)]
 
     summary = {"cpu": summarize_cpu(find_files("samples.jsonl"), start_at, end_at)}
     for name, summarize in (("load", summarize_loads), ("check", summarize_checks)):
-        if paths := find_files(f"{name}.json"):
+        if paths := find_files(f"{name}*.json"):
             summary[name] = summarize([json.loads(path.read_text()) for path in paths])
     return summary

@@ -8,15 +8,15 @@ import pytest
 
 from plas.bench.workload import WorkloadCall, WorkloadProgram, read_workload, write_workload
 from scripts.scale_out.fleet import Fleet
-from scripts.scale_out.load import HISTOGRAM_BINS_PER_OCTAVE, cut_workload, locate_cell
+from scripts.scale_out.load import HISTOGRAM_BINS_PER_OCTAVE, cut_workload
 from scripts.scale_out.server import list_processes
 from scripts.scale_out.summary import summarize_cpu, summarize_loads
 
 SERVERS = [f"server{index}" for index in range(7)]
-FLEET = Fleet("server1", SERVERS, [], 2, 200, 1, 1.0, None)
+FLEET = Fleet("server1", SERVERS, ["a", "b", "c", "d"], 2, 2, 200, 1, 1.0)
 
 
-def test_each_cell_has_one_store_and_its_client_runs_no_scheduler(monkeypatch):
+def test_each_cell_has_one_store_whose_machine_runs_no_scheduler(monkeypatch):
     monkeypatch.setenv("PLAS_FLEET_SECRET", "secret")
     roles = {
         host: {
@@ -36,14 +36,24 @@ def test_each_cell_has_one_store_and_its_client_runs_no_scheduler(monkeypatch):
     )
 
 
-def test_a_cell_local_client_keeps_its_interval_under_ids_of_its_cell(tmp_path):
+def test_a_client_keeps_its_interval_and_sends_a_tenth_as_chat(tmp_path):
     calls = [WorkloadCall("c0", (), None, 0.0, 1, 1)]
     programs = (WorkloadProgram(f"p{index}", "t", index, (), calls) for index in range(50))
     write_workload(tmp_path / "source.jsonl", programs)
-    cut_workload(FLEET, tmp_path / "source.jsonl", tmp_path, start_s=10, end_s=40)
-    kept = list(read_workload(tmp_path / "workload.jsonl"))
-    assert [program.arrival_s for program in kept] == list(range(30))
-    assert {locate_cell(FLEET, program.program_id) for program in kept} == {1}
+    cut_workload(
+        msgspec.structs.replace(FLEET, host="b"),
+        tmp_path / "source.jsonl",
+        tmp_path,
+        start_s=10,
+        end_s=40,
+    )
+    chat, native = (
+        list(read_workload(tmp_path / f"workload-{api}.jsonl")) for api in ("chat", "native")
+    )
+    assert sorted(program.arrival_s for program in chat + native) == list(range(30))
+    assert [(p.tenant, p.program_id) for p in chat] == [
+        ("tenant-2", f"1.p{n}") for n in (10, 20, 30)
+    ]
 
 
 def test_cpu_per_call_counts_only_the_window(tmp_path):
