@@ -1,8 +1,8 @@
 #!/bin/sh
 # Installs the programs that the tests run: scripts/install-tools.sh DIRECTORY
 #
-# PostgreSQL, etcd and llama.cpp come from conda-forge if micromamba, mamba or conda is on PATH.
-# Otherwise PostgreSQL and etcd come from Debian, and the llama.cpp test is skipped.
+# The servers come from conda-forge if micromamba, mamba or conda is on PATH.
+# Otherwise they come from Debian, and the llama.cpp test is skipped.
 set -eu
 mkdir -p "$1"
 tools=$(cd "$1" && pwd)
@@ -18,10 +18,13 @@ require_program mkfs.ext4 e2fsprogs
 require_program nft nftables
 require_program npm npm
 require_program setpriv util-linux
+require_program systemd-analyze systemd
 
 conda=$(command -v micromamba || command -v mamba || command -v conda || true)
 if [ -z "$conda" ]; then
     require_program etcd etcd-server
+    require_program nginx nginx-light
+    require_program prometheus prometheus
     ls /usr/lib/postgresql/*/bin/initdb >/dev/null 2>&1 || debian_packages="$debian_packages postgresql"
 fi
 
@@ -39,7 +42,7 @@ fi
 if [ -n "$conda" ]; then
     if [ -d "$tools/conda-meta" ]; then action=install; else action=create && rm -rf "$tools"; fi
     "$conda" "$action" --yes --quiet --prefix "$tools" --override-channels --channel conda-forge \
-        "postgresql=18" "etcd=3.4" "llama.cpp=*=cpu*"
+        "postgresql=18" "etcd=3.4" "llama.cpp=*=cpu*" nginx prometheus
 else
     mkdir -p "$tools/bin"
     ln -sf "$(find /usr/lib/postgresql -mindepth 2 -maxdepth 2 -name bin | sort -V | tail -n 1)"/* "$tools/bin"
