@@ -18,6 +18,9 @@ from plas.protocol.cost_model import DEFAULT_COST_MODEL, PS_PER_S
 
 MAX_LATENESS_S = 0.1
 """If the host delays a step by up to this wall time, the following steps sleep that much less."""
+ACCELERATED_SLEEP_S = 0.016
+"""The shortest sleep at a time scale above 1. The steps that end meanwhile then run back to back,
+which saves a third of the CPU time."""
 LAG_WARNING_S = 1.0
 """The worker warns each time that the remaining delays add up to this wall time."""
 
@@ -37,13 +40,14 @@ class _Sequence(msgspec.Struct):
 class _PendingStep(AsyncModelRunnerOutput):
     """vLLM schedules the next step before it waits for this one, as it does with a GPU."""
 
-    def __init__(self, output: ModelRunnerOutput, ends_at: float) -> None:
+    def __init__(self, output: ModelRunnerOutput, ends_at: float, min_sleep_s: float) -> None:
+        self._min_sleep_s = min_sleep_s
         self._output = output
         self.ends_at = ends_at
 
     def get_output(self) -> ModelRunnerOutput:
         if (remaining_s := self.ends_at - time.monotonic()) > 0:
-            time.sleep(remaining_s)
+            time.sleep(max(remaining_s, self._min_sleep_s))
         return self._output
 
     def get_kv_connector_output(self) -> None:
@@ -57,7 +61,7 @@ class SleepingWorker(WorkerBase):
             block_size=self.cache_config.block_size, num_kv_heads=1, head_size=8, dtype=torch.half
         )
         self._sequences: dict[str, _Sequence] = {}
-        self._step = _PendingStep(ModelRunnerOutput([], {}), 0.0)
+        self._step = _PendingStep(ModelRunnerOutput([], {}), 0.0, 0.0)
         self._lag_s = 0.0
 
     def load_model(self, **options: Any) -> None:
@@ -105,7 +109,9 @@ class SleepingWorker(WorkerBase):
             output.sampled_token_ids.append(token_ids)
         step_s = DEFAULT_COST_MODEL.step_overhead_s + work_ps / PS_PER_S
         started_at = self._find_step_start(bool(scheduler_output.scheduled_cached_reqs.req_ids))
-        self._step = _PendingStep(output, started_at + step_s / self._settings.time_scale)
+        time_scale = self._settings.time_scale
+        min_sleep_s = ACCELERATED_SLEEP_S if time_scale > 1 else 0.0
+        self._step = _PendingStep(output, started_at + step_s / time_scale, min_sleep_s)
         return None
 
     def sample_tokens(self, grammar_output: Any) -> _PendingStep:
