@@ -120,6 +120,9 @@ class EngineHost:
         self._schedule_flush()
         return group.shard
 
+    def count_cell_engines(self) -> int:
+        return sum(owner.engine_count for owner in self._directory.owners)
+
     def get_cell_model(self) -> str | None:
         """Return the model of the cell's first shard that has an engine, if one has."""
         owners = self._directory.owners
