@@ -6,7 +6,7 @@ recomputes the context.
 """
 
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from xxhash import xxh3_64_intdigest
 
@@ -16,8 +16,8 @@ from plas.scheduler.state import EngineHandle, OpenCall
 
 MAX_PREFIX_COUNT = 200_000
 MAX_TRANSFER_COUNT = 4096
-MAX_SEARCH_SEGMENTS = 256
-"""The search for a known prefix ends this many segments before the end of the prompt."""
+INDEXED_SEGMENT_COUNT = 128
+"""A prompt is indexed after each of this many segments at its start and at its end."""
 
 
 class ContextTransfers:
@@ -60,12 +60,23 @@ class ContextTransfers:
     ) -> tuple[EngineHandle | None, int]:
         """Assign `prompt` to `engine`. Return its longest known prefix's holder and byte length."""
         engines, view = self._engines_by_prefix, memoryview(prompt)
-        for length in range(len(prompt), 0, -SEGMENT_BYTES)[:MAX_SEARCH_SEGMENTS]:
+        source, matched_bytes = None, 0
+        for length in _list_indexed_lengths(prompt):
             key = xxh3_64_intdigest(view[:length])
             holder = engines.pop(key, None)
             engines[key] = engine
-            if holder is not None:
-                return holder, length
-            if len(engines) > MAX_PREFIX_COUNT:
-                engines.popitem(last=False)
-        return None, 0
+            if source is None and holder is not None:
+                source, matched_bytes = holder, length
+                if source is engine:
+                    break  # The shorter prefixes have not moved either.
+        while len(engines) > MAX_PREFIX_COUNT:
+            engines.popitem(last=False)
+        return source, matched_bytes
+
+
+def _list_indexed_lengths(prompt: bytes) -> Sequence[int]:
+    """Return the byte length of each indexed prefix of `prompt`, longest first."""
+    lengths = range(len(prompt), 0, -SEGMENT_BYTES)
+    if len(lengths) <= 2 * INDEXED_SEGMENT_COUNT:
+        return lengths
+    return [*lengths[:INDEXED_SEGMENT_COUNT], *lengths[-INDEXED_SEGMENT_COUNT:]]
