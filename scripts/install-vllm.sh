@@ -13,4 +13,4 @@ $pip --no-deps "vllm==$version" "xgrammar==0.2.8"
 sed -n 's/^Requires-Dist: //p' "$1"/lib/python*/site-packages/"vllm-$version.dist-info/METADATA" |
     sed '/^numba/,$d' | grep -vE '^(xgrammar|opencv|mistral_common)' >"$1/requirements.txt"
 $pip --requirement "$1/requirements.txt" "torch==2.13.0" "apache-tvm-ffi==0.1.11" "numba==0.65.0" \
-    mistral_common xxhash
+    "transformers==5.20.2" "mistral_common==1.13.2" xxhash

@@ -1,7 +1,9 @@
 """The parts of the peer benchmarks that need no peer router."""
 
 import json
+import socket
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -76,3 +78,11 @@ def test_ratio_leaves_out_the_store_and_matches_the_streaming_mode():
     *_, native_row, stream_row = table.splitlines()
     assert "0.50" in native_row
     assert "0.25" in stream_row
+
+
+def test_dynamo_is_not_started_on_a_reachable_host(tmp_path: Path, monkeypatch):
+    addresses = {"eth0": [SimpleNamespace(family=socket.AF_INET)]}
+    monkeypatch.setattr("psutil.net_if_addrs", lambda: addresses)
+    router = RouterSettings("dynamo-kv", "/nonexistent/python")
+    with pytest.raises(ConfigError, match="listen on eth0"), deploy_peer(router, FLEET, tmp_path):
+        pass
