@@ -1,4 +1,4 @@
-"""Measure throughput, added latency, CPU per call and memory on a local cluster.
+"""Measure throughput, added latency, CPU per call and memory under a fixed load.
 
 Programs with the sizes and skew of `swing` run on accelerated engines at a fixed call rate, and
 every answer is checked. Added latency is the client's latency less the call's time on its engine
@@ -7,19 +7,21 @@ and in the policy's queue. To find the ceiling, offer more than the cluster can 
 
 import argparse
 import math
+import os
 import tempfile
 from pathlib import Path
 
 import msgspec
 
 from plas.bench.files import write_json_output
-from plas.bench.live.target import probe_target
-from plas.bench.live.throughput import Load, format_throughput, run_throughput
+from plas.bench.live.target import Target, probe_target
+from plas.bench.live.throughput import Load, ThroughputResult, format_throughput, run_throughput
 from plas.cli.options import (
     parse_non_negative_int,
     parse_output_path,
     parse_positive_float,
     parse_positive_int,
+    parse_url,
 )
 from plas.cli.replay import add_api_arguments, build_target
 from plas.deploy.local import LocalCluster
@@ -56,6 +58,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--store", default="sqlite", metavar="sqlite|postgres|URL", help="default: %(default)s"
     )
     parser.add_argument("--config", type=Path, metavar="FILE", help="as for `plas up`")
+    parser.add_argument(
+        "--url",
+        type=parse_url,
+        action="append",
+        help="send the load to this gateway of a running fleet of simulated engines, instead of "
+        "starting a local cluster; repeat it to spread the workers over gateways. "
+        "The API key is $PLAS_API_KEY",
+    )
     add_api_arguments(parser)
     parser.add_argument(
         "--data-dir",
@@ -81,9 +91,24 @@ def run(arguments: argparse.Namespace) -> int:
         min(arguments.workers, program_count),
         arguments.seed,
     )
+    if arguments.url:
+        api_key = os.environ.get("PLAS_API_KEY")
+        target = probe_target(msgspec.structs.replace(target, urls=arguments.url, api_key=api_key))
+        result = run_throughput(None, target, load)
+    else:
+        result = _measure_local_cluster(arguments, target, load)
+    if arguments.report:
+        write_json_output(arguments.report, result)
+    print(format_throughput(result))
+    return 0
+
+
+def _measure_local_cluster(
+    arguments: argparse.Namespace, target: Target, load: Load
+) -> ThroughputResult:
     shard_count = arguments.shards or arguments.schedulers
     engine_count = max(
-        program_count // LIVE_PROGRAMS_PER_ENGINE, shard_count, arguments.engine_hosts
+        load.program_count // LIVE_PROGRAMS_PER_ENGINE, shard_count, arguments.engine_hosts
     )
     up_options = {
         "--engines": arguments.engines or engine_count,
@@ -100,8 +125,4 @@ def run(arguments: argparse.Namespace) -> int:
         with LocalCluster(arguments.data_dir or temporary_dir, *up_arguments) as cluster:
             urls = [f"http://{entry['address']}" for entry in cluster.read_processes("gateway")]
             target = probe_target(msgspec.structs.replace(target, urls=urls))
-            result = run_throughput(cluster, target, load)
-    if arguments.report:
-        write_json_output(arguments.report, result)
-    print(format_throughput(result))
-    return 0
+            return run_throughput(cluster, target, load)

@@ -1,6 +1,7 @@
-"""Measures a local cluster under a fixed load."""
+"""Measures a cluster under a fixed load."""
 
 import itertools
+import secrets
 import time
 
 import msgspec
@@ -51,7 +52,7 @@ class Interval(msgspec.Struct):
 class ThroughputResult(msgspec.Struct):
     load: Load
     call_count: int
-    refusal_count: int
+    rejection_count: int
     calls_per_s: float
     added_latency_ms: dict[str, float]
     mean_policy_queue_ms: float
@@ -77,11 +78,13 @@ class _Sample(msgspec.Struct):
 
 def _build_jobs(load: Load, target: Target) -> list[ThroughputJob]:
     assert target.cluster is not None
+    run_id = secrets.token_hex(3)
     return [
         ThroughputJob(
             target=target,
             worker_index=index,
             seed=load.seed,
+            id_prefix=f"{run_id}-w{index}-p",
             program_count=split_evenly(load.program_count, load.worker_count, index),
             call_interval_s=load.program_count / load.calls_per_s,
             ramp_s=load.warmup_s * RAMP_SHARE_OF_WARMUP,
@@ -92,9 +95,12 @@ def _build_jobs(load: Load, target: Target) -> list[ThroughputJob]:
     ]
 
 
-def run_throughput(cluster: LocalCluster, target: Target, load: Load) -> ThroughputResult:
-    """Raises `ConfigError` on a wrong answer, or if a process of the cluster restarts."""
-    processes = cluster.read_pids()
+def run_throughput(cluster: LocalCluster | None, target: Target, load: Load) -> ThroughputResult:
+    """Send `load` to `target`, and measure the clients and the processes of `cluster`, if any.
+
+    Raises `ConfigError` on a wrong answer, or if a process of `cluster` restarts.
+    """
+    processes = cluster.read_pids() if cluster else []
     end_s = load.warmup_s + load.duration_s
     # The last sample precedes the end, at which the workers cancel their programs.
     sample_times = np.linspace(
@@ -111,7 +117,7 @@ def run_throughput(cluster: LocalCluster, target: Target, load: Load) -> Through
                 total.completed_s += update.completed_s
                 total.added_latency_s += update.added_latency_s
                 total.policy_queue_s += update.policy_queue_s
-                total.refusal_count += update.refusal_count
+                total.rejection_count += update.rejection_count
                 elapsed_s = time.time() - started_at
                 bar.update(min(round(elapsed_s), round(end_s)) - bar.n)
                 if sample_times and sample_times[0] <= elapsed_s < end_s:
@@ -120,7 +126,7 @@ def run_throughput(cluster: LocalCluster, target: Target, load: Load) -> Through
                     sample_times = [item for item in sample_times if item > elapsed_s]
         if pool.stop_signal:
             raise KeyboardInterrupt
-    if processes != cluster.read_pids():
+    if cluster and processes != cluster.read_pids():
         raise ConfigError(f"a process restarted during the run; see {cluster.data_dir / 'logs'}")
     return _summarize_run(load, total, idle_sample, samples)
 
@@ -161,7 +167,7 @@ def _summarize_run(
     return ThroughputResult(
         load,
         call_count,
-        total.refusal_count,
+        total.rejection_count,
         call_count / duration_s,
         {name: float(np.percentile(measured_ms, rank)) for name, rank in ranks.items()},
         total.policy_queue_s / len(completed_s) * 1000,
@@ -192,11 +198,14 @@ def format_throughput(result: ThroughputResult) -> str:
         format_table(rows),
         f"mean time in the policy's queue {result.mean_policy_queue_ms:.1f} ms",
         f"CPU steal time {result.stolen_cores:.2f} cores",
-        f"{result.call_count} calls measured, all answers correct, {result.refusal_count} refusals",
+        f"{result.call_count} calls measured, all answers correct, {result.rejection_count} rejections",
         f"{result.calls_per_s:.0f} calls/s of {result.load.calls_per_s:g} offered, "
         f"{result.load.program_count} live programs",
         f"added latency {latencies}",
-        f"cluster CPU {result.cluster_cpu_us_per_call:.0f} us/call, "
-        f"peak memory {result.cluster_peak_memory_bytes / MEGABYTE:.0f} MB",
     ]
+    if result.roles.keys() != {"client"}:
+        lines.append(
+            f"cluster CPU {result.cluster_cpu_us_per_call:.0f} us/call, "
+            f"peak memory {result.cluster_peak_memory_bytes / MEGABYTE:.0f} MB"
+        )
     return "\n".join(lines)

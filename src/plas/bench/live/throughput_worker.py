@@ -21,6 +21,8 @@ class ThroughputJob(msgspec.Struct, frozen=True):
     target: Target
     worker_index: int
     seed: int
+    id_prefix: str
+    """Starts each program ID. It differs between runs, so that a fleet can be measured twice."""
     program_count: int
     call_interval_s: float
     """The mean wall time from one call of a program to its next."""
@@ -37,7 +39,7 @@ class ThroughputUpdate(msgspec.Struct):
     added_latency_s: "array[float]" = msgspec.field(default_factory=lambda: array("d"))
     policy_queue_s: float = 0.0
     """The wall time that those calls spent in the policy's queue, in total."""
-    refusal_count: int = 0
+    rejection_count: int = 0
 
 
 class ThroughputWorker:
@@ -46,7 +48,7 @@ class ThroughputWorker:
         self._driver = driver
         self._started_at = started_at
         self._rng = random.Random(f"{job.seed}/{job.worker_index}")
-        self._programs = sample_programs(self._rng.getrandbits(32), f"w{job.worker_index}-p")
+        self._programs = sample_programs(self._rng.getrandbits(32), job.id_prefix)
         self._update = ThroughputUpdate()
 
     def take_update(self) -> ThroughputUpdate:
@@ -86,7 +88,7 @@ class ThroughputWorker:
                 timing = (await session.run_call(call)).timing
                 break
             except ProgramRejectedError as error:
-                self._update.refusal_count += 1
+                self._update.rejection_count += 1
                 await asyncio.sleep(error.retry_after_s)
         now = time.monotonic()
         assert timing is not None, "a plas gateway reports the timing of each call"

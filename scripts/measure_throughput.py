@@ -1,0 +1,179 @@
+"""Run `plas bench` against one cell whose roles are on separate machines.
+
+Start the same command on every machine, with that machine's --host. Each one starts its role at
+--start-at, prints its measurements as one line of JSON, stops, and removes its data.
+The machines authenticate each other with $PLAS_FLEET_SECRET.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import sys
+import time
+import tomllib
+from pathlib import Path
+
+import psutil
+import tomli_w
+
+from plas.bench.live.resources import measure_roles
+from plas.cli.bench import TIME_SCALE
+from plas.deploy.topology import split_evenly
+from scripts.scale_out.fleet import derive_key
+
+STARTUP_S = 20
+WARMUP_S = 15
+SHUTDOWN_DELAY_S = 8
+FIRST_SCHEDULER_PORT = 7100
+FIRST_GATEWAY_PORT = 8100
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--host", required=True, help="this machine")
+    for role in ("store", "scheduler", "gateway", "engine"):
+        parser.add_argument(f"--{role}-machines", nargs="+", required=True, metavar="HOST")
+    parser.add_argument("--client-machine", required=True, metavar="HOST")
+    for name, default in (
+        ("schedulers", 8),
+        ("gateways", 6),
+        ("engine-hosts", 6),
+        ("engines", 400),
+        ("workers", 6),
+        ("programs", 40_000),
+        ("rate", 20_000),
+        ("duration-s", 300),
+        ("seed", 1),
+    ):
+        parser.add_argument(f"--{name}", type=int, default=default, help="default: %(default)s")
+    parser.add_argument("--start-at", type=float, required=True, metavar="UNIX_TIME")
+    parser.add_argument("--directory", type=Path, required=True, help="a new directory")
+    parser.add_argument("--config", default="", metavar="TOML", help="further configuration")
+    return parser.parse_args()
+
+
+def list_addresses(hosts: list[str], count: int, first_port: int) -> list[str]:
+    return [f"{hosts[index % len(hosts)]}:{first_port + index}" for index in range(count)]
+
+
+def write_config(arguments: argparse.Namespace, scheduler_addresses: list[str]) -> Path:
+    cell = {
+        "store": "postgres",
+        "schedulers": scheduler_addresses,
+        "store_members": [
+            {"name": f"db{index}", "host": host}
+            for index, host in enumerate(arguments.store_machines)
+        ],
+    }
+    config = {
+        "cells": [cell],
+        "shard_count": arguments.schedulers,
+        "secret": derive_key("secret"),
+        "time_scale": TIME_SCALE,
+        "auth": {"api_keys": {derive_key("tenant"): "bench"}},
+    }
+    path = arguments.directory / "fleet.toml"
+    path.write_text(tomli_w.dumps(config | tomllib.loads(arguments.config)))
+    return path
+
+
+def list_server_commands(arguments: argparse.Namespace, gateway_addresses: list[str]) -> list[list]:
+    """Return the arguments of `plas` for each server process of this machine."""
+    host, commands = arguments.host, []
+    scheduler_addresses = list_addresses(
+        arguments.scheduler_machines, arguments.schedulers, FIRST_SCHEDULER_PORT
+    )
+    if host in arguments.store_machines:
+        member = f"db{arguments.store_machines.index(host)}"
+        commands.append(["store", "--member", member, "--data-dir", arguments.directory / "store"])
+    for role, addresses in (("scheduler", scheduler_addresses), ("gateway", gateway_addresses)):
+        commands += [[role, "--listen", item] for item in addresses if item.startswith(f"{host}:")]
+    first_index = 0
+    for index in range(arguments.engine_hosts):
+        count = split_evenly(arguments.engines, arguments.engine_hosts, index)
+        if arguments.engine_machines[index % len(arguments.engine_machines)] == host:
+            options = [f"--name=host{index}", f"--engines={count}", "--engine-preset=large-cache"]
+            commands.append(["engine", *options, f"--first-engine-index={first_index}"])
+        first_index += count
+    config_path = write_config(arguments, scheduler_addresses)
+    return [[*command, "--config", config_path] for command in commands]
+
+
+def start_process(command: list, log_path: Path) -> subprocess.Popen:
+    with log_path.open("ab") as log:
+        return subprocess.Popen(
+            [sys.executable, "-m", "plas", *map(str, command)], stdout=log, stderr=log
+        )
+
+
+def take_sample(processes: list[tuple[str, int]]) -> dict[str, float]:
+    """Return this machine's cumulative counters."""
+    cpu = psutil.cpu_times()
+    return {
+        "machine_cpu_us": 1e6 * (cpu.user + cpu.nice + cpu.system + cpu.irq + cpu.softirq),
+        "steal_us": 1e6 * cpu.steal,
+        "disk_bytes": psutil.disk_io_counters().write_bytes,
+        **{f"{role}_cpu_us": 1e6 * usage.cpu_s for role, usage in measure_roles(processes).items()},
+    }
+
+
+def sleep_until(unix_s: float) -> None:
+    time.sleep(max(0.0, unix_s - time.time()))
+
+
+def measure_servers(arguments: argparse.Namespace, commands: list[list]) -> dict:
+    """Run `commands`, and return what this machine used per offered call."""
+    processes = [
+        (command[0], start_process(command, arguments.directory / f"{command[0]}.log"))
+        for command in commands
+    ]
+    try:
+        pids = [(role, process.pid) for role, process in processes]
+        sleep_until(arguments.start_at + STARTUP_S + WARMUP_S)
+        first = take_sample(pids)
+        time.sleep(arguments.duration_s)
+        last = take_sample(pids)
+        memory_bytes = sum(usage.memory_bytes for usage in measure_roles(pids).values())
+        time.sleep(SHUTDOWN_DELAY_S)
+    finally:
+        for _, process in processes:
+            process.kill()
+            process.wait()
+        time.sleep(1)  # The database servers end with their member.
+        shutil.rmtree(arguments.directory / "store", ignore_errors=True)
+    call_count = arguments.rate * arguments.duration_s
+    per_call = {name: round((last[name] - first[name]) / call_count) for name in last}
+    return {"per_offered_call": per_call, "memory_mb": memory_bytes >> 20}
+
+
+def measure_clients(arguments: argparse.Namespace, gateway_addresses: list[str]) -> dict:
+    report_path, log_path = arguments.directory / "report.json", arguments.directory / "bench.log"
+    command = ["bench", f"--warmup-s={WARMUP_S}", f"--report={report_path}"]
+    command += [f"--url=http://{address}" for address in gateway_addresses]
+    for name in ("rate", "programs", "workers", "duration_s", "seed"):
+        command.append(f"--{name.replace('_', '-')}={getattr(arguments, name)}")
+    os.environ["PLAS_API_KEY"] = derive_key("tenant")
+    sleep_until(arguments.start_at + STARTUP_S)
+    if start_process(command, log_path).wait():
+        sys.exit(log_path.read_text())
+    report = json.loads(report_path.read_text())
+    names = ("calls_per_s", "added_latency_ms", "mean_policy_queue_ms", "rejection_count", "roles")
+    return {name: report[name] for name in names}
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    arguments.directory.mkdir(mode=0o700, parents=True)
+    gateways = list_addresses(arguments.gateway_machines, arguments.gateways, FIRST_GATEWAY_PORT)
+    sleep_until(arguments.start_at)
+    if arguments.host == arguments.client_machine:
+        result = measure_clients(arguments, gateways)
+    else:
+        result = measure_servers(arguments, list_server_commands(arguments, gateways))
+    print(json.dumps(result))
+
+
+if __name__ == "__main__":
+    main()
