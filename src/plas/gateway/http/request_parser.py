@@ -16,6 +16,8 @@ MAX_HEAD_BYTES = 64 * 1024
 MAX_HEADER_COUNT = 256
 MIN_CHUNK_BYTES = 1024
 """Smaller pieces of a body are joined, because each piece costs an object."""
+MIN_BYPASS_BYTES = 32 * 1024
+"""From a piece of this size on, a body bypasses httptools, which would copy it."""
 
 
 class RequestParser:
@@ -36,14 +38,20 @@ class RequestParser:
         self.on_header = partial(setitem, self._raw_headers)  # Runs no Python code per header.
         self._parser = httptools.HttpRequestParser(self)
         self._target = b""
-        self._body_chunks: list[bytes] = []
+        self._body_chunks: list[bytes | memoryview] = []
         self._body_bytes = 0
+        self._is_bypassing = False
 
     def parse(self, data: bytes | memoryview) -> HttpError | None:
         """Return the error after which no further request of the connection can be parsed."""
         self.received_bytes += len(data)
         try:
-            self._parser.feed_data(data)
+            if self._is_bypassing or MIN_BYPASS_BYTES <= len(data) <= self.missing_body_bytes:
+                self._bypass_parser(data)
+            else:
+                self._parser.feed_data(data)
+        except HttpError as error:
+            return error
         except httptools.HttpParserUpgrade as upgrade:
             return self._parse_without_upgrade(bytes(data[upgrade.args[0] :]))
         except httptools.HttpParserError as error:
@@ -85,10 +93,10 @@ class RequestParser:
         if b"expect" in headers:
             self._connection.send_continue()
 
-    def on_body(self, chunk: bytes) -> None:
+    def on_body(self, chunk: bytes | memoryview) -> None:
         chunks, chunk_bytes = self._body_chunks, len(chunk)
         if chunks and len(chunks[-1]) < MIN_CHUNK_BYTES:
-            chunks[-1] += chunk
+            chunks[-1] = bytes(chunks[-1]) + chunk
         else:
             chunks.append(chunk)
         self._body_bytes += chunk_bytes
@@ -104,6 +112,17 @@ class RequestParser:
         exchange.is_chunked = parser.get_http_version() != "1.0"
         exchange.is_keep_alive = exchange.is_chunked and parser.should_keep_alive()
         self._connection.queued_exchanges.append(exchange)
+
+    def _bypass_parser(self, data: bytes | memoryview) -> None:
+        """Add `data` to a body of known length. A new parser continues after that body."""
+        view, missing_bytes = memoryview(data), self.missing_body_bytes
+        piece = view[:missing_bytes]
+        self.on_body(piece if len(piece) >= MIN_CHUNK_BYTES else bytes(piece))
+        self._is_bypassing = self.missing_body_bytes > 0
+        if not self._is_bypassing:
+            self.on_message_complete()
+            self._parser = httptools.HttpRequestParser(self)
+            self._parser.feed_data(view[missing_bytes:])
 
     def _parse_without_upgrade(self, remaining_data: bytes) -> HttpError | None:
         """Parse an upgrade request again as a plain one, so that its handler can decline.
