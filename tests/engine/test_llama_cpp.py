@@ -37,10 +37,12 @@ class LlamaServer(ExitStack):
         self.callback(self._model_path.unlink, missing_ok=True)
         write_small_model(self._model_path)
 
-    def start(self) -> subprocess.Popen[bytes]:
+    def start(self, *options: str) -> subprocess.Popen[bytes]:
         command = ["llama-server", "--model", str(self._model_path), "--host", "127.0.0.1"]
         command += ["--port", str(self._port), "--threads", "1", "--parallel", "1"]
-        process = self.enter_context(spawn_child([*command, "--ctx-size", "1024"], self._log_path))
+        process = self.enter_context(
+            spawn_child([*command, "--ctx-size", "1024", *options], self._log_path)
+        )
         self.callback(process.kill)
         return process
 
@@ -92,3 +94,14 @@ def test_calls_run_on_llama_cpp_and_survive_its_crash(
         }
         assert work_us.keys() == {1, 2}
         assert client.get_program("p").attained_service.service_us >= sum(work_us.values())
+
+
+def test_calls_that_overflow_a_shared_cache_together_all_complete(server, start_cluster):
+    server.start("--parallel", "4", "--kv-unified", "--ctx-size", "256")
+    cluster = start_cluster("--server-url", server.url)
+    with Client(cluster.url) as client:
+        for letter in "abcd":
+            client.submit_call(letter, "c0", build_request(f"{letter} " * 90, 16))
+        calls = [client.wait_for_call(letter, "c0") for letter in "abcd"]
+    assert {call.status for call in calls} == {"completed"}
+    assert max(call.attempt_count for call in calls) > 1

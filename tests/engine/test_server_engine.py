@@ -8,8 +8,11 @@ from hypothesis import strategies as st
 
 from plas.engine.adapter.attempt import compute_call_service_us
 from plas.engine.adapter.chunks import Delta, FunctionDelta, ToolCallDelta, Usage
-from plas.engine.adapter.engine import TOKEN_TIMEOUT_S
-from plas.engine.adapter.open_requests import QUEUE_TIMEOUT_S, SLOT_INCREASE_DELAY_S
+from plas.engine.adapter.open_requests import (
+    QUEUE_TIMEOUT_S,
+    SLOT_INCREASE_DELAY_S,
+    TOKEN_TIMEOUT_S,
+)
 from plas.policy.batching import PROMOTION_QUANTUM_TOKENS as QUANTUM_TOKENS
 from plas.protocol.engines import (
     REASONING_CHANNEL,

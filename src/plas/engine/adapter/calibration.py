@@ -16,6 +16,8 @@ MAX_SAMPLE_COUNT = 256
 WARMUP_SAMPLE_COUNT = 8
 """The first samples are shorter and each causes a fit. Later, a fit follows this many."""
 SAMPLE_INTERVAL_S = 2.0
+PREFILLING_INTERVAL_RATIO = 8
+"""A prefill counts when it ends, so a sample that ends during one must be this much longer."""
 RIDGE_WEIGHT = 0.02
 MIN_FACTOR_SHARE = 0.25
 """No term falls below this share of its prior, because noise can make a small term negative."""
@@ -103,9 +105,12 @@ class Calibration:
         )
         self._add_sample(terms, duration_s, now)
 
-    def sample_decode(self, start: Mark, output_tokens: int, now: float) -> Mark:
+    def sample_decode(
+        self, start: Mark, output_tokens: int, now: float, *, is_prefilling: bool
+    ) -> Mark:
         """Add the interval from `start` if it is long enough, and return the next start."""
-        if now - start.time < self._get_interval_s():
+        interval_ratio = PREFILLING_INTERVAL_RATIO if is_prefilling else 1
+        if now - start.time < interval_ratio * self._get_interval_s():
             return start
         end = self.build_mark(output_tokens, now)
         terms = self._compute_terms(

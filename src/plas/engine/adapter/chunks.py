@@ -1,11 +1,13 @@
 """The chunks of a streamed chat completion, and the output that they add up to."""
 
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 
 from plas.engine.vllm.protocol import TransferParameters, WorkReport
 from plas.protocol.chat import FunctionCall, ToolCall
+
+TokenCount = Annotated[int, msgspec.Meta(ge=0, le=1 << 26)]
 
 
 class FunctionDelta(msgspec.Struct, gc=False):
@@ -36,12 +38,12 @@ class Choice(msgspec.Struct, gc=False):
 
 
 class PromptTokensDetails(msgspec.Struct, gc=False):
-    cached_tokens: int | None = None
+    cached_tokens: TokenCount | None = None
 
 
 class Usage(msgspec.Struct, gc=False):
-    prompt_tokens: int
-    completion_tokens: int
+    prompt_tokens: TokenCount
+    completion_tokens: TokenCount
     prompt_tokens_details: PromptTokensDetails | None = None
 
     def get_cached_tokens(self) -> int | None:
@@ -55,7 +57,7 @@ class Usage(msgspec.Struct, gc=False):
 class Timings(msgspec.Struct, gc=False):
     """The running totals of llama.cpp."""
 
-    predicted_n: int = 0
+    predicted_n: TokenCount = 0
     prompt_per_token_ms: float | None = None
     predicted_per_token_ms: float | None = None
 

@@ -19,6 +19,8 @@ TRUNCATING_FINISH_REASONS = ("abort", "error")
 CONTEXT_OVERFLOW_PATTERN = re.compile(
     r"context (length|size)|maximum (model|allowed) length|max_model_len"
 )
+CACHE_EXHAUSTED_MESSAGE = "Context size has been exceeded"
+"""llama.cpp fails all open requests with this if their slots share a cache that is full."""
 MAX_BUFFER_BYTES = 1 << 24
 MAX_ERROR_CHARACTERS = 500
 
@@ -38,6 +40,10 @@ class ServerError(Exception):
 
     def is_context_overflow(self) -> bool:
         return self.is_invalid_request() and CONTEXT_OVERFLOW_PATTERN.search(str(self)) is not None
+
+    def is_overload(self) -> bool:
+        """Return whether the server states that it has too many requests."""
+        return self.status == 429 or CACHE_EXHAUSTED_MESSAGE in str(self)
 
     def is_unreachable(self) -> bool:
         return isinstance(self.__cause__, ConnectError)

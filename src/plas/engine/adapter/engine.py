@@ -14,7 +14,7 @@ from plas.engine.adapter.attempt import Attempt, WorkExtent
 from plas.engine.adapter.chunks import Chunk
 from plas.engine.adapter.conversation import Conversation
 from plas.engine.adapter.kv_events import KvEvent
-from plas.engine.adapter.open_requests import OpenRequest, OpenRequests
+from plas.engine.adapter.open_requests import TOKEN_TIMEOUT_S, OpenRequest, OpenRequests
 from plas.engine.adapter.pacing import Pacer
 from plas.engine.adapter.plugin import PluginClient
 from plas.engine.adapter.requests import Request
@@ -42,9 +42,6 @@ PACING_INTERVAL_S = 0.1
 """Model seconds between the decisions about a request that pacing holds."""
 REVIEW_INTERVAL_S = 1.0
 """Wall seconds between the checks of timeouts."""
-TOKEN_TIMEOUT_S = 600.0
-"""Wall seconds for which one request of a healthy server can be without a token. A server's tool
-call parser can withhold a whole call."""
 
 
 class Server(Protocol):
@@ -306,10 +303,9 @@ class ServerEngine:
         requests = self.requests
         for request in () if self._plugin else requests.detect_queued_requests(now):
             self._finish_attempt(request.attempt, "aborted", "the server queued the request", now)
-        for request in list(requests.by_attempt.values()):
-            if now - request.received_at > TOKEN_TIMEOUT_S * self._time_scale:
-                reason = f"the server sent no token for {TOKEN_TIMEOUT_S:g} s"
-                self._finish_attempt(request.attempt, "errored", reason, now)
+        for request in requests.list_silent_requests(now):
+            reason = f"the server sent no token for {TOKEN_TIMEOUT_S:g} s"
+            self._finish_attempt(request.attempt, "errored", reason, now)
         for attempt in list(self._waiting.values()):
             if cause := self._find_return_cause(attempt, now):
                 self._finish_attempt(attempt, "aborted", cause, now)

@@ -177,6 +177,10 @@ class Enrolment:
             return
         # The message of a server can quote the prompt, so only the status is logged.
         logger.info("a request to %s failed, with status %s", self.engine.spec.name, error.status)
+        requests, is_blameless = self.engine.requests, error.status == 429
+        if error.is_overload() and requests.had_concurrency(self._host.clock.get_time()):
+            requests.limit_slots(len(requests.by_attempt), self._host.clock.get_time())
+            is_blameless = True
         is_healthy = await self._breaker.check_health()
         is_busy = is_healthy and error.status in BUSY_STATUSES
         if is_busy and self._busy_counts[attempt_id] < MAX_BUSY_RETRY_COUNT:
@@ -184,7 +188,7 @@ class Enrolment:
             await asyncio.sleep(BUSY_RETRY_INTERVAL_S)
             self._end_operation(attempt_id, partial(self.engine.retry_request, attempt_id))
         else:
-            outcome: Outcome = "errored" if is_healthy and error.status != 429 else "aborted"
+            outcome: Outcome = "errored" if is_healthy and not is_blameless else "aborted"
             self._end_attempt(attempt_id, outcome, f"the server failed: {error}")
 
     def _get_tenant_salt(self, tenant: str) -> str | None:

@@ -19,7 +19,10 @@ from plas.engine.host.server import EngineHost
 
 PROBE_INTERVAL_S = 0.5
 STALL_TIMEOUT_S = 8.0
-"""The first timeout of a stall, and then of the canary, in wall seconds."""
+CANARY_TIMEOUT_S = 8.0
+SOLE_SERVER_STALL_RATIO = 16
+"""The calls of a cell's only server have nowhere to move, so it gets this many stall timeouts. A
+server with one slot and a slow prefill looks the same as one that hangs."""
 
 logger = logging.getLogger(__name__)
 
@@ -69,8 +72,8 @@ class CircuitBreaker:
             verdict, self._verdict = self._verdict, asyncio.Future()
             fault = await self._send_canary()
             if fault is None:
-                self._healthy_until = asyncio.get_running_loop().time() + self._stall_timeout_s
-            elif not self._engine.requests.by_attempt or self._is_stalled():
+                self._healthy_until = asyncio.get_running_loop().time() + CANARY_TIMEOUT_S
+            elif not self._engine.requests.by_attempt or self._is_stalled(self._stall_timeout_s):
                 return fault
             elif not self._is_open:
                 logger.warning("%s gets no new requests: %s", self._engine.spec.name, fault)
@@ -90,7 +93,8 @@ class CircuitBreaker:
             if self._engine.requests.received_at > started_at:
                 continue
             is_trusted = asyncio.get_running_loop().time() < self._healthy_until
-            if not is_trusted and self._is_stalled():
+            ratio = 1 if self._host.count_cell_engines() > 1 else SOLE_SERVER_STALL_RATIO
+            if not is_trusted and self._is_stalled(ratio * self._stall_timeout_s):
                 return
             try:
                 await fetch_model(self._client, self._info.model)
@@ -104,17 +108,16 @@ class CircuitBreaker:
         """Return the server's fault, if it has one."""
         started_at = self._host.clock.get_time()
         try:
-            async with asyncio.timeout(self._stall_timeout_s):
+            async with asyncio.timeout(CANARY_TIMEOUT_S):
                 await send_probe(self._client, self._info)
         except ServerError as error:
             return error
         except TimeoutError:
             # A server whose slots are all in use queues the canary.
             if self._engine.requests.received_at < started_at:
-                return StallError(f"no token for a test request in {self._stall_timeout_s:g} s")
+                return StallError(f"no token for a test request in {CANARY_TIMEOUT_S:g} s")
         return None
 
-    def _is_stalled(self) -> bool:
+    def _is_stalled(self, timeout_s: float) -> bool:
         clock = self._host.clock
-        timeout_s = self._stall_timeout_s * clock.time_scale
-        return self._engine.requests.is_stalled(timeout_s, clock.get_time())
+        return self._engine.requests.is_stalled(timeout_s * clock.time_scale, clock.get_time())

@@ -12,6 +12,9 @@ from plas.protocol.engines import EngineSpec
 
 QUEUE_TIMEOUT_S = 5.0
 """Wall seconds for which a call waits for a slot before it returns to its shard."""
+TOKEN_TIMEOUT_S = 600.0
+"""Wall seconds for which one request of a healthy server can be without a token. A server's tool
+call parser can withhold a whole call."""
 SLOT_INCREASE_DELAY_S = 30.0
 """Wall seconds from a decrease of the slot count to the first increase."""
 SLOT_INCREASE_RATIO = 1.25
@@ -28,6 +31,8 @@ class OpenRequest(msgspec.Struct):
     sent_at: float
     received_at: float
     """The time of the latest token, or `sent_at`."""
+    earlier_prefill_s: float
+    """The predicted time of all prefills that the server had completed at `sent_at`."""
     is_first_prefill: bool
     """No other request was waiting for its first token when this one was sent."""
     mark: Mark | None = None
@@ -46,10 +51,11 @@ class OpenRequests:
         self.received_at = -math.inf
         """The time of the latest token of any request."""
         self.prompt_tokens = 0
+        self._total_prefill_s = 0.0
         self._last_sent: OpenRequest | None = None
         self._max_slot_count = max_slot_count or math.inf
         self._time_scale = time_scale
-        self._slots_decreased_at = -math.inf
+        self._slots_decreased_at = self._concurrent_at = -math.inf
         self._silence_started_at: float | None = None
 
     def count_decoding(self) -> int:
@@ -70,6 +76,7 @@ class OpenRequests:
             cached_tokens=min(int(ratio * cached_tokens), prompt_tokens - 1),
             sent_at=now,
             received_at=now,
+            earlier_prefill_s=self._total_prefill_s,
             is_first_prefill=not (self.prefilling or is_paced),
         )
         self.by_attempt[dispatch.attempt_id] = self.prefilling[dispatch.attempt_id] = request
@@ -87,7 +94,9 @@ class OpenRequests:
         if request.mark is None:
             self._record_first_tokens(request, output_tokens, now)
         elif now >= calibration.next_sample_at:
-            request.mark = calibration.sample_decode(request.mark, output_tokens, now)
+            request.mark = calibration.sample_decode(
+                request.mark, output_tokens, now, is_prefilling=bool(self.prefilling)
+            )
 
     def remove_request(self, request: OpenRequest, output_segment: bytes, now: float) -> None:
         """`output_segment` is empty unless the output is complete."""
@@ -96,8 +105,14 @@ class OpenRequests:
         self.prefilling.pop(dispatch.attempt_id, None)
         self.prompt_tokens -= request.prompt_tokens
         self.cache.unpin_prompt(dispatch, request.node, output_segment, now)
-        if not self.by_attempt:
+        if self.by_attempt:
+            self._concurrent_at = now
+        else:
             self._silence_started_at = None
+
+    def had_concurrency(self, now: float) -> bool:
+        """Return whether the request that has just ended ran beside another in its last second."""
+        return now - self._concurrent_at < self._time_scale
 
     def is_stalled(self, timeout_s: float, now: float) -> bool:
         """Return whether no open request has had a token for `timeout_s` beyond any prefill."""
@@ -110,16 +125,30 @@ class OpenRequests:
         """Return the requests that the server queues while it runs others, and lower the slots."""
         if not self.prefilling or not self.count_decoding():
             return []
-        queued, prefill_s = [], 0.0
+        # Only one prefill can be partly done.
+        partial_s = max(map(self.predict_prefill_s, self.prefilling.values()))
+        queued = []
         for request in self.prefilling.values():
-            prefill_s += self.predict_prefill_s(request)
+            prefill_s = partial_s + self._total_prefill_s - request.earlier_prefill_s
             timeout_s = self.get_queue_timeout_s(request.attempt) + PREFILL_MARGIN * prefill_s
             if self.received_at - request.sent_at > timeout_s:
                 queued.append(request)
-                prefill_s = 0.0  # It has delayed no later prefill.
         if queued:
-            self.slot_count, self._slots_decreased_at = self.count_decoding(), now
+            self.limit_slots(self.count_decoding(), now)
         return queued
+
+    def limit_slots(self, slot_count: int, now: float) -> None:
+        self.slot_count, self._slots_decreased_at = max(1, min(slot_count, self.slot_count)), now
+
+    def list_silent_requests(self, now: float) -> list[OpenRequest]:
+        """Return the requests that have had no token for `TOKEN_TIMEOUT_S` beyond their prefill."""
+        timeout_s = TOKEN_TIMEOUT_S * self._time_scale
+        return [
+            request
+            for request in self.by_attempt.values()
+            if (excess_s := now - request.received_at - timeout_s) > 0
+            and excess_s > PREFILL_MARGIN * self.predict_prefill_s(request)
+        ]
 
     def get_queue_timeout_s(self, attempt: Attempt) -> float:
         """The timeout doubles with each attempt, so a call does not circle among full servers."""
@@ -145,6 +174,7 @@ class OpenRequests:
                 duration_s=now - request.sent_at,
                 now=now,
             )
+        self._total_prefill_s += self.predict_prefill_s(request)
         calibration.record_prefill(request.cached_tokens, new_tokens)
         request.mark = calibration.build_mark(output_tokens, now)
         del self.prefilling[request.attempt.dispatch.attempt_id]
