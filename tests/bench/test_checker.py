@@ -16,6 +16,7 @@ from plas.bench.history import (
     HistoryWriter,
     Outage,
     Pending,
+    ProvedBounds,
     Result,
     Stall,
     Streamed,
@@ -246,6 +247,44 @@ def test_wait_is_bounded_apart_from_outages(add_wait, wait_s, time_scale, outage
     run.records += [Outage("pause", "scheduler", *interval) for interval in outages]
     add_wait(run, wait_s)
     assert run.list_failed_checks() == expected
+
+
+def list_violations_of_proved_bound(run, *later_samples):
+    samples = [ProvedBounds(0.0, [(2048, 200.0), (None, 800.0)]), *later_samples]
+    evidence = Evidence(run.records + samples, run.ledger)
+    return [item.check for item in check_evidence(evidence, enforces_target=False).violations]
+
+
+@pytest.mark.parametrize("add_wait", [add_wait_seen_by_client, add_wait_seen_in_ledger])
+@pytest.mark.parametrize(
+    ("wait_s", "prompt_tokens", "expected"),
+    [(199, 2048, []), (201, 2048, ["P5"]), (799, 60_000, []), (801, 60_000, ["P5"])],
+)
+def test_proved_bound_depends_on_the_prompt(add_wait, wait_s, prompt_tokens, expected):
+    run = Run()
+    add_wait(run, wait_s)
+    run.records[-1].prompt_tokens = prompt_tokens
+    assert list_violations_of_proved_bound(run) == expected
+
+
+@pytest.mark.parametrize(("loss_at", "expected"), [(100.0, []), (900.0, ["P5"])])
+def test_proved_bound_rises_with_a_loss_of_engines_during_the_wait(loss_at, expected):
+    run = Run()
+    add_wait_seen_by_client(run, 300)
+    samples = [ProvedBounds(loss_at - 5, [(None, 200.0)]), ProvedBounds(loss_at, [(None, 400.0)])]
+    assert list_violations_of_proved_bound(run, *samples) == expected
+
+
+@pytest.mark.parametrize(
+    ("depends_on", "result_at", "expected"),
+    [((), 170.0, []), ((), 30.0, ["P5"]), (("c",), 400.0, ["P5"])],
+    ids=["sibling runs", "sibling ends early", "dependent is blocked"],
+)
+def test_token_of_any_call_is_progress_of_its_program(depends_on, result_at, expected):
+    run = Run()
+    add_wait_seen_by_client(run, 300)
+    run.records += [Submitted(20.0, *KEY, "d", depends_on), build_result(result_at, "d", 0)]
+    assert list_violations_of_proved_bound(run) == expected
 
 
 def test_wait_for_a_dependency_is_not_a_lack_of_progress():

@@ -4,6 +4,7 @@ Each process writes its own file, and the checker merges any number of them. Tim
 seconds on the writer's clock, so all events of one program must come from one machine.
 """
 
+import math
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Self
@@ -25,6 +26,20 @@ class Bounds(Record):
     time_scale: float
     progress_bound_s: float
     grant_us: int
+
+
+class ProvedBounds(Record):
+    """The cluster's `worst_case_bound_s` at the time `at`."""
+
+    at: float
+    bounds_s: list[tuple[int | None, float]]
+    """Prompt tokens in ascending order, each with its bound. None stands for any size."""
+
+    def get_bound_s(self, prompt_tokens: float) -> float:
+        bounds_s = (
+            bound_s for limit, bound_s in self.bounds_s if not limit or prompt_tokens <= limit
+        )
+        return next(bounds_s, math.inf)
 
 
 class Outage(Record, eq=False):
@@ -109,7 +124,7 @@ class Total(Event):
 
 
 AnyEvent = Submitted | Pending | Result | Streamed | Failure | Total
-AnyRecord = Bounds | Outage | Stall | AnyEvent
+AnyRecord = Bounds | ProvedBounds | Outage | Stall | AnyEvent
 
 
 def compute_digest(text: str) -> str:

@@ -55,6 +55,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="S",
         help="largest difference between the clocks of clients and engine hosts (default: 0)",
     )
+    add(
+        "--progress-target",
+        action="store_true",
+        help="also require a token for every call within progress_bound_s, the target of admission",
+    )
     add("--report", type=parse_output_path, metavar="FILE", help="write the verdict as JSON")
 
 
@@ -70,6 +75,6 @@ def run(arguments: argparse.Namespace) -> int:
             uvloop.run(reread_history(paths, arguments.url, reread_path, arguments.timeout_s))
             paths.append(reread_path)
         evidence = load_evidence(paths, arguments.ledger, arguments.max_clock_skew_s)
-    verdict = check_evidence(evidence)
+    verdict = check_evidence(evidence, arguments.progress_target)
     publish_verdict(verdict, arguments.report)
     return int(bool(verdict.violations))

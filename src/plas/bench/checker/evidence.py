@@ -13,6 +13,7 @@ from plas.bench.history import (
     Failure,
     Outage,
     Pending,
+    ProvedBounds,
     Result,
     Stall,
     Streamed,
@@ -120,12 +121,15 @@ class Evidence:
         self.programs: dict[tuple[str, str], ProgramLog] = {}
         self.outages: list[Outage] = []
         self.stalls: list[Stall] = []
+        self.proved_bounds: list[ProvedBounds] = []
         self.has_ledger = ledger_lines is not None
         self.max_clock_skew_s = max_clock_skew_s
         bounds = None
         for record in records:
             if isinstance(record, Bounds):
                 bounds = record
+            elif isinstance(record, ProvedBounds):
+                self.proved_bounds.append(record)
             elif isinstance(record, Outage):
                 self.outages.append(record)
             elif isinstance(record, Stall):
@@ -135,6 +139,7 @@ class Evidence:
         if bounds is None:
             raise ConfigError("the history has no Bounds record; it must come from `plas replay`")
         self.bounds = bounds
+        self.proved_bounds.sort(key=lambda sample: sample.at)
         self.outages.sort(key=lambda outage: outage.started_at)
         for line in ledger_lines or ():
             self._add_ledger_line(line)

@@ -1,7 +1,9 @@
-"""The check of P5: a runnable call gets a new output token within the progress bound."""
+"""The checks of P5: the proved bound of each program, and the progress target of each call."""
 
+import math
+from bisect import bisect
 from collections.abc import Iterator
-from itertools import groupby, pairwise
+from itertools import chain, groupby, pairwise
 
 from plas.bench.checker.evidence import (
     LEDGER_INTERVAL_S,
@@ -56,18 +58,113 @@ def _find_runnable_time(program: ProgramLog, call: CallLog) -> float | None:
     return runnable_at
 
 
-def check_progress(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:
-    bounds = evidence.bounds
-    bound_wall_s = bounds.progress_bound_s / bounds.time_scale
+def _describe_excess(
+    evidence: Evidence, start: float, end: float, name: str, bound_s: float
+) -> str | None:
+    """Return a message if the wait from `start` to `end` exceeds `bound_s` outside outages."""
+    time_scale = evidence.bounds.time_scale
+    if (end - start) * time_scale <= bound_s:
+        return None
+    wait_s = (end - start - evidence.measure_outage_s(start, end)) * time_scale
+    if wait_s <= bound_s:
+        return None
+    return (
+        f"no token from {start:.3f} to {end:.3f}: {wait_s:.1f} s outside outages, "
+        f"over {name} {bound_s:.1f}"
+    )
+
+
+def check_progress_target(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:
+    """Every runnable call gets a token within `progress_bound_s`."""
+    bound_s = evidence.bounds.progress_bound_s
     for call in program.calls.values():
         for start, end in find_waits(evidence, program, call):
-            if end - start <= bound_wall_s:
-                continue
-            wait_s = (end - start - evidence.measure_outage_s(start, end)) * bounds.time_scale
-            if wait_s > bounds.progress_bound_s:
-                message = (
-                    f"no token from {start:.3f} to {end:.3f}: {wait_s:.1f} s outside outages, "
-                    f"over progress_bound_s {bounds.progress_bound_s}"
-                )
+            if message := _describe_excess(evidence, start, end, "progress_bound_s", bound_s):
                 yield build_violation("P5", program, call.call_id, message)
                 break
+
+
+def check_proved_bound(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:
+    """A program with a runnable call gets a token for some call within `worst_case_bound_s`."""
+    if not evidence.proved_bounds:
+        return
+    waits = {
+        call_id: list(find_waits(evidence, program, call))
+        for call_id, call in program.calls.items()
+    }
+    if not any(
+        (end - start) * evidence.bounds.time_scale > _find_proved_bound_s(evidence, start, end, 0)
+        for start, end in chain.from_iterable(waits.values())
+    ):
+        return
+    for start, end, call_ids in _find_program_waits(program, waits):
+        prompt_tokens = max(_get_prompt_tokens(program.calls[call_id]) for call_id in call_ids)
+        bound_s = _find_proved_bound_s(evidence, start, end, prompt_tokens)
+        if message := _describe_excess(evidence, start, end, "worst_case_bound_s", bound_s):
+            yield build_violation("P5", program, min(call_ids), message)
+            return
+
+
+def _get_prompt_tokens(call: CallLog) -> float:
+    return max((result.prompt_tokens for result in call.results), default=0) or math.inf
+
+
+def _find_proved_bound_s(
+    evidence: Evidence, start: float, end: float, prompt_tokens: float
+) -> float:
+    """Return the highest bound from the last sample before `start` to the first after `end`."""
+    samples = evidence.proved_bounds
+    first, last = (
+        bisect(samples, time, key=lambda sample: sample.at) for time in sorted((start, end))
+    )
+    return max(
+        sample.get_bound_s(prompt_tokens) for sample in samples[max(first - 1, 0) : last + 1]
+    )
+
+
+def _find_program_waits(
+    program: ProgramLog, waits: dict[str, list[tuple[float, float]]]
+) -> Iterator[tuple[float, float, set[str]]]:
+    """Yield each interval in which no call can have got a token, with the calls that waited."""
+    spans = {
+        call_id: (
+            call.submission.at if call.submission else -math.inf,
+            call.get_acknowledged_at() or math.inf,
+        )
+        for call_id, call in program.calls.items()
+        if call.pendings or call.results or call.streams or call.attempts or not call.failures
+    }
+
+    def find_waiting_calls(interval: tuple[float, float]) -> set[str]:
+        time = sum(interval) / 2
+        open_ids = {call_id for call_id, (start, end) in spans.items() if start < time < end}
+        waiting_ids = {
+            call_id
+            for call_id in open_ids
+            if any(start < time < end for start, end in waits[call_id])
+        }
+        # A call with an open dependency is blocked, unless that dependency can be running.
+        is_stalled = all(
+            open_ids.intersection(program.calls[call_id].get_dependencies())
+            for call_id in open_ids - waiting_ids
+        )
+        return waiting_ids if is_stalled else set()
+
+    intervals = [*spans.values(), *chain.from_iterable(waits.values())]
+    # A call can have got a token at the end of a wait that none of its other waits covers.
+    token_times = {
+        end
+        for call_waits in waits.values()
+        for _, end in call_waits
+        if not any(other_start < end < other_end for other_start, other_end in call_waits)
+    }
+    started_at = 0.0
+    call_ids: set[str] = set()
+    for interval in pairwise(sorted({math.inf, *chain.from_iterable(intervals)})):
+        waiting_ids = find_waiting_calls(interval)
+        if call_ids and (not waiting_ids or interval[0] in token_times):
+            yield started_at, interval[0], call_ids
+            call_ids = set()
+        if not call_ids:
+            started_at = interval[0]
+        call_ids |= waiting_ids

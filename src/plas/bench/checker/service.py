@@ -12,7 +12,7 @@ from plas.bench.checker.evidence import (
     build_violation,
 )
 from plas.bench.history import Total
-from plas.protocol.cost_model import compute_prefill_us
+from plas.protocol.cost_model import DEFAULT_COST_MODEL
 
 
 def check_service_floor(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:
@@ -72,7 +72,8 @@ def check_service_ceiling(evidence: Evidence, program: ProgramLog) -> Iterator[V
             context_tokens = max(
                 (result.prompt_tokens + result.output_tokens for result in call.results), default=0
             )
-            grant_us = evidence.bounds.grant_us + compute_prefill_us(0, context_tokens)
+            prefill_us = DEFAULT_COST_MODEL.compute_prefill_us(0, context_tokens)
+            grant_us = evidence.bounds.grant_us + prefill_us
             allowance_us += lost_count * grant_us
     work_us = measure_work_us(program)
     if total.service_us > work_us + allowance_us:

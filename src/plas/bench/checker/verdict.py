@@ -15,7 +15,7 @@ CHECKS = (
     results.check_order,
     service.check_service_floor,
     results.check_admission,
-    progress.check_progress,
+    progress.check_proved_bound,
     service.check_service_ceiling,
     service.check_reruns,
     results.check_streams,
@@ -52,11 +52,15 @@ class Verdict(msgspec.Struct):
     violations: list[Violation]
 
 
-def check_evidence(evidence: Evidence) -> Verdict:
+def check_evidence(evidence: Evidence, enforces_target: bool = True) -> Verdict:
+    """Each call must meet `progress_bound_s` if `enforces_target` is set or no bound is proved."""
+    checks = list(CHECKS)
+    if enforces_target or not evidence.proved_bounds:
+        checks.append(progress.check_progress_target)
     violations = [
         violation
         for program in evidence.programs.values()
-        for check in CHECKS
+        for check in checks
         for violation in check(evidence, program)
     ]
     return Verdict(measure_coverage(evidence), summarize_stalls(evidence), violations)
