@@ -2,7 +2,7 @@
 
 Faults come one at a time, in an order that --seed fixes. Afterwards every call is read again. The
 report has the longest stall for each kind of fault, and the exit code is 1 after a violation.
-Partitions and full disks require root, and stay inside namespaces that this command creates.
+Network and disk faults require root, and stay in namespaces and cgroups that this command creates.
 """
 
 import argparse

@@ -13,11 +13,20 @@ from pathlib import Path
 import psutil
 
 from plas.bench.chaos.nodes import REPLICA_TITLE, Node, Nodes, wait_until
-from plas.bench.chaos.sandbox import FROM_NODE, TO_NODE, Sandbox, clear_directory, copy_directory
+from plas.bench.chaos.sandbox import (
+    FROM_NODE,
+    TO_NODE,
+    NetworkIdentity,
+    Sandbox,
+    clear_directory,
+    copy_directory,
+)
+from plas.bench.chaos.slowness import confine_to_busy_core, throttle_disks
 from plas.deploy.data_directory import Role
 from plas.runtime.config import ConfigError
 
 BOTH_DIRECTIONS = (FROM_NODE, TO_NODE)
+SLOWNESS_S = 30.0
 
 
 class Injector:
@@ -63,17 +72,53 @@ class Injector:
     ) -> AbstractContextManager[None]:
         """Cut `nodes` off from `servers`, or from everything else if that is empty."""
         assert self._sandbox is not None
+        server_ports = [port for server in servers for port in server.list_sockets()[0]]
+        return self._sandbox.drop_packets(self._identify_nodes(nodes), directions, server_ports)
+
+    def slow_link(self, node: Node) -> AbstractContextManager[None]:
+        assert self._sandbox is not None
+        return self._sandbox.delay_packets(self._identify_nodes([node]))
+
+    def _identify_nodes(self, nodes: list[Node]) -> NetworkIdentity:
         sockets = [node.list_sockets() for node in nodes]
         listen_ports = {port for ports, _ in sockets for port in ports}
         # Gateways also share one port, which no client of a chaos run uses.
         listen_ports.discard(int(self._nodes.cluster.url.rpartition(":")[2]))
-        return self._sandbox.drop_packets(
-            [psutil.Process(node.pid).gids().effective for node in nodes],
+        return NetworkIdentity(
             listen_ports,
             [link for _, links in sockets for link in links],
-            directions,
-            [port for server in servers for port in server.list_sockets()[0]],
+            [psutil.Process(node.pid).gids().effective for node in nodes],
         )
+
+    def slow_disks(self, *nodes: Node) -> AbstractContextManager[None]:
+        processes = [process for node in nodes for process in node.list_processes()]
+        return throttle_disks(list(map(_get_data_dir, nodes)), processes)
+
+    @contextmanager
+    def slow_all_disks(self, node: Node) -> Iterator[None]:
+        with self._nodes.forbid_failovers(), self.slow_disks(*self._nodes.list_nodes("store")):
+            yield
+
+    @contextmanager
+    def slow_all_processes(self, node: Node) -> Iterator[None]:
+        with self._nodes.forbid_failovers(), confine_to_busy_core(self._nodes.list_processes):
+            yield
+
+    @contextmanager
+    def restart_store_slowly(self, node: Node) -> Iterator[None]:
+        """Restart every member on a busy core, which stays busy until there is a primary."""
+        nodes = self._nodes
+
+        def list_processes() -> list[psutil.Process]:
+            stores = [p for store in nodes.list_nodes("store") for p in store.list_processes()]
+            return [psutil.Process(nodes.cluster.pid), *stores]
+
+        with confine_to_busy_core(list_processes):
+            with nodes.suspend_restarts():
+                for store in nodes.list_nodes("store"):
+                    store.kill()
+            wait_until(lambda: bool(nodes.list_targets("primary")), "the store has a primary")
+            yield
 
     @contextmanager
     def restart_without_store(self, node: Node) -> Iterator[None]:
@@ -156,12 +201,14 @@ def _get_backup_dir(node: Node) -> Path:
 @dataclass(frozen=True)
 class Fault:
     target: str
-    """`gateway`, `scheduler`, `engine`, `primary` (or the only store), `replica` or `cluster`."""
+    """`gateway`, `scheduler`, `engine`, `primary`, `replica`, the whole `store`, or `cluster`."""
     action: str
     inject: Callable[[Injector, Node], AbstractContextManager[None]]
     duration_s: float
     """Longer than failure detection, so that the stall shows the failover and not the repair."""
     needs_sandbox: bool = False
+    needs_disks: bool = False
+    """Whether each store needs a file system of its own, which implies `needs_sandbox`."""
     needs_replicas: bool = False
     prepare: Callable[[Injector, Node], None] | None = None
     """Runs some time before the fault."""
@@ -187,17 +234,25 @@ def _list_faults() -> Iterator[Fault]:
         if target == "scheduler":
             yield build("partition-store", Injector.partition_from_store)
             yield build("restart-without-store", Injector.restart_without_store)
+            yield build("slow-link", Injector.slow_link, duration_s=SLOWNESS_S)
             inject = Injector.partition_from_clients
             yield build("partition-gateways", partial(inject, role="gateway"))
             yield build("partition-engines", partial(inject, role="engine"))
         if target in ("primary", "replica"):
             yield build("machine-loss", Injector.lose_machine)
-            yield build("full-disk", Injector.fill_disk, duration_s=10.0)
+            yield build("full-disk", Injector.fill_disk, duration_s=10.0, needs_disks=True)
+            yield build("slow-disk", Injector.slow_disks, duration_s=SLOWNESS_S, needs_disks=True)
             yield Fault(target, "empty-disk", Injector.empty_disk, 0.0, needs_replicas=True)
     yield Fault("primary", "kill-twice", Injector.kill_twice, 2.0, needs_replicas=True)
     build = partial(Fault, needs_replicas=True, prepare=Injector.save_disk)
     yield build("primary", "old-disk", Injector.restore_old_disk, 0.0)
     yield build("replica", "old-disk", Injector.restore_old_disk, _DURATIONS_S["primary"])
+    build = partial(Fault, "store", needs_replicas=True)
+    yield build("slow-restart", Injector.restart_store_slowly, 0.0)
+    yield build(
+        "slow-disk", Injector.slow_all_disks, SLOWNESS_S, needs_sandbox=True, needs_disks=True
+    )
+    yield Fault("cluster", "slow-cpu", Injector.slow_all_processes, SLOWNESS_S)
     yield Fault("cluster", "restart", Injector.restart_everything, 0.0)
 
 

@@ -92,8 +92,11 @@ class Node(ProcessTree):
         )
 
     def has_process(self, title_pattern: str) -> bool:
-        titles = self._inspect_processes(lambda process: " ".join(process.cmdline()))
-        return any(re.search(title_pattern, title) for title in titles)
+        return bool(self.find_pids(title_pattern))
+
+    def find_pids(self, title_pattern: str) -> list[int]:
+        titles = self._inspect_processes(lambda process: (process.pid, " ".join(process.cmdline())))
+        return [pid for pid, title in titles if re.search(title_pattern, title)]
 
 
 def _is_running(process: psutil.Process) -> bool:
@@ -129,7 +132,7 @@ class Nodes:
         primaries = [
             node for node in stores if not self.is_replicated or node.has_process(PRIMARY_TITLE)
         ]
-        return primaries if target == "primary" else [n for n in stores if n not in primaries]
+        return [n for n in stores if n not in primaries] if target == "replica" else primaries
 
     def count_probe_lines(self, host: Node) -> int:
         """Return how often probes occur in the last lines of an engine host's current ledger."""
@@ -162,6 +165,28 @@ class Nodes:
             yield
         finally:
             os.kill(self.cluster.pid, signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def forbid_failovers(self) -> Iterator[None]:
+        """Raise `RecoveryError` if the block moves the store's primary or a shard."""
+
+        def read_owners() -> tuple[list[int], list[int]]:
+            wait_until(self.is_healthy, "every node serves")
+            [primary] = self.list_targets("primary")
+            return primary.find_pids(PRIMARY_TITLE), [
+                s["epoch"] for s in self.fetch_status()["shards"]
+            ]
+
+        initial_owners = read_owners()
+        yield
+        if (owners := read_owners()) != initial_owners:
+            raise RecoveryError(
+                "a general overload caused a failover: the primary's process and the shards' "
+                f"epochs changed from {initial_owners} to {owners}"
+            )
+
+    def list_processes(self) -> list[psutil.Process]:
+        return ProcessTree("plas up", self.cluster.pid).list_processes()
 
     def kill_everything(self) -> None:
         """Kill every process, `plas up` included. `LocalCluster.start` restarts them."""

@@ -59,7 +59,7 @@ class FaultDriver:
             time.sleep(gap_s)
         status = self._nodes.fetch_status()
         load = round(status["live_program_count"] / status["engine_count"], 1)
-        target = "everything" if fault.target == "cluster" else node.name
+        target = {"cluster": "everything", "store": "every member"}.get(fault.target, node.name)
         prefixes = {"engine": (f"{node.name}/",), "cluster": ("",)}.get(fault.target, ())
         started_at = time.time()
         try:
@@ -133,7 +133,7 @@ def _inject_faults(
 
 
 def run_chaos(settings: ChaosSettings) -> Verdict:
-    """Call this from the main thread, which partitions and full disks move into a `Sandbox`."""
+    """Call this from the main thread, which network and disk faults move into a `Sandbox`."""
     history_dir = settings.directory / "history"
     history_dir.mkdir()
     up_arguments = [*settings.up_arguments, "--ledger"]
@@ -143,7 +143,7 @@ def run_chaos(settings: ChaosSettings) -> Verdict:
         up_arguments += ["--first-group-id", FIRST_GROUP_ID]
     cluster = LocalCluster(settings.directory / "cluster", *up_arguments)
     with ExitStack() as stack:
-        if sandbox is not None and any(fault.action == "full-disk" for fault in settings.faults):
+        if sandbox is not None and any(fault.needs_disks for fault in settings.faults):
             _mount_store_disks(cluster, stack.enter_context(sandbox))
         stack.enter_context(cluster)
         nodes = Nodes(cluster)

@@ -5,9 +5,11 @@ import os
 import shutil
 import subprocess
 from collections.abc import Collection, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 
+from plas.bench.chaos.slowness import TAP_DEVICE, run_slow_link
 from plas.runtime.config import ConfigError
 
 CLONE_NEWNS = 0x00020000
@@ -35,6 +37,37 @@ def clear_directory(directory: Path) -> None:
     _run_program("find", directory, "-mindepth", "1", "-delete")
 
 
+@dataclass(frozen=True)
+class NetworkIdentity:
+    """Identifies the packets of a node, although all nodes share the loopback address."""
+
+    listen_ports: Collection[int]
+    links: Collection[tuple[int, int]]
+    """The local and remote port of each open connection."""
+    group_ids: Collection[int]
+    """The groups of the node's processes, which identify its later connections."""
+
+    def format_marking_rules(self) -> str:
+        """Return nftables rules that set the marks. Traffic within the node gets both."""
+        links = ", ".join(f"{local} . {remote}" for local, remote in [(0, 0), *self.links])
+        ports = ", ".join(map(str, [0, *self.listen_ports]))
+        groups = ", ".join(map(str, self.group_ids))
+        return f"""table inet chaos {{
+            set links {{
+                type inet_service . inet_service; flags dynamic; elements = {{ {links} }}
+            }}
+            set ports {{ type inet_service; elements = {{ {ports} }} }}
+            chain output {{
+                type filter hook output priority 0
+                meta skgid {{ {groups} }} add @links {{ tcp sport . tcp dport }}
+                tcp sport . tcp dport @links meta mark set meta mark | {FROM_NODE}
+                tcp sport @ports meta mark set meta mark | {FROM_NODE}
+                tcp dport . tcp sport @links meta mark set meta mark | {TO_NODE}
+                tcp dport @ports meta mark set meta mark | {TO_NODE}
+            }}
+        }}"""
+
+
 class Sandbox(ExitStack):
     """Moves the calling thread, and whatever it starts later, into new namespaces for good.
 
@@ -46,35 +79,21 @@ class Sandbox(ExitStack):
         super().__init__()
         if missing := [name for name in REQUIRED_PROGRAMS if shutil.which(name) is None]:
             raise ConfigError(
-                f"partitions and full disks require the programs {', '.join(missing)} "
+                f"network and disk faults require the programs {', '.join(missing)} "
                 "(Debian: iproute2, nftables, e2fsprogs); --faults can select other faults"
             )
         if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET | CLONE_NEWNS):
             raise ConfigError(
-                "partitions and full disks require root, to create namespaces "
+                "network and disk faults require root, to create namespaces "
                 f"({os.strerror(ctypes.get_errno())}); --faults can select other faults"
             )
         _run_program("mount", "--make-rprivate", "/")
         _run_program("ip", "link", "set", "lo", "up")
 
-    @contextmanager
     def drop_packets(
-        self,
-        group_ids: Collection[int],
-        listen_ports: Collection[int],
-        links: Collection[tuple[int, int]],
-        directions: Collection[int],
-        peer_ports: Collection[int] = (),
-    ) -> Iterator[None]:
-        """Silently drop TCP packets between one node and the others, or only its `peer_ports`.
-
-        All nodes share the loopback address, so a node is identified by its `listen_ports`, the
-        local and remote ports of its open `links`, and for later connections by its `group_ids`.
-        Traffic among the node's own processes gets both marks, and passes.
-        """
-        link_elements = ", ".join(f"{local} . {remote}" for local, remote in [(0, 0), *links])
-        port_elements = ", ".join(map(str, [0, *listen_ports]))
-        group_elements = ", ".join(map(str, group_ids))
+        self, node: NetworkIdentity, directions: Collection[int], peer_ports: Collection[int] = ()
+    ) -> AbstractContextManager[None]:
+        """Silently drop TCP packets between `node` and the others, or only its `peer_ports`."""
         peers = ", ".join(map(str, peer_ports))
         conditions = [f"tcp {side} {{ {peers} }}" for side in ("sport", "dport")] if peers else [""]
         drop_rules = "\n".join(
@@ -82,30 +101,45 @@ class Sandbox(ExitStack):
             for direction in directions
             for condition in conditions
         )
-        rules = f"""table inet chaos {{
-            set links {{
-                type inet_service . inet_service; flags dynamic; elements = {{ {link_elements} }}
+        return self._apply_rules(
+            f"""{node.format_marking_rules()}
+            table inet chaos {{
+                chain input {{ type filter hook input priority 0; {drop_rules}; }}
             }}
-            set ports {{ type inet_service; elements = {{ {port_elements} }} }}
-            chain output {{
-                type filter hook output priority 0
-                meta skgid {{ {group_elements} }} add @links {{ tcp sport . tcp dport }}
-            }}
-            chain input {{
-                type filter hook input priority 0
-                tcp sport . tcp dport @links meta mark set meta mark | {FROM_NODE}
-                tcp sport @ports meta mark set meta mark | {FROM_NODE}
-                tcp dport . tcp sport @links meta mark set meta mark | {TO_NODE}
-                tcp dport @ports meta mark set meta mark | {TO_NODE}
-                {drop_rules}
-            }}
-        }}
-        """
+            """
+        )
+
+    @contextmanager
+    def delay_packets(self, node: NetworkIdentity) -> Iterator[None]:
+        """Pass what `node` sends through `run_slow_link`."""
+        with run_slow_link():
+            _run_program("ip", "link", "set", TAP_DEVICE, "up")
+            for name, value in (("route_localnet", "1"), ("accept_local", "1"), ("rp_filter", "0")):
+                for device in ("all", TAP_DEVICE):
+                    Path("/proc/sys/net/ipv4/conf", device, name).write_text(value)
+            with self._apply_rules(
+                f"""{node.format_marking_rules()}
+                table netdev chaos {{
+                    chain to_link {{
+                        type filter hook ingress device lo priority 0
+                        meta mark {FROM_NODE} fwd to {TAP_DEVICE}
+                    }}
+                    chain from_link {{
+                        type filter hook ingress device {TAP_DEVICE} priority 0
+                        meta pkttype set host
+                    }}
+                }}
+                """
+            ):
+                yield
+
+    @contextmanager
+    def _apply_rules(self, rules: str) -> Iterator[None]:
         _run_program("nft", "-f", "-", stdin=rules)
         try:
             yield
         finally:
-            _run_program("nft", "delete", "table", "inet", "chaos")
+            _run_program("nft", "flush", "ruleset")
 
     def move_to_disk(self, directory: Path) -> None:
         """Move `directory` to a file system of its own, in the image file `directory`.img."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import shutil
 import signal
 import sys
@@ -241,18 +242,32 @@ class Database:
         upstream = self._find_member_name(row.configured_source) if row.is_standby else None
         if row.current_source and self._find_member_name(row.current_source) != upstream:
             upstream = None
-        high_bits, low_bits = system_row.xlogpos.split("/")
+        position = int(system_row.timeline), _parse_lsn(system_row.xlogpos)
         return DatabaseStatus(
             state="standby" if row.is_standby else "primary",
             system_id=int(system_row.systemid),
-            position=(int(system_row.timeline), int(high_bits, 16) << 32 | int(low_bits, 16)),
+            position=position,
             is_replay_idle=row.is_replay_idle,
             upstream=upstream,
             is_streaming=row.is_streaming,
             started_at=row.started_at,
             standby_names=row.standby_names,
-            promoted_at=self._promoted_at,
+            promoted_at=self._promoted_at and self._find_fork(self._promoted_at, position),
         )
+
+    def _find_fork(self, promoted_at: Position, position: Position) -> Position:
+        """Return where the WAL that ends at `position` leaves the timeline of `promoted_at`.
+
+        That can be after `promoted_at`, because a standby acknowledges commits of a running
+        primary until its promotion takes effect.
+        """
+        if position[0] == promoted_at[0]:
+            return position
+        with suppress(FileNotFoundError):
+            history = (self._directory / "pg_wal" / f"{position[0]:08X}.history").read_text()
+            if match := re.search(rf"^{promoted_at[0]}\t(\S+)", history, re.MULTILINE):
+                return promoted_at[0], _parse_lsn(match[1])
+        return promoted_at
 
     def _find_member_name(self, connection_string: str) -> str | None:
         parameters = conninfo_to_dict(connection_string)
@@ -261,6 +276,11 @@ class Database:
             if (member.host, str(member.postgres_port)) == address:
                 return member.name
         return None
+
+
+def _parse_lsn(text: str) -> int:
+    high_bits, low_bits = text.split("/")
+    return int(high_bits, 16) << 32 | int(low_bits, 16)
 
 
 def _start_writeback(directory: Path) -> None:

@@ -5,7 +5,9 @@ not lost their disks therefore hold all acknowledged commits, and so do all thre
 """
 
 from collections.abc import Iterable
+from itertools import combinations
 
+from plas.deploy.member.disk import SLOW_FLUSH_S
 from plas.deploy.member.status import MemberStatus, Position
 from plas.store.postgres.replication import MEMBER_COUNT
 
@@ -15,7 +17,8 @@ QUORUM_SIZE = 2
 def choose_candidate(statuses: Iterable[MemberStatus]) -> str | None:
     """Return the member that should take the leader key, if enough members lack a primary."""
     voters = [status for status in statuses if _can_vote(status) and status.lacks_primary]
-    return min(_list_eligible_names(voters), default=None)
+    fast_voters = [voter for voter in voters if voter.flush_s < SLOW_FLUSH_S]
+    return min(_list_eligible_names(fast_voters) or _list_eligible_names(voters), default=None)
 
 
 def can_promote(candidate: MemberStatus, peers: Iterable[MemberStatus]) -> bool:
@@ -30,7 +33,25 @@ def can_promote(candidate: MemberStatus, peers: Iterable[MemberStatus]) -> bool:
         if peer.database.upstream == candidate.name or not peer.database.has_data()
     ]
     voters = [status for status in (candidate, *followers) if _can_vote(status)]
-    return candidate.name in _list_eligible_names(voters)
+    quorums = [voters, *map(list, combinations(voters, QUORUM_SIZE))]
+    return any(candidate.name in _list_eligible_names(quorum) for quorum in quorums)
+
+
+def is_outranked(candidate: MemberStatus, peers: Iterable[MemberStatus]) -> bool:
+    return any(_can_vote(peer) and _get_rank(peer) > _get_rank(candidate) for peer in peers)
+
+
+def must_copy_to_confirm(member: MemberStatus, peers: list[MemberStatus]) -> bool:
+    """Tell whether the primary's promotion can be confirmed only if `member` copies its data.
+
+    A member whose own promotion was interrupted cannot confirm another one. If both standbys are
+    in that state, the one with the lower rank has no acknowledged commit that the others lack.
+    """
+    unconfirmed = [status for status in (member, *peers) if status.database.promoted_at]
+    standbys = [status for status in unconfirmed if status.database.state != "primary"]
+    if (len(unconfirmed), len(standbys)) != (MEMBER_COUNT, MEMBER_COUNT - 1):
+        return False
+    return member is min(standbys, key=lambda standby: (_get_rank(standby), standby.name))
 
 
 def _can_vote(status: MemberStatus) -> bool:

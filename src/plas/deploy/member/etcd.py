@@ -1,7 +1,7 @@
 """Runs the member's etcd, always on an empty data directory.
 
 Raft is unsafe if a member votes from an old or empty disk under its former identity. Here a member
-that starts either joins the running etcd cluster under a new identity, or founds a new cluster
+that starts either joins the running etcd cluster under a new identity, or bootstraps a new one
 with both peers. Nothing that etcd holds is needed after that, so it never waits for the disk.
 """
 
@@ -33,16 +33,30 @@ def get_peer_url(member: StoreMemberSettings) -> str:
     return f"https://{join_address(member.host, member.etcd_peer_port)}"
 
 
+def read_etcd_version(program: Path) -> tuple[int, int]:
+    """Return the major and minor version. The output starts with `etcd Version: 3.5.30`."""
+    output = subprocess.check_output([program, "--version"], env={}, text=True)
+    major, minor, *_ = output.split()[2].split(".")
+    return int(major), int(minor)
+
+
 class EtcdMember:
     def __init__(self, context: MemberContext, peers: Peers, client: EtcdClient) -> None:
         self._context = context
         self._peers = peers
         self._client = client
+        self._version = read_etcd_version(context.etcd_program)
+        if self._version < (3, 5):
+            logger.warning(
+                "etcd %d.%d is past its end of life; install 3.5 or later", *self._version
+            )
         self.status = EtcdStatus(secrets.token_hex(8))
         self.is_beside_primary = False
+        self._quorum_timeout_s = QUORUM_TIMEOUT_S
+        """Doubles each time it expires, so that etcd can start on an arbitrarily slow machine."""
 
     async def run_session(self) -> None:
-        """Join or found an etcd cluster. Raises `MemberError` once this etcd must start anew."""
+        """Join or bootstrap an etcd cluster. Raises `MemberError` once etcd must restart."""
         data_directory = self._context.run_directory / "etcd"
         shutil.rmtree(data_directory, ignore_errors=True)
         try:
@@ -56,22 +70,22 @@ class EtcdMember:
 
     async def _wait_for_admission(self) -> None:
         while True:
-            token = self._compute_founding_token()
+            token = self._compute_bootstrap_token()
             peers = self._peers.get_statuses()
             if token and all(
-                peer.etcd.founding_token == token or not peer.etcd.is_running for peer in peers
+                peer.etcd.bootstrap_token == token or not peer.etcd.is_running for peer in peers
             ):
-                logger.info("founding a new etcd cluster")
-                self.status.founding_token = token
+                logger.info("bootstrapping a new etcd cluster")
+                self.status.bootstrap_token = token
                 return
             for peer in peers:
                 if peer.etcd.has_quorum:
                     return await self._request_admission(peer.name)
             await asyncio.sleep(TICK_S)
 
-    async def _request_admission(self, sponsor: str) -> None:
-        logger.info("joining the etcd cluster of %s", sponsor)
-        self.status.sponsor = sponsor
+    async def _request_admission(self, seed_member: str) -> None:
+        logger.info("joining the etcd cluster of %s", seed_member)
+        self.status.seed_member = seed_member
         try:
             async with asyncio.timeout(JOIN_TIMEOUT_S):
                 await wait_until(
@@ -81,11 +95,13 @@ class EtcdMember:
                     )
                 )
         except TimeoutError:
-            raise MemberError(f"{sponsor} did not add this member to its etcd cluster") from None
-        # A sponsor that restarts would take a remaining request for a new one.
-        self.status.sponsor = None
+            raise MemberError(
+                f"{seed_member} did not add this member to its etcd cluster"
+            ) from None
+        # A seed member that restarts would take a remaining request for a new one.
+        self.status.seed_member = None
 
-    def _compute_founding_token(self) -> str | None:
+    def _compute_bootstrap_token(self) -> str | None:
         peers = self._peers.get_statuses()
         if len(peers) < len(self._context.peers):
             return None
@@ -93,19 +109,21 @@ class EtcdMember:
 
     async def _watch_quorum(self, process: subprocess.Popen[bytes]) -> None:
         loop = asyncio.get_running_loop()
-        deadline = loop.time() + QUORUM_TIMEOUT_S
+        deadline = loop.time() + self._quorum_timeout_s
         while process.poll() is None:
             self.status.has_quorum = await self._has_quorum()
-            token = self._compute_founding_token()
+            token = self._compute_bootstrap_token()
             peers = self._peers.get_statuses()
             if self.status.has_quorum or token is None:
-                # Without both peers no new cluster can be founded, so this one is kept.
-                deadline = loop.time() + QUORUM_TIMEOUT_S
+                # Without both peers no new cluster can start, so this one is kept.
+                deadline = loop.time() + self._quorum_timeout_s
             elif loop.time() > deadline:
-                raise MemberError(f"etcd has had no quorum for {QUORUM_TIMEOUT_S} s")
-            elif token != self.status.founding_token and not any(p.etcd.is_running for p in peers):
+                self._quorum_timeout_s *= 2
+                raise MemberError(f"etcd has had no quorum for {self._quorum_timeout_s / 2} s")
+            elif token != self.status.bootstrap_token and not any(p.etcd.is_running for p in peers):
                 raise MemberError("both peers have left the etcd cluster")
             if self.status.has_quorum:
+                self._quorum_timeout_s = QUORUM_TIMEOUT_S
                 await self._serve_peers()
             await asyncio.sleep(CHECK_INTERVAL_S)
         raise MemberError(f"etcd exited with code {process.returncode}; see logs/etcd.log")
@@ -122,7 +140,7 @@ class EtcdMember:
             peer_url = get_peer_url(self._context.members[peer.name])
             with suppress(MemberError):
                 if (
-                    peer.etcd.sponsor == self._context.member.name
+                    peer.etcd.seed_member == self._context.member.name
                     and self.status.admitted_session_ids.get(peer.name) != peer.etcd.session_id
                 ):
                     await self._client.replace_member(peer_url)
@@ -138,6 +156,7 @@ class EtcdMember:
         ip_address = str(socket.getaddrinfo(member.host, None)[0][4][0])
         listen_address = join_address(ip_address, member.etcd_peer_port)
         cluster = ",".join(f"{name}={get_peer_url(m)}" for name, m in context.members.items())
+        experimental = "experimental-" if self._version < (3, 6) else ""
         options = {
             "name": member.name,
             "data-dir": data_directory,
@@ -146,17 +165,16 @@ class EtcdMember:
             "listen-peer-urls": f"https://{listen_address}",
             "initial-advertise-peer-urls": get_peer_url(member),
             "initial-cluster": cluster,
-            "initial-cluster-state": "new" if self.status.founding_token else "existing",
-            "initial-cluster-token": self.status.founding_token or "unused",
+            "initial-cluster-state": "new" if self.status.bootstrap_token else "existing",
+            "initial-cluster-token": self.status.bootstrap_token or "unused",
             "strict-reconfig-check": "false",
             "pre-vote": "true",
             "unsafe-no-fsync": "true",
             "auto-compaction-retention": "10m",
-            "snapshot-count": 10_000,
             "logger": "zap",
             "log-level": "error",
             # A certificate proves the secret, whichever address its holder connects from.
-            "experimental-peer-skip-client-san-verification": "true",
+            f"{experimental}peer-skip-client-san-verification": "true",
         }
         for prefix in ("", "peer-"):
             options[f"{prefix}cert-file"] = options[f"{prefix}key-file"] = context.certificate_path

@@ -6,7 +6,13 @@ from contextlib import suppress
 
 from plas.deploy.member.context import TICK_S, MemberContext
 from plas.deploy.member.database import Database
-from plas.deploy.member.election import can_promote, choose_candidate
+from plas.deploy.member.disk import SLOW_FLUSH_S, DiskMonitor, is_disk_slower
+from plas.deploy.member.election import (
+    can_promote,
+    choose_candidate,
+    is_outranked,
+    must_copy_to_confirm,
+)
 from plas.deploy.member.etcd import EtcdMember
 from plas.deploy.member.etcd_client import EtcdClient
 from plas.deploy.member.patroni import LEADER_KEY, format_standby_names
@@ -16,9 +22,11 @@ from plas.deploy.member.status import DatabaseStatus, MemberStatus, Position
 
 # Counted in ticks, so that a pause of this process does not look like the primary's silence.
 FAILOVER_TICKS = 20
+SLOW_DISK_TICKS = 30
 CANDIDACY_TICKS = 30
 """For this long after taking the leader key, a member keeps the others from taking it."""
 PROMOTION_TICKS = 100
+STATUS_DELAY_S = 0.5
 
 logger = logging.getLogger(__name__)
 
@@ -31,6 +39,7 @@ class Failover:
         database: Database,
         etcd: EtcdMember,
         etcd_client: EtcdClient,
+        disk: DiskMonitor,
     ) -> None:
         self._context = context
         self._name = context.member.name
@@ -38,9 +47,12 @@ class Failover:
         self._database = database
         self._etcd = etcd
         self._etcd_client = etcd_client
+        self._disk = disk
         self._silent_ticks = FAILOVER_TICKS
+        self._slow_disk_ticks = 0
         self._primary_status_count = 0
         self._promoting_ticks = 0
+        self._leader_revision = 0
         self._is_caught_up = False
         self._catch_up_position: Position | None = None
         self._started_at: float | None = None
@@ -52,6 +64,12 @@ class Failover:
         peers = self._peers.get_statuses()
         primaries = [peer for peer in peers if peer.database.is_confirmed_primary()]
         return max(primaries, key=lambda peer: peer.database.position, default=None)
+
+    def must_copy_to_confirm(self) -> bool:
+        return must_copy_to_confirm(self.status, self._peers.get_statuses())
+
+    def is_primary_slow(self) -> bool:
+        return self._get_primary_flush_s() >= SLOW_FLUSH_S
 
     def can_peers_take_over(self) -> bool:
         peers = self._peers.get_statuses()
@@ -108,6 +126,8 @@ class Failover:
                     self._database.record_promotion(status.database.position)
                     writer.write(b"y")
                     return await self._database.create_slots()
+                if is_outranked(status, self._peers.get_statuses()):
+                    self._promoting_ticks = 0  # The peer can then take the leader key sooner.
                 await asyncio.sleep(TICK_S / 4)
         except (MemberError, OSError) as error:
             logger.error("cannot prepare the promotion: %s", error)
@@ -123,8 +143,11 @@ class Failover:
             etcd=self._etcd.status,
             is_caught_up=self._is_caught_up,
             is_promoting=self._promoting_ticks > 0,
-            lacks_primary=self._silent_ticks >= FAILOVER_TICKS,
+            lacks_primary=(
+                self._silent_ticks >= FAILOVER_TICKS or self._slow_disk_ticks >= SLOW_DISK_TICKS
+            ),
             is_disk_full=self._context.is_disk_full(),
+            flush_s=self._disk.get_flush_s(),
         )
 
     def _count_ticks(self, database: DatabaseStatus) -> None:
@@ -134,11 +157,26 @@ class Failover:
         self._primary_status_count = self._peers.primary_status_count
         self._silent_ticks = 0 if has_new_wal or has_new_status else self._silent_ticks + 1
         self._promoting_ticks = 0 if database.state != "standby" else self._promoting_ticks - 1
+        if any(peer.is_promoting for peer in (self.status, *self._peers.get_statuses())):
+            self._slow_disk_ticks = 0
+        elif is_disk_slower(self._get_primary_flush_s(), self._disk.get_flush_s()):
+            self._slow_disk_ticks = min(self._slow_disk_ticks + 1, 2 * SLOW_DISK_TICKS)
+        else:
+            self._slow_disk_ticks = max(self._slow_disk_ticks - 1, 0)
+
+    def _get_primary_flush_s(self) -> float:
+        primary = self.find_primary()
+        return primary.flush_s if primary and self.status.database.upstream == primary.name else 0.0
 
     async def _take_leader_key(self) -> None:
         leader, revision = await self._etcd_client.read_key(LEADER_KEY)
         if leader == self._name:
             return
+        standbys = [p.name for p in self._peers.get_statuses() if p.database.state == "standby"]
+        if leader in standbys and revision != self._leader_revision:
+            # That standby can have taken the key just now. Its next status then tells so.
+            self._leader_revision = revision
+            return await asyncio.sleep(STATUS_DELAY_S)
         if await self._etcd_client.replace_key(LEADER_KEY, revision, self._name):
             logger.warning("took the leader key from %s", leader)
             self._promoting_ticks = CANDIDACY_TICKS

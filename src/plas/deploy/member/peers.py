@@ -11,16 +11,13 @@ from plas.runtime.config import StoreMemberSettings
 from plas.runtime.ports import join_address
 from plas.runtime.security import build_credentials
 
-SILENCE_TIMEOUT_S = 1.5
+STATUS_TIMEOUT_S = 1.5
 
 
-class Peers:
-    """Each member connects to the others, and receives their statuses on those connections."""
+class PeerStatuses:
+    """The latest status of each reachable peer."""
 
-    def __init__(self, context: MemberContext) -> None:
-        self._context = context
-        self._credentials = build_credentials(context.config, context.cell)
-        self._subscribers: set[rpc.Connection] = set()
+    def __init__(self) -> None:
         self._statuses: dict[str, MemberStatus] = {}
         self.nonce = secrets.token_hex(8)
         self.primary_status_count = 0
@@ -35,6 +32,24 @@ class Peers:
 
     def renew_nonce(self) -> None:
         self.nonce = secrets.token_hex(8)
+
+    def record_status(self, status: MemberStatus) -> None:
+        self._statuses[status.name] = status
+        if status.is_promoting or status.database.state == "primary":
+            self.primary_status_count += 1
+
+    def forget_peer(self, name: str) -> None:
+        self._statuses.pop(name, None)
+
+
+class Peers(PeerStatuses):
+    """Each member connects to the others, and receives their statuses on those connections."""
+
+    def __init__(self, context: MemberContext) -> None:
+        super().__init__()
+        self._context = context
+        self._credentials = build_credentials(context.config, context.cell)
+        self._subscribers: set[rpc.Connection] = set()
 
     def publish_status(self, status: MemberStatus) -> None:
         for connection in self._subscribers:
@@ -55,7 +70,7 @@ class Peers:
         while True:
             with suppress(OSError, rpc.HandshakeError):
                 await self._receive_statuses(peer)
-            self._statuses.pop(peer.name, None)
+            self.forget_peer(peer.name)
             await asyncio.sleep(TICK_S)
 
     async def _receive_statuses(self, peer: StoreMemberSettings) -> None:
@@ -69,12 +84,10 @@ class Peers:
         )
         try:
             while True:
-                async with asyncio.timeout(SILENCE_TIMEOUT_S):
+                async with asyncio.timeout(STATUS_TIMEOUT_S):
                     status = await queue.get()
                 if status is None:
                     return
-                self._statuses[peer.name] = status
-                if status.is_promoting or status.database.state == "primary":
-                    self.primary_status_count += 1
+                self.record_status(status)
         finally:
             connection.close()

@@ -2,8 +2,9 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from contextlib import suppress
-from enum import Enum
+from enum import Enum, auto
 
 import psutil
 
@@ -28,56 +29,78 @@ class Stall(Enum):
         return self in (Stall.CANNOT_FOLLOW, Stall.UNCONFIRMED_TIMELINE)
 
 
-async def wait_for_stall(failover: Failover, database: Database, patroni_pid: int) -> Stall:
-    """Ask to discard the data only while a primary of the same database is there to copy from."""
-    previous_state, idle_count = None, 0
-    while True:
-        await asyncio.sleep(CHECK_INTERVAL_S)
-        local, primary = failover.status.database, failover.find_primary()
-        if (
-            local.state == "primary"
-            and failover.status.is_disk_full
-            and failover.can_peers_take_over()
-        ):
-            return Stall.DISK_FULL
-        if primary is None:
-            is_stalled = local.state not in ("standby", "primary")
-        else:
-            is_same_database = local.system_id in (0, primary.database.system_id)
-            is_stalled = is_same_database and not local.is_following(primary)
-        state = local.position, primary and primary.name
-        if not is_stalled or state != previous_state:
-            previous_state, idle_count = state, 0
-        elif not local.is_replay_idle and _is_recovering(patroni_pid):
-            # Not a reset: a process that only polls for WAL is also seen running at times.
-            idle_count = max(idle_count - 2, 0)
-        else:
-            idle_count += 1
-        if primary is None:
-            if idle_count >= RESTART_CHECK_COUNT:
-                return Stall.CANNOT_START
-        elif local.state == "primary":
-            if primary.database.position[0] > local.position[0]:
-                return Stall.DEPOSED
-        elif is_stalled and (local.promoted_at or idle_count >= DISCARD_CHECK_COUNT):
-            if failover.status.is_disk_full:
-                return Stall.DISK_FULL  # A copy would fail too, so the data is kept.
-            if await failover.is_leader(primary.name) and await database.can_connect(primary.name):
-                return Stall.UNCONFIRMED_TIMELINE if local.promoted_at else Stall.CANNOT_FOLLOW
-            idle_count = 0
+class Activity(Enum):
+    """What the processes of Patroni and PostgreSQL are doing."""
+
+    SLEEPING = auto()
+    BUSY = auto()
+    """A process runs, or waits for a core or for the disk."""
+    RECOVERING = auto()
+    """PostgreSQL or one of its tools is working on the data."""
 
 
-def _is_recovering(patroni_pid: int) -> bool:
-    """Tell whether PostgreSQL or one of its tools is working on the data."""
+class StallDetector:
+    """Counts only the checks in which every process sleeps, so a slow machine is not a stall."""
+
+    def __init__(self, failover: Failover, database: Database) -> None:
+        self._failover = failover
+        self._database = database
+        self._restart_check_count = RESTART_CHECK_COUNT
+        """Doubles with each restart that has not helped, so that any slow start can complete."""
+
+    async def wait_for_stall(self, get_activity: Callable[[], Activity]) -> Stall:
+        """Ask to discard the data only while a primary of the same database is there to copy."""
+        failover, previous_state, idle_count = self._failover, None, 0
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_S)
+            local, primary = failover.status.database, failover.find_primary()
+            is_disk_full = failover.status.is_disk_full
+            if local.state == "primary" and is_disk_full and failover.can_peers_take_over():
+                return Stall.DISK_FULL
+            if is_running := local.state in ("standby", "primary"):
+                self._restart_check_count = RESTART_CHECK_COUNT
+            if primary is None:
+                is_stalled = not is_running
+            else:
+                is_same_database = local.system_id in (0, primary.database.system_id)
+                is_stalled = is_same_database and not local.is_following(primary)
+            state = local.position, primary and primary.name
+            if not is_stalled or state != previous_state:
+                previous_state, idle_count = state, 0
+            elif local.is_replay_idle or (activity := get_activity()) is Activity.SLEEPING:
+                idle_count += 1
+            elif activity is Activity.RECOVERING:
+                # Not a reset: a process that only polls for WAL is also seen running at times.
+                idle_count = max(idle_count - 2, 0)
+            if primary is None:
+                if failover.must_copy_to_confirm():
+                    return Stall.UNCONFIRMED_TIMELINE
+                if idle_count >= self._restart_check_count:
+                    self._restart_check_count *= 2
+                    return Stall.CANNOT_START
+            elif local.state == "primary":
+                if primary.database.position[0] > local.position[0]:
+                    return Stall.DEPOSED
+            elif is_stalled and (local.promoted_at or idle_count >= DISCARD_CHECK_COUNT):
+                if is_disk_full:
+                    return Stall.DISK_FULL  # A copy would fail too, so the data is kept.
+                name = primary.name
+                if await failover.is_leader(name) and await self._database.can_connect(name):
+                    return Stall.UNCONFIRMED_TIMELINE if local.promoted_at else Stall.CANNOT_FOLLOW
+                idle_count = 0
+
+
+def read_activity(reaper_pid: int) -> Activity:
+    activity = Activity.SLEEPING
     with suppress(psutil.NoSuchProcess):
-        for process in psutil.Process(patroni_pid).children(recursive=True):
+        reaper = psutil.Process(reaper_pid)
+        for process in (reaper, *reaper.children(recursive=True)):
             title = " ".join(process.cmdline())
             if process.name() in ("pg_basebackup", "pg_rewind") or " --single " in title:
-                return True
-            if (
-                (": startup" in title or ": checkpointer" in title)
-                and process.status() in (psutil.STATUS_RUNNING, psutil.STATUS_DISK_SLEEP)
-                and time.time() - process.create_time() > MIN_PROCESS_AGE_S
-            ):
-                return True
-    return False
+                return Activity.RECOVERING
+            if process.status() in (psutil.STATUS_RUNNING, psutil.STATUS_DISK_SLEEP):
+                activity = Activity.BUSY
+                is_stable = time.time() - process.create_time() > MIN_PROCESS_AGE_S
+                if is_stable and (": startup" in title or ": checkpointer" in title):
+                    return Activity.RECOVERING
+    return activity

@@ -25,7 +25,7 @@ class DatabaseStatus(msgspec.Struct, frozen=True):
     standby_names: str = ""
     """The setting `synchronous_standby_names`."""
     promoted_at: Position | None = None
-    """Where a promotion began whose timeline no other member is known to have.
+    """Where a promotion left the old timeline, until a peer is known to have the new one.
 
     Another member can create a different timeline with the same number.
     """
@@ -51,12 +51,12 @@ class EtcdStatus(msgspec.Struct):
     """Random for each start of the member's etcd, which never reuses its data."""
     is_running: bool = False
     has_quorum: bool = False
-    founding_token: str | None = None
+    bootstrap_token: str | None = None
     """Set if this etcd was started as one of the first members of a new etcd cluster."""
-    sponsor: str | None = None
+    seed_member: str | None = None
     """The member that is asked to add this one to its etcd cluster."""
     admitted_session_ids: dict[str, str] = {}
-    """By member name, the last session that this member has added as a sponsor."""
+    """By member name, the last session that this member has added as a seed member."""
 
 
 class MemberStatus(msgspec.Struct, frozen=True):
@@ -71,3 +71,5 @@ class MemberStatus(msgspec.Struct, frozen=True):
     is_promoting: bool
     lacks_primary: bool
     is_disk_full: bool = False
+    flush_s: float = 0.0
+    """The current latency of a durable write to the member's disk."""

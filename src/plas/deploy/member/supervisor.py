@@ -13,13 +13,14 @@ import msgspec
 from plas.deploy.member.certificates import write_certificates
 from plas.deploy.member.context import TICK_S, MemberContext, wait_until
 from plas.deploy.member.database import Database
+from plas.deploy.member.disk import DiskMonitor
 from plas.deploy.member.etcd import EtcdMember
 from plas.deploy.member.etcd_client import EtcdClient
 from plas.deploy.member.failover import Failover
 from plas.deploy.member.patroni import CONFIG_KEY, build_cluster_settings, write_patroni_config
 from plas.deploy.member.peers import Peers
 from plas.deploy.member.processes import MemberError, run_process
-from plas.deploy.member.stalls import wait_for_stall
+from plas.deploy.member.stalls import StallDetector, read_activity
 from plas.runtime.config import ConfigError
 
 RESTART_DELAY_S = 0.5
@@ -42,9 +43,11 @@ class MemberSupervisor:
         self._patroni_config_path = write_patroni_config(context, self._hook_socket_name)
         self._etcd_client = EtcdClient(context)
         self._etcd = EtcdMember(context, self._peers, self._etcd_client)
+        self._disk = DiskMonitor(context.run_directory / "probe")
         self._failover = Failover(
-            context, self._peers, self._database, self._etcd, self._etcd_client
+            context, self._peers, self._database, self._etcd, self._etcd_client, self._disk
         )
+        self._stalls = StallDetector(self._failover, self._database)
         self._patroni: subprocess.Popen[bytes] | None = None
         self._is_draining = False
 
@@ -64,6 +67,7 @@ class MemberSupervisor:
                         tasks.create_task(self._peers.follow_peer(peer))
                     tasks.create_task(self._failover.publish_statuses())
                     tasks.create_task(self._failover.run_elections())
+                    tasks.create_task(self._disk.run_probes(self._failover.is_primary_slow))
                     tasks.create_task(self._database.run_writeback())
                     tasks.create_task(self._repeat(self._etcd.run_session))
                     tasks.create_task(self._repeat(self._run_patroni))
@@ -103,7 +107,9 @@ class MemberSupervisor:
         command = [sys.executable, "-P", "-m", "patroni", str(self._patroni_config_path)]
         async with run_process(self._context, "patroni", command) as patroni:
             self._patroni = patroni
-            stall = asyncio.create_task(wait_for_stall(self._failover, self._database, patroni.pid))
+            stall = asyncio.create_task(
+                self._stalls.wait_for_stall(lambda: read_activity(patroni.pid))
+            )
             try:
                 # Patroni must not carry its view of one etcd cluster over to the next.
                 await wait_until(

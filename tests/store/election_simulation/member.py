@@ -1,0 +1,270 @@
+"""One simulated member: the production `Failover` and `StallDetector` on models of its servers."""
+
+import asyncio
+from contextlib import suppress
+from types import SimpleNamespace
+
+import msgspec
+
+from plas.deploy.member.failover import Failover
+from plas.deploy.member.patroni import LEADER_KEY, format_standby_names
+from plas.deploy.member.peers import STATUS_TIMEOUT_S, PeerStatuses
+from plas.deploy.member.processes import MemberError
+from plas.deploy.member.stalls import Activity, StallDetector
+from plas.deploy.member.status import DatabaseStatus, EtcdStatus
+
+
+class Files(msgspec.Struct):
+    """What survives a crash."""
+
+    wal: tuple = ()
+    """Each record is its timeline and a unique number. Its LSN is its index plus 1."""
+    promoted_at: tuple | None = None
+    standby_names: tuple = ()
+
+    def get_position(self):
+        return self.wal[-1][0], len(self.wal)
+
+
+class SimulatedPeers(PeerStatuses):
+    def __init__(self, member):
+        super().__init__()
+        self._member = member
+        self._queues = {peer.name: asyncio.Queue() for peer in member.list_peers()}
+
+    def publish_status(self, status):
+        for peer in self._member.list_peers():
+            if self._member.can_reach(peer, "status"):
+                arrival_time = asyncio.get_running_loop().time() + peer.cluster.draw_delay_s()
+                peer.peers._queues[status.name].put_nowait((arrival_time, status))
+
+    async def follow_peer(self, name):
+        while True:
+            try:
+                async with asyncio.timeout(STATUS_TIMEOUT_S):
+                    arrival_time, status = await self._queues[name].get()
+                    await asyncio.sleep(arrival_time - asyncio.get_running_loop().time())
+                self.record_status(status)
+            except TimeoutError:
+                self.forget_peer(name)
+
+
+class SimulatedEtcd:
+    """A linearizable register, which a member can use while it reaches a peer."""
+
+    def __init__(self, member):
+        self._member = member
+        self._cluster = member.cluster
+
+    async def read_key(self, _key):
+        return await self._execute(lambda: (self._cluster.leader, self._cluster.revision))
+
+    async def confirm_value(self, _key, value):
+        return await self._execute(lambda: self._cluster.leader == value)
+
+    async def replace_key(self, _key, revision, value):
+        return await self._execute(lambda: self._cluster.replace_leader(revision, value))
+
+    async def _execute(self, operation):
+        await self._cluster.sleep_randomly()
+        if not any(self._member.can_reach(peer, "etcd") for peer in self._member.list_peers()):
+            raise MemberError("no quorum")
+        result = operation()
+        await self._cluster.sleep_randomly()
+        return result
+
+
+class SimulatedDatabase:
+    """PostgreSQL, as journal/external-assumptions.md describes it."""
+
+    def __init__(self, member, files):
+        self._member = member
+        self._cluster = member.cluster
+        self.files = files
+        self.stop_server()
+
+    def stop_server(self):
+        self.started_at = self.upstream = None
+        self.is_primary = self.is_streaming = False
+
+    def append_record(self, timeline):
+        self.files.wal += ((timeline, next(self._cluster.numbers)),)
+
+    def replicate(self):
+        """Write a commit as a primary, or receive and acknowledge WAL as a standby."""
+        self.is_streaming = False
+        if self.is_primary:
+            return self.append_record(self.files.get_position()[0])
+        source = self._cluster.members.get(self.upstream)
+        if not (source and source.database.started_at and self._member.can_reach(source, "wal")):
+            return
+        wal, source_files = self.files.wal, source.database.files
+        if wal[-1][0] > source_files.wal[-1][0] or not (
+            source.database.is_primary or self._cluster.allows_cascading
+        ):
+            return
+        self.is_streaming = True
+        if source_files.wal[: len(wal)] == wal:
+            self.files.wal = source_files.wal[: len(wal) + self._cluster.rng.randrange(6)]
+        # The primary compares only the LSN, even if the standby has diverged.
+        if source.database.is_primary and self._member.name in source_files.standby_names:
+            self._cluster.acknowledge(source_files.wal[: len(self.files.wal)])
+
+    def read_file_status(self):
+        if not self.files.wal:
+            return DatabaseStatus("empty")
+        return DatabaseStatus("unavailable", 1, promoted_at=self.files.promoted_at)
+
+    async def read_status(self):
+        status = self.read_file_status()
+        if self.started_at:
+            if fork := self.files.promoted_at:
+                fork = fork[0], sum(timeline <= fork[0] for timeline, _ in self.files.wal)
+            status = msgspec.structs.replace(
+                status,
+                state="primary" if self.is_primary else "standby",
+                position=self.files.get_position(),
+                is_replay_idle=not self.is_primary,
+                upstream=self.upstream,
+                promoted_at=fork,
+                is_streaming=self.is_streaming,
+                started_at=self.started_at,
+                standby_names=format_standby_names(self.files.standby_names),
+            )
+        await self._cluster.sleep_randomly()
+        return status
+
+    async def set_standby_names(self, names):
+        await self._connect()
+        self.files.standby_names = tuple(names)
+
+    def record_promotion(self, position):
+        self.files.promoted_at = self.files.promoted_at or position
+        self._cluster.report_event(f"{self._member.name} may promote at {position}")
+
+    def confirm_promotion(self):
+        self.files.promoted_at = None
+        self._cluster.report_event(f"{self._member.name} confirms its promotion")
+
+    async def create_slots(self):
+        await self._connect()
+
+    async def can_connect(self, name):
+        return self._member.can_reach(self._cluster.members[name], "wal")
+
+    async def _connect(self):
+        await self._cluster.sleep_randomly()
+        if not self.started_at:
+            raise MemberError("PostgreSQL is down")
+
+
+class SimulatedMember:
+    def __init__(self, cluster, name, files):
+        self.cluster = cluster
+        self.name = name
+        self.database = SimulatedDatabase(self, files)
+        self.flush_s = 0.001
+        self.patroni_pause_count = 0
+        self.task = None
+
+    def list_peers(self):
+        return [member for member in self.cluster.members.values() if member is not self]
+
+    def can_reach(self, peer, channel):
+        link = (*sorted((self.name, peer.name)), channel)
+        return bool(self.task and peer.task and not self.cluster.cut_links[link])
+
+    def is_caught_up(self):
+        status = self.failover.status
+        return status.is_caught_up and status.database.started_at == (self.database.started_at or 0)
+
+    def start(self):
+        self.peers = SimulatedPeers(self)
+        self._etcd = SimulatedEtcd(self)
+        self.failover = Failover(
+            SimpleNamespace(member=self, peers=self.list_peers(), is_disk_full=lambda: False),
+            self.peers,
+            self.database,
+            SimpleNamespace(status=EtcdStatus(str(next(self.cluster.numbers)))),
+            self._etcd,
+            SimpleNamespace(get_flush_s=lambda: self.flush_s),
+        )
+        self.task = self.cluster.tasks.create_task(self._supervise())
+
+    def kill(self):
+        self.task.cancel()
+        self.task = None
+        for task in self._tasks:
+            task.cancel()
+        self.database.stop_server()
+
+    async def _supervise(self):
+        coroutines = [self.failover.publish_statuses(), self.failover.run_elections()]
+        coroutines += [self.peers.follow_peer(peer.name) for peer in self.list_peers()]
+        self._tasks = list(map(self.cluster.tasks.create_task, coroutines))
+        stalls = StallDetector(self.failover, self.database)
+        while True:
+            self._tasks.append(self.cluster.tasks.create_task(self._run_patroni()))
+            stall = await stalls.wait_for_stall(lambda: Activity.SLEEPING)
+            self._tasks.pop().cancel()
+            self.database.stop_server()
+            if stall.requires_copy():
+                self.database.files = Files()
+                self.cluster.stale_members.add(self)
+            self.cluster.report_event(f"{self.name} stalls with {stall.name}")
+
+    async def _run_patroni(self):
+        while True:
+            await asyncio.sleep(self.cluster.rng.uniform(0.01, 0.6))
+            if self.patroni_pause_count:
+                continue
+            with suppress(MemberError):
+                leader, _ = await self._etcd.read_key(LEADER_KEY)
+                if self.database.files.wal and not self.database.started_at:
+                    self.database.started_at = next(self.cluster.numbers)
+                elif leader == self.name:
+                    if self.database.started_at and not self.database.is_primary:
+                        await self._promote()
+                elif self.database.is_primary:
+                    self.database.stop_server()
+                elif leader is not None:
+                    await self._follow(self.cluster.members[leader])
+
+    async def _follow(self, leader):
+        database, source = self.database, leader.database
+        if (wal := database.files.wal) and database.upstream != leader.name:
+            database.upstream, database.is_streaming = leader.name, False
+        elif source.is_primary and self.can_reach(leader, "wal"):
+            if wal and (
+                source.files.wal[: len(wal)] == wal or wal[-1][0] == source.files.wal[-1][0]
+            ):
+                return  # Patroni detects a divergence by the timelines.
+            # A rewind or a base backup leaves no usable data if it is interrupted.
+            database.stop_server()
+            database.files.wal = ()
+            self.cluster.stale_members.add(self)
+            self.cluster.report_event(f"{self.name} copies from {leader.name}")
+            await asyncio.sleep(self.cluster.rng.uniform(0.1, 2))
+            if source.is_primary and self.can_reach(leader, "wal"):
+                database.files.wal = source.files.wal
+                database.files.standby_names = source.files.standby_names
+
+    async def _promote(self):
+        replies = []
+        reader = SimpleNamespace(at_eof=lambda: False)
+        writer = SimpleNamespace(write=replies.append, close=lambda: None)
+        hook = self.cluster.tasks.create_task(self.failover.answer_promotion_hook(reader, writer))
+        try:
+            while not hook.done():
+                await asyncio.wait([hook], timeout=0.5)
+                if not hook.done() and (await self._etcd.read_key(LEADER_KEY))[0] != self.name:
+                    return
+        finally:
+            hook.cancel()
+        if replies:
+            await asyncio.sleep(self.cluster.rng.uniform(0, 0.5))
+            self.database.append_record(self.database.files.get_position()[0] + 1)
+            self.database.is_primary, self.database.upstream = True, None
+            self.cluster.report_event(
+                f"{self.name} promotes to {self.database.files.get_position()}"
+            )
