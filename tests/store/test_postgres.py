@@ -1,6 +1,7 @@
 """The PostgreSQL client against a server that the user supplies."""
 
 import asyncio
+import os
 import signal
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack
@@ -116,7 +117,9 @@ async def test_cancelled_replication_wait_is_never_acknowledged(
 async def test_client_that_stops_reading_holds_no_lock(
     postgres: PostgresServer, store: PostgresStore
 ) -> None:
-    await store.commit([build_batch(1, results=[(index, bytes(4_000_000)) for index in range(8)])])
+    await store.commit(
+        [build_batch(1, results=[(index, os.urandom(4_000_000)) for index in range(8)])]
+    )
     read = build_batch(2, reads=[ReadResults(list(range(8)))])
     commit = asyncio.create_task(store.commit([read]))
     await asyncio.sleep(0)

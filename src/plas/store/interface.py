@@ -194,6 +194,8 @@ class Store(Protocol):
 
         A batch that is already stored is not applied again, but it still commits a write before it
         reports `COMMITTED`, and it still performs its reads.
+
+        Calls with consecutive batches can overlap, so a batch's reads can see a later batch.
         """
 
     async def send_heartbeat(self, scheduler: SchedulerRow) -> Membership:

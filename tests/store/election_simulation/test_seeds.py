@@ -11,7 +11,7 @@ from tests.store.election_simulation.cluster import (
     find_violation,
     run_in_virtual_time,
 )
-from tests.store.election_simulation.member import Files, SimulatedDatabase
+from tests.store.election_simulation.member import Files
 
 
 def can_promote_without_fencing(candidate, peers):
@@ -32,7 +32,6 @@ MUTATIONS = {
         "is_following",
         lambda self, primary: self.is_streaming and self.upstream == primary.name,
     ),
-    "timelines are unique": (SimulatedDatabase, "record_promotion", lambda *_: None),
     "no copy to confirm": ("plas.deploy.member.failover.must_copy_to_confirm", lambda *_: False),
 }
 
@@ -42,7 +41,15 @@ def test_no_acknowledged_commit_is_lost_and_the_store_recovers(seed):
     assert find_violation(seed) is None
 
 
-@pytest.mark.parametrize(("mutation", "first_seed"), [])
+@pytest.mark.parametrize(
+    ("mutation", "first_seed"),
+    [
+        ("no fencing", 208),
+        ("old disks vote", 22),
+        ("diverged standbys count", 174),
+        ("no copy to confirm", 395),
+    ],
+)
 def test_simulation_finds_a_removed_rule(monkeypatch, mutation, first_seed):
     monkeypatch.setattr(*MUTATIONS[mutation])
     assert any(map(find_violation, range(first_seed, first_seed + 1000)))

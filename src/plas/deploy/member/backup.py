@@ -18,6 +18,7 @@ from plas.runtime.config import ConfigError
 from plas.scheduler.redaction import redact_record
 from plas.store.interface import ProgramStatus
 from plas.store.postgres.client import get_schema_name
+from plas.store.postgres.compression import compress_value, decompress_value
 from plas.store.postgres.replication import CLIENT_ROLE, DATABASE, build_client_url
 
 _ARCHIVE_QUERY = f"""
@@ -87,11 +88,14 @@ def _copy_rows(context: MemberContext, source_url: str, copy_url: str) -> None:
             for number, shard, segment, changes, record, prompts in rows.execute(
                 "SELECT * FROM log"
             ):
+                record = decompress_value(record)
                 record, prompt_ranges = redact_record(number, record, partial(is_deleted, shard))
                 prompts = bytearray(prompts)
                 for offset, length in prompt_ranges:
                     prompts[offset : offset + length] = bytes(length)
-                log.write_row((number, shard, segment, Jsonb(changes), record, prompts))
+                log.write_row(
+                    (number, shard, segment, Jsonb(changes), compress_value(record), prompts)
+                )
 
 
 def _copy_other_tables(

@@ -24,11 +24,13 @@ from plas.store.interface import (
     Outcome,
     ProgramStatus,
     ReadResult,
+    ReadResults,
     SchedulerRow,
     StoredProgram,
     StorePermanentError,
     StoreUnavailableError,
 )
+from plas.store.postgres.compression import compress_value, decompress_value
 from plas.store.postgres.migration import migrate_schema
 from plas.store.postgres.pool import PrimaryPool
 from plas.store.postgres.replication import check_postgres_version
@@ -85,6 +87,7 @@ class PostgresStore:
     async def commit(self, batches: list[Batch]) -> list[Outcome]:
         ordered = sorted(batches, key=lambda batch: batch.shard)
         json_parts = [{name: getattr(batch, name) for name in _JSON_FIELDS} for batch in ordered]
+        results = [(b.shard, id_, compress_value(body)) for b in ordered for id_, body in b.results]
         async with self._use_schema() as connection:
             if time.monotonic() >= self._archive_deadline:
                 for batch in ordered:
@@ -94,9 +97,9 @@ class PostgresStore:
                 _COMMIT_CALL,
                 MAX_READ_BYTES,
                 msgspec.json.encode(json_parts).decode(),
-                [batch.record for batch in ordered],
+                [compress_value(batch.record) for batch in ordered],
                 [batch.prompts for batch in ordered],
-                *_transpose([(b.shard, *row) for b in ordered for row in b.results], 3),
+                *_transpose(results, 3),
                 *_transpose([(b.shard, *row) for b in ordered for row in b.programs], 4),
             )
         outcomes = {
@@ -109,6 +112,10 @@ class PostgresStore:
                 result.values.append(value)
             else:
                 result.programs.append(StoredProgram(key, ProgramStatus(program_status), value))
+        for batch in batches:
+            for read, result in zip(batch.reads, outcomes[batch.shard].reads, strict=False):
+                if isinstance(read, ReadResults):
+                    result.values = list(map(decompress_value, result.values))
         return [outcomes[batch.shard] for batch in batches]
 
     async def send_heartbeat(self, scheduler: SchedulerRow) -> Membership:
@@ -139,6 +146,7 @@ class PostgresStore:
             if acquisition is not None:
                 call = f"CALL read_log($1, $2, $3, {LOG_PAGE_BYTES}, NULL)"
                 await acquisition.load_records(partial(connection.fetchval, call, shard, epoch + 1))
+                acquisition.records = list(map(decompress_value, acquisition.records))
         return acquisition
 
     async def exchange_slot_map(self, version: int, body: bytes, shard_count: int) -> bytes:

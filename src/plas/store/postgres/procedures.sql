@@ -14,6 +14,13 @@ CREATE FUNCTION get_first_segment(shard integer) RETURNS integer IMMUTABLE
 CREATE FUNCTION get_last_segment(shard integer) RETURNS integer IMMUTABLE
     RETURN get_group(shard) * 4 + 3;
 
+-- Returns the length that a value had before `compress_value`.
+CREATE FUNCTION count_value_bytes(value bytea) RETURNS bigint IMMUTABLE
+    RETURN CASE substr(value, 1, 1)
+        WHEN '\xc1' THEN ('x' || encode(substr(value, 2, 4), 'hex'))::bit(32)::bigint
+        ELSE length(value)
+    END;
+
 -- Returns the reason why the server could lose an acknowledged commit, or null.
 CREATE FUNCTION find_durability_risk() RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
@@ -102,12 +109,15 @@ BEGIN
         batch_shard := batch['shard']::integer;
         batch_epoch := batch['epoch']::bigint;
         batch_number := batch['number']::bigint;
-        UPDATE shards SET
-            commit_number = batch_number,
-            log_start = batch['log_start']::bigint,
-            replay_start = batch['replay_start']::bigint
-        WHERE shard = batch_shard AND epoch = batch_epoch AND commit_number = batch_number - 1;
-        IF FOUND THEN
+        -- This waits for a pipelined predecessor that is still being applied.
+        SELECT epoch, commit_number INTO STRICT stored FROM shards WHERE shard = batch_shard
+            FOR UPDATE;
+        IF stored.epoch = batch_epoch AND stored.commit_number = batch_number - 1 THEN
+            UPDATE shards SET
+                commit_number = batch_number,
+                log_start = batch['log_start']::bigint,
+                replay_start = batch['replay_start']::bigint
+            WHERE shard = batch_shard;
             statuses[i] := 0;
             applied := applied || batch_shard;
             IF batch['archived_prompts'] <> '[]' THEN
@@ -119,8 +129,6 @@ BEGIN
                 'log_start', batch['log_start']), records[i], prompt_blocks[i]
             FROM log_heads WHERE shard_group = get_group(batch_shard);
         ELSE
-            UPDATE shards SET write_count = write_count + 1 WHERE shard = batch_shard
-                RETURNING epoch, commit_number INTO STRICT stored;
             statuses[i] := CASE
                 WHEN stored.epoch > batch_epoch THEN 1
                 WHEN stored.epoch < batch_epoch OR stored.commit_number < batch_number THEN 2
@@ -166,7 +174,10 @@ BEGIN
                 read_rows := array_append(read_rows, (
                     batch_shard, read_index, found_row.key, found_row.status, found_row.value
                 )::read_row);
-                read_bytes := read_bytes + length(found_row.value);
+                read_bytes := read_bytes + CASE batch['reads'][read_index] ->> 0
+                    WHEN 'results' THEN count_value_bytes(found_row.value)
+                    ELSE length(found_row.value)
+                END;
                 -- A list of programs can end early, but a list of values cannot.
                 EXIT WHEN found_row.key IS NOT NULL
                     AND read_bytes - earlier_read_bytes >= max_read_bytes;
@@ -175,6 +186,11 @@ BEGIN
             EXIT WHEN read_bytes >= max_read_bytes;
         END LOOP;
     END LOOP;
+    -- The first commit releases the locks for the next batch. The second one follows it in the WAL,
+    -- and waits until the primary and a standby have flushed both.
+    SET LOCAL synchronous_commit = off;
+    COMMIT;
+    PERFORM pg_logical_emit_message(true, 'plas', '');
     COMMIT;
 END $$;
 
@@ -438,7 +454,7 @@ BEGIN
     LOOP
         EXIT WHEN page_bytes <= 0 OR stored.number <> first_number + cardinality(records);
         records := array_append(records, stored.record);
-        page_bytes := page_bytes - length(stored.record);
+        page_bytes := page_bytes - count_value_bytes(stored.record);
     END LOOP;
     IF read_epoch <> (SELECT epoch FROM shards WHERE shard = read_shard) THEN
         RAISE object_not_in_prerequisite_state
