@@ -23,9 +23,6 @@ class StorePermanentError(Exception):
     """Repeating the operation cannot succeed until an operator acts, so the process must stop."""
 
 
-StoreRefusedError = StorePermanentError
-
-
 class Row(msgspec.Struct, array_like=True, gc=False):
     pass
 
