@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from plas.bench.checker.proved_bounds import record_proved_bounds
 from plas.bench.history import Bounds, HistoryWriter
 from plas.bench.live.session import Session
 from plas.bench.live.target import Driver, Target
@@ -156,6 +157,8 @@ async def run_replay_job(job: ReplayJob, link: WorkerLink[ReplayUpdate]) -> None
         history = stack.enter_context(HistoryWriter(job.history_path)) if job.history_path else None
         if history and (cluster := job.target.cluster):
             history.write(Bounds(cluster.time_scale, cluster.progress_bound_s, cluster.grant_us))
+            recorder = record_proved_bounds(job.target.urls, job.target.api_key, history)
+            stack.callback(asyncio.create_task(recorder).cancel)
         workload = read_workload(job.workload_path)
         programs = itertools.islice(workload, job.share_index, None, job.share_count)
         started_at = link.wait_for_start()
