@@ -45,7 +45,7 @@ class Gateway:
         self.prompts = PromptEncoder(
             config.limits,
             self.authenticator.is_enabled,
-            config.gateway.min_compressed_bytes,
+            config.get_min_compressed_bytes(),
             config.secret,
         )
         self.owners.apply_config(config)

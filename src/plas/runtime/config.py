@@ -77,8 +77,8 @@ class GatewaySettings(Settings, frozen=True):
     """Logs one line per request, without text. It is off because each line costs about as much CPU
     time as the HTTP handling of its request. Turn it on to audit or trace requests. See
     journal/gateway-limits.md."""
-    min_compressed_bytes: Annotated[int, msgspec.Meta(ge=0)] = 8192
-    """A call's new text is stored uncompressed if it is shorter. See journal/gateway-prompts.md."""
+    min_compressed_bytes: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    """A call's new text is stored uncompressed if it is shorter. The store chooses the default."""
 
 
 Port = Annotated[int, msgspec.Meta(gt=0, lt=65536)]
@@ -135,6 +135,12 @@ class ClusterConfig(Settings, frozen=True):
     postgres_parameters: dict[str, str | int] = {}
     """PostgreSQL settings of the replicated store, such as `shared_buffers`."""
     gateway: GatewaySettings = GatewaySettings()
+
+    def get_min_compressed_bytes(self) -> int:
+        """PostgreSQL is bound by its disks, and SQLite by the CPU. See journal/store-writes.md."""
+        if self.gateway.min_compressed_bytes is not None:
+            return self.gateway.min_compressed_bytes
+        return 256 if any(cell.store.startswith("postgres") for cell in self.cells) else 8192
 
     def get_initial_cell_count(self) -> int:
         return self.initial_cell_count or len(self.cells)
