@@ -4,10 +4,9 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from functools import partial
-from typing import Any
 
 import asyncpg
 import msgspec
@@ -42,12 +41,6 @@ MAX_SEGMENT_BYTES_PER_SHARD = 500 << 20
 MAX_ARCHIVE_LAG_S = 60.0
 """Once an update has lasted this long, a commit first archives as many prompts as it adds."""
 
-_COMMIT_CALL = "CALL commit_batches($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, NULL, NULL, NULL)"
-_JSON_FIELDS = [
-    name
-    for name in Batch.__struct_fields__
-    if name not in ("record", "prompts", "results", "programs")
-]
 _STATUS_QUERY = """
 SELECT pg_database_size(current_database()), count(*),
     CASE WHEN count(sync_state) = count(*)
@@ -86,21 +79,15 @@ class PostgresStore:
 
     async def commit(self, batches: list[Batch]) -> list[Outcome]:
         ordered = sorted(batches, key=lambda batch: batch.shard)
-        json_parts = [{name: getattr(batch, name) for name in _JSON_FIELDS} for batch in ordered]
-        results = [(b.shard, id_, compress_value(body)) for b in ordered for id_, body in b.results]
         async with self._use_schema() as connection:
             if time.monotonic() >= self._archive_deadline:
                 for batch in ordered:
                     if count := len(batch.archived_prompts):
                         await connection.execute("CALL update_archive($1, $2)", batch.shard, count)
             [(statuses, read_counts, read_rows)] = await connection.fetch(
-                _COMMIT_CALL,
+                "CALL commit_batches($1, $2, $3, NULL, NULL, NULL)",
                 MAX_READ_BYTES,
-                msgspec.json.encode(json_parts).decode(),
-                [compress_value(batch.record) for batch in ordered],
-                [batch.prompts for batch in ordered],
-                *_transpose(results, 3),
-                *_transpose([(b.shard, *row) for b in ordered for row in b.programs], 4),
+                *_pack_batches(ordered),
             )
         outcomes = {
             batch.shard: Outcome(CommitStatus(status), [ReadResult() for _ in range(read_count)])
@@ -202,5 +189,25 @@ class PostgresStore:
                 raise StoreUnavailableError(f"the schema was missing: {error}") from error
 
 
-def _transpose(rows: list[tuple[Any, ...]], column_count: int) -> Iterable[Sequence[Any]]:
-    return zip(*rows, strict=True) if rows else [()] * column_count
+def _pack_batches(batches: list[Batch]) -> tuple[str, bytes]:
+    """Return the arguments `batches` and `data` of `commit_batches`. asyncpg is slow at arrays."""
+    values: list[bytes] = []
+    end = 1
+
+    def add_value(value: bytes) -> tuple[int, int]:
+        nonlocal end
+        values.append(value)
+        end += len(value)
+        return end - len(value), len(value)
+
+    objects = [
+        msgspec.structs.asdict(batch)
+        | {
+            "record": add_value(compress_value(batch.record)),
+            "prompts": add_value(batch.prompts),
+            "results": [(*add_value(compress_value(body)), id_) for id_, body in batch.results],
+            "programs": [(*add_value(state), key, status) for key, status, state in batch.programs],
+        }
+        for batch in batches
+    ]
+    return msgspec.json.encode(objects).decode(), b"".join(values)

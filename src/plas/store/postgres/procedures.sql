@@ -82,14 +82,55 @@ BEGIN
         SELECT generate_series((SELECT count(*) FROM archive_positions), shard_count - 1);
 END $$;
 
--- `batches` is the JSON form of a list of `Batch`, whose binary parts arrive as arrays instead. It
--- is sorted by shard, so concurrent calls lock in the same order. The numbers in `statuses` are
--- those of `CommitStatus`.
+CREATE FUNCTION get_slice(data bytea, bounds jsonb) RETURNS bytea IMMUTABLE
+    RETURN substr(data, (bounds -> 0)::integer, (bounds -> 1)::integer);
+
+CREATE FUNCTION apply_batch(batch_shard integer, batch_number bigint, batch jsonb, data bytea)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE shards SET
+        commit_number = batch_number,
+        log_start = batch['log_start']::bigint,
+        replay_start = batch['replay_start']::bigint
+    WHERE shard = batch_shard;
+    IF batch['archived_prompts'] <> '[]' THEN
+        PERFORM check_references(batch_shard, batch_number, batch['archived_prompts']);
+    END IF;
+    INSERT INTO log
+    SELECT batch_number, batch_shard, segment,
+        jsonb_build_object(
+            'added', batch['archived_prompts'], 'dropped', batch['dropped_prompts'],
+            'log_start', batch['log_start']),
+        get_slice(data, batch['record']), get_slice(data, batch['prompts'])
+    FROM log_heads WHERE shard_group = get_group(batch_shard);
+    IF batch['results'] <> '[]' THEN
+        INSERT INTO results
+        SELECT (item -> 2)::bigint, batch_shard, get_group(batch_shard), get_slice(data, item)
+        FROM jsonb_array_elements(batch['results']) AS item;
+    END IF;
+    IF batch['programs'] <> '[]' THEN
+        INSERT INTO programs
+        SELECT date_part('epoch', now()), batch_shard, (item -> 3)::smallint, item ->> 2,
+            get_slice(data, item)
+        FROM jsonb_array_elements(batch['programs']) AS item
+        ON CONFLICT (shard, key) DO UPDATE SET
+            updated_at = excluded.updated_at, status = excluded.status, state = excluded.state;
+    END IF;
+    IF batch['dropped_results'] <> '[]' THEN
+        DELETE FROM results WHERE shard_group = get_group(batch_shard) AND shard = batch_shard
+        AND id = ANY (ARRAY(SELECT jsonb_array_elements(batch['dropped_results'])::bigint));
+    END IF;
+    IF batch['dropped_programs'] <> '[]' THEN
+        DELETE FROM programs WHERE shard = batch_shard
+        AND key = ANY (ARRAY(SELECT jsonb_array_elements_text(batch['dropped_programs'])));
+    END IF;
+END $$;
+
+-- `batches` is the JSON form of a list of `Batch`, with the start and length in `data` for each
+-- binary value. It is sorted by shard, so concurrent calls lock in the same order. The numbers in
+-- `statuses` are those of `CommitStatus`.
 CREATE PROCEDURE commit_batches(
-    max_read_bytes bigint,
-    batches jsonb, records bytea[], prompt_blocks bytea[],
-    result_shards integer[], result_ids bigint[], bodies bytea[],
-    program_shards integer[], program_keys text[], program_statuses smallint[], states bytea[],
+    max_read_bytes bigint, batches jsonb, data bytea,
     OUT statuses smallint[], OUT read_counts integer[], OUT read_rows read_row[]
 ) LANGUAGE plpgsql AS $$
 DECLARE
@@ -98,7 +139,6 @@ DECLARE
     batch_epoch bigint;
     batch_number bigint;
     stored record;
-    applied integer[] := '{}';
     found_row record;
     read_bytes bigint;
     earlier_read_bytes bigint;
@@ -113,21 +153,8 @@ BEGIN
         SELECT epoch, commit_number INTO STRICT stored FROM shards WHERE shard = batch_shard
             FOR UPDATE;
         IF stored.epoch = batch_epoch AND stored.commit_number = batch_number - 1 THEN
-            UPDATE shards SET
-                commit_number = batch_number,
-                log_start = batch['log_start']::bigint,
-                replay_start = batch['replay_start']::bigint
-            WHERE shard = batch_shard;
+            PERFORM apply_batch(batch_shard, batch_number, batch, data);
             statuses[i] := 0;
-            applied := applied || batch_shard;
-            IF batch['archived_prompts'] <> '[]' THEN
-                PERFORM check_references(batch_shard, batch_number, batch['archived_prompts']);
-            END IF;
-            INSERT INTO log
-            SELECT batch_number, batch_shard, segment, jsonb_build_object(
-                'added', batch['archived_prompts'], 'dropped', batch['dropped_prompts'],
-                'log_start', batch['log_start']), records[i], prompt_blocks[i]
-            FROM log_heads WHERE shard_group = get_group(batch_shard);
         ELSE
             statuses[i] := CASE
                 WHEN stored.epoch > batch_epoch THEN 1
@@ -137,35 +164,11 @@ BEGIN
         END IF;
     END LOOP;
 
-    IF cardinality(result_ids) > 0 THEN
-        INSERT INTO results
-        SELECT id, shard, get_group(shard), body
-        FROM (SELECT unnest(result_ids), unnest(result_shards), unnest(bodies)) u (id, shard, body)
-        WHERE shard = ANY (applied);
-    END IF;
-    FOR i IN 1 .. cardinality(program_keys) LOOP
-        CONTINUE WHEN program_shards[i] <> ALL (applied);
-        INSERT INTO programs VALUES (
-            date_part('epoch', now()), program_shards[i], program_statuses[i], program_keys[i],
-            states[i])
-        ON CONFLICT (shard, key) DO UPDATE SET
-            updated_at = excluded.updated_at, status = excluded.status, state = excluded.state;
-    END LOOP;
-
     FOR i IN 1 .. jsonb_array_length(batches) LOOP
         read_counts[i] := 0;
         CONTINUE WHEN statuses[i] <> 0;
         batch := batches[i - 1];
         batch_shard := batch['shard']::integer;
-        IF batch_shard = ANY (applied) AND batch['dropped_results'] <> '[]' THEN
-            DELETE FROM results
-            WHERE shard_group = get_group(batch_shard) AND shard = batch_shard
-            AND id = ANY (ARRAY(SELECT jsonb_array_elements(batch['dropped_results'])::bigint));
-        END IF;
-        IF batch_shard = ANY (applied) AND batch['dropped_programs'] <> '[]' THEN
-            DELETE FROM programs WHERE shard = batch_shard
-            AND key = ANY (ARRAY(SELECT jsonb_array_elements_text(batch['dropped_programs'])));
-        END IF;
         read_bytes := 0;
         FOR read_index IN 0 .. jsonb_array_length(batch['reads']) - 1 LOOP
             earlier_read_bytes := read_bytes;
