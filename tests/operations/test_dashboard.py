@@ -172,8 +172,8 @@ def test_an_overload_shows_its_reason_and_its_tenants_without_retries(
     assert [submit_program(rejected_index) for _ in range(49)] == [429] * 49
     expect(page.get_by_role("status")).to_have_text(re.compile(r"Overloaded: .*\(.+\)"))
     cells = page.locator("#tenants tr", has_text="tenant-a").locator("td")
-    expect(cells.nth(8)).to_have_text("50")
-    assert cells.all_inner_texts()[6:8] == [str(rejected_index), "1"]
+    expect(cells.nth(5)).to_have_text("50")
+    assert cells.all_inner_texts()[3:5] == [str(rejected_index), "1"]
     expect(get_total(page, "Programs rejected")).to_have_text("1")
     look_up_program(page, f"p{rejected_index}")
     expect(page.locator("#timeline-chart")).to_contain_text("rejected 50 times")

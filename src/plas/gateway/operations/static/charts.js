@@ -85,10 +85,10 @@ export function drawTimeSeries(container, samples, nowS, series, minRange = 4, f
 export function drawSlowdowns(container, buckets) {
   const series = [{ label: "p50", color: "teal" }, { label: "p99", color: "purple" }];
   const ticks = chooseTicks(1.15 * Math.max(2, ...buckets.map((bucket) => bucket.p99 ?? 0)));
-  const plot = new Plot(container, 160, ticks, (tick) => `${formatCompact(tick)}×`);
+  const plot = new Plot(container, 230, ticks, (tick) => `${formatCompact(tick)}×`);
   buckets.forEach((bucket, index) => {
     const locate = (offset) => (index + offset) / buckets.length;
-    plot.addLabel(locate(0.5), `${bucket.calls} calls`);
+    plot.addLabel(locate(0.5), bucket.calls);
     series.forEach(({ label, color }, seriesIndex) => {
       const value = bucket[label], left = 0.16 + 0.35 * seriesIndex;
       if (value === null) return;

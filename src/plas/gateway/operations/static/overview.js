@@ -92,7 +92,7 @@ function drawCharts({ samples, slowdowns, time_unix_s: nowS, windows_s: windows 
     { key: "rejected_per_s", label: "rejected, without retries", color: "red" },
   ]);
   const period = `last ${formatDuration(windows.slowdowns)}`;
-  getElement("slowdown-window").textContent = `estimated, ${period}`;
+  getElement("slowdown-window").textContent = `estimated, by calls per program, ${period}`;
   if (slowdowns.some((group) => group.program_count)) drawSlowdowns(getElement("slowdown-chart"), slowdowns);
   else getElement("slowdown-chart").textContent = `No program has completed a call in the ${period}.`;
 }
@@ -104,13 +104,13 @@ function drawTenants({ tenants, windows_s: windows }) {
     "Tenant": (row) => row.tenant || "(others)",
     "#Weight": (row) => row.weight,
     "#Service": (row) => formatPercent(row.service_share),
-    "#Live programs": (row) => formatCount(row.live_program_count),
-    "#Running calls": (row) => formatCount(row.running_call_count),
-    "#Waiting calls": (row) => formatCount(row.waiting_call_count),
     "#Admitted programs": (row) => formatCount(row.admitted_program_count),
     "#Rejected programs": (row) => formatCount(row.rejected_program_count),
     "#Rejected requests": (row) => formatCount(listReasons(row).reduce((total, item) => total + item[1], 0)),
     "Main reason": (row) => describeReason(listReasons(row)[0]?.[0] ?? ""),
+    "#Live programs": (row) => formatCount(row.live_program_count),
+    "#Running calls": (row) => formatCount(row.running_call_count),
+    "#Waiting calls": (row) => formatCount(row.waiting_call_count),
   }, (row) => (listReasons(row).length ? "warning" : ""));
 }
 
