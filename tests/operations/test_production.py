@@ -50,11 +50,12 @@ def start_nginx(start_process, directory, site, port):
     kinds = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
     temporary_paths = "".join(f"{kind}_temp_path {directory}/{kind};" for kind in kinds)
     (directory / "nginx.conf").write_text(
-        f"daemon off; master_process off; pid {directory}/nginx.pid; events {{}}\n"
+        f"daemon off; master_process off; user root; pid {directory}/nginx.pid; events {{}}\n"
         f"http {{ access_log off; {temporary_paths}\n{site} }}"
     )
-    start_process("nginx", "-e", "stderr", "-p", directory, "-c", directory / "nginx.conf")
-    wait_until(lambda: is_listening(port))
+    nginx = start_process("nginx", "-e", "stderr", "-p", directory, "-c", directory / "nginx.conf")
+    wait_until(lambda: nginx.poll() is not None or is_listening(port))
+    assert nginx.returncode is None
 
 
 def list_upstream_servers(cluster, options=""):
@@ -168,10 +169,11 @@ class Units:
 
 
 @pytest.mark.parametrize("config_name", ["settings.toml", "fleet.toml"])
-def test_the_systemd_units_start_and_reload_a_cluster(
-    start_process, allocate_port, tmp_path, config_name
-):
-    store, scheduler, gateway = (f"127.0.0.1:{allocate_port()}" for _ in range(3))
+def test_the_systemd_units_start_and_reload_a_cluster(start_process, tmp_path, config_name):
+    with PortReservations() as ports:  # `plas up` reserves its port itself.
+        store, scheduler, gateway = (
+            f"127.0.0.1:{ports.allocate_port('127.0.0.1')}" for _ in range(3)
+        )
     units, config_path = Units(tmp_path, start_process), tmp_path / config_name
     if config_name == "settings.toml":
         config_path.write_text(AUTH_TABLE)

@@ -1,5 +1,6 @@
 """What the handlers of one gateway share."""
 
+import logging
 import operator
 import ssl
 from collections.abc import Callable, Coroutine
@@ -17,6 +18,8 @@ from plas.runtime.config import ClusterConfig
 from plas.runtime.security import renew_server_context
 
 HEALTH_PATH = "/health"
+
+logger = logging.getLogger(__name__)
 
 
 class Gateway:
@@ -39,6 +42,9 @@ class Gateway:
         """Use the keys, limits and certificate of `config`. Open requests continue."""
         if config.tls is not None:
             self.tls_context = renew_server_context(config.tls, self.tls_context)
+        unknown_tenants = config.tenants.keys() - config.auth.api_keys.values()
+        if unknown_tenants and config.auth.api_keys:
+            logger.warning("`tenants` names %s, which no API key maps to", sorted(unknown_tenants))
         self.config = config
         self.owners.settings = config.gateway
         self.authenticator = Authenticator(config.auth)
