@@ -1,0 +1,179 @@
+"""A seeded search for the workload whose longest wait comes closest to the proved bound."""
+
+import random
+import tempfile
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from plas.bench.simulator.settings import SimulationSettings
+from plas.bench.simulator.shard import ShardSimulation
+from plas.bench.workload import ScoringWindow, WorkloadCall, WorkloadProgram, write_workload
+from plas.protocol.cost_model import ENGINE_PRESETS
+
+ADMISSION_S = 200.0
+"""Every program arrives within this time with a tiny call, so that admission lets it in."""
+DURATION_S = 3000.0
+MAX_CALLS_PER_GROUP = 6000
+MAX_GROUP_COUNT = 5
+
+
+class Group(msgspec.Struct, frozen=True):
+    """Equal programs that pause after their admission, and then return with cold prompts."""
+
+    programs_per_engine: int
+    prompt_tokens: int
+    output_tokens: int = 64
+    fan_out: int = 1
+    round_count: int = 1
+    pause_s: float = 0.0
+    """The delay between two rounds of calls."""
+    return_at_s: float = 0.0
+    return_spread_s: float = 0.0
+    tenant_count: int = 1000
+
+
+class Case(msgspec.Struct, frozen=True):
+    groups: tuple[Group, ...]
+    engine_count: int = 1
+    engine_preset: str = "small-cache"
+    engine_speeds: tuple[float, ...] = ()
+    failure_times_s: tuple[float, ...] = ()
+    """An engine fails at each of these times after `ADMISSION_S`, except the last engine."""
+
+
+class Wait(msgspec.Struct, frozen=True):
+    """The longest wait of the programs of one group, and the highest bound that they were given."""
+
+    prompt_tokens: int
+    wait_s: float
+    bound_s: float
+
+    def get_ratio(self) -> float:
+        return self.wait_s / self.bound_s
+
+
+_GROUP_CHOICES: dict[str, tuple[Any, ...]] = {
+    "programs_per_engine": (1, 5, 30, 100, 200, 300, 380, 450),
+    "prompt_tokens": (100, 2000, 2000, 8000, 16_000, 30_000, 60_000, 60_000, 120_000, 250_000),
+    "output_tokens": (1, 63, 65, 300, 2000),
+    "fan_out": (1, 1, 2, 8, 64),
+    "round_count": (1, 2, 5, 30),
+    "pause_s": (0.0, 1.0, 30.0, 119.0, 1100.0),
+    "return_at_s": (0.0, 0.5, 5.0, 60.0, 119.0, 125.0, 400.0, 1200.0),
+    "return_spread_s": (0.0, 0.0, 5.0, 120.0, 600.0),
+    "tenant_count": (1, 10, 1000),
+}
+_CASE_CHOICES: dict[str, tuple[Any, ...]] = {
+    "engine_count": (1, 1, 2, 3),
+    "engine_preset": tuple(ENGINE_PRESETS),
+    "engine_speeds": ((), (), (1.4, 0.6), (1.0, 0.1)),
+    "failure_times_s": ((), (), (1.0,), (130.0,), (119.0, 400.0), (600.0, 601.0)),
+}
+
+
+def _sample_fields(
+    choices: dict[str, tuple[Any, ...]], field_count: int, rng: random.Random
+) -> dict[str, Any]:
+    return {name: rng.choice(choices[name]) for name in rng.sample(list(choices), field_count)}
+
+
+def _sample_group(rng: random.Random) -> Group:
+    return Group(**_sample_fields(_GROUP_CHOICES, len(_GROUP_CHOICES), rng))
+
+
+def _mutate_case(case: Case, rng: random.Random) -> Case:
+    """Change the fleet or one group, or add or remove a group. The first group keeps its prompt."""
+    groups, index = list(case.groups), rng.randrange(len(case.groups))
+    action = rng.choice(["fleet", "add", "remove", "change", "change", "change"])
+    if action == "fleet":
+        return msgspec.structs.replace(case, **_sample_fields(_CASE_CHOICES, 2, rng))
+    if action == "add" and len(groups) < MAX_GROUP_COUNT:
+        groups.append(_sample_group(rng))
+    elif action == "remove" and index:
+        del groups[index]
+    else:
+        groups[index] = msgspec.structs.replace(
+            groups[index], **_sample_fields(_GROUP_CHOICES, 2, rng)
+        )
+        groups[0] = msgspec.structs.replace(groups[0], prompt_tokens=case.groups[0].prompt_tokens)
+    return msgspec.structs.replace(case, groups=tuple(groups))
+
+
+def _generate_programs(group: Group, name: str, engine_count: int) -> Iterator[WorkloadProgram]:
+    program_count = group.programs_per_engine * engine_count
+    fan_out = min(group.fan_out, MAX_CALLS_PER_GROUP // program_count)
+    round_count = min(group.round_count, MAX_CALLS_PER_GROUP // (program_count * fan_out))
+    for index in range(program_count):
+        arrival_s = ADMISSION_S * index / program_count
+        return_s = ADMISSION_S + group.return_at_s + group.return_spread_s * index / program_count
+        calls = [WorkloadCall("c0", (), None, 0.0, 1, 1)]
+        depends_on: tuple[str, ...] = ("c0",)
+        for round_index in range(round_count):
+            delay_s = group.pause_s if round_index else return_s - arrival_s
+            shape = (depends_on, None, delay_s, group.prompt_tokens, group.output_tokens)
+            depends_on = tuple(f"c{len(calls) + branch}" for branch in range(fan_out))
+            calls += [WorkloadCall(call_id, *shape) for call_id in depends_on]
+        tenant = f"{name}-{index % group.tenant_count}"
+        yield WorkloadProgram(f"{name}-{index}", tenant, arrival_s, (), calls)
+
+
+def run_case(case: Case) -> list[Wait]:
+    """Simulate `case` with the default policy and limits, and return the wait of each group."""
+    programs = [
+        program
+        for index, group in enumerate(case.groups)
+        for program in _generate_programs(group, str(index), case.engine_count)
+    ]
+    settings = SimulationSettings(
+        engine_count=case.engine_count,
+        engine_preset=case.engine_preset,
+        engine_speeds=case.engine_speeds,
+        scoring=ScoringWindow(stop_s=ADMISSION_S + DURATION_S),
+        engine_failure_times_s=tuple(
+            ADMISSION_S + time_s for time_s in case.failure_times_s[: case.engine_count - 1]
+        ),
+    )
+    bounds_s = [0.0] * len(case.groups)
+
+    def record_bounds(_: object) -> None:
+        for index, group in enumerate(case.groups):
+            bound_s = simulation.shard.policy.get_worst_case_bound_s(group.prompt_tokens)
+            bounds_s[index] = max(bounds_s[index], bound_s)
+
+    with tempfile.TemporaryDirectory() as directory:
+        path = Path(directory) / "workload.jsonl"
+        write_workload(path, sorted(programs, key=lambda program: program.arrival_s))
+        simulation = ShardSimulation(path, settings, 0)
+        outcomes = simulation.run(record_bounds).outcomes
+    waits_s = [0.0] * len(case.groups)
+    for outcome in outcomes:
+        index = int(outcome.program_id.partition("-")[0])
+        waits_s[index] = max(waits_s[index], outcome.max_program_wait_s or 0.0)
+    return [
+        Wait(group.prompt_tokens, *pair)
+        for group, *pair in zip(case.groups, waits_s, bounds_s, strict=True)
+    ]
+
+
+def search_worst_case(
+    seed: int, prompt_tokens: int, step_count: int, on_case: Callable[[Case, list[Wait]], None]
+) -> tuple[Case, Wait]:
+    """Climb towards the longest wait, relative to its bound, of calls with `prompt_tokens`.
+
+    `on_case` receives every simulated case with the waits of all of its groups.
+    """
+    rng = random.Random(f"{seed}/{prompt_tokens}")
+    victims = msgspec.structs.replace(_sample_group(rng), prompt_tokens=prompt_tokens)
+    groups = (victims, _sample_group(rng), _sample_group(rng))
+    best_case = Case(groups, **_sample_fields(_CASE_CHOICES, len(_CASE_CHOICES), rng))
+    best_wait = Wait(prompt_tokens, 0.0, 1.0)
+    for _ in range(step_count):
+        case = _mutate_case(best_case, rng)
+        waits = run_case(case)
+        on_case(case, waits)
+        if waits[0].get_ratio() >= best_wait.get_ratio():
+            best_case, best_wait = case, waits[0]
+    return best_case, best_wait
