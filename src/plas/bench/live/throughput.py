@@ -198,7 +198,8 @@ def format_throughput(result: ThroughputResult) -> str:
         format_table(rows),
         f"mean time in the policy's queue {result.mean_policy_queue_ms:.1f} ms",
         f"CPU steal time {result.stolen_cores:.2f} cores",
-        f"{result.call_count} calls measured, all answers correct, {result.rejection_count} rejections",
+        f"{result.call_count} calls measured, all answers correct, "
+        f"{result.rejection_count} rejections",
         f"{result.calls_per_s:.0f} calls/s of {result.load.calls_per_s:g} offered, "
         f"{result.load.program_count} live programs",
         f"added latency {latencies}",
