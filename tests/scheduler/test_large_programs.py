@@ -89,12 +89,26 @@ def test_chain_of_empty_messages_is_limited(harness):
 def test_log_holds_the_output_of_parallel_calls_about_once(harness):
     for index in range(16):
         harness.submit(f"c{index}")
+    harness.advance(1.25, harness.host)
     dispatches, batches = harness.host.take_commands(Dispatch), harness.record_batches()
     for offset in range(0, 16_000, 2000):
         for dispatch in dispatches:
             work = (0, dispatch.attempt_id, offset, 100, offset // 4 + 500)
             harness.host.report(Progress(*work, offset, "x" * 2000, needs_grant=True))
     assert 256_000 < sum(len(batch.record) for batch in batches) < 2 * 256_000
+
+
+def test_output_that_was_too_recent_to_log_comes_from_the_host_after_a_takeover(harness):
+    harness.submit("c0")
+    progress = Progress(0, harness.host.commands[-1].attempt_id, 10, 100, 2, 0, "abcdefgh", True)
+    harness.host.report(progress)
+    assert not harness.is_stored(b"abcdefgh")
+    harness.fail_over()
+    harness.host.attach(progress)
+    harness.host.complete_next(outcome="lost")
+    harness.restart()
+    [retry] = harness.host.take_commands(Dispatch)
+    assert (retry.resumed_text, retry.resumed_tokens) == ("abcdefgh", 2)
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -104,6 +118,7 @@ def test_replay_of_deltas_restores_every_open_call(build_harness, seed):
         Limits(concurrent_calls_per_program=4), SMALL_LIMITS if seed % 2 else None
     )
     harness.submit("first")
+    harness.advance(1.25, harness.host)
     for step in range(200):
         [program] = harness.shard.programs.live.values()
         call = rng.choice([*program.open_calls.values(), None])
@@ -119,7 +134,7 @@ def test_replay_of_deltas_restores_every_open_call(build_harness, seed):
             harness.host.report(
                 Progress(*work, len(call.record.text), f"{step} ", needs_grant=True)
             )
-        harness.advance(0.25, harness.host)
+        harness.advance(1.25, harness.host)
         if rng.random() < 0.1:
             harness.fail_over()
             [restored] = harness.shard.programs.live.values()

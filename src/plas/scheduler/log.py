@@ -33,13 +33,22 @@ MAX_EVICTED_BYTES = 8 << 20
 EVICTION_OVERHEAD_BYTES = 4096
 PROMPT_OVERHEAD_BYTES = 1024
 USAGE_RECORD_BYTES = 64
+CHECKPOINT_DELAY_S = 1.0
+"""Wall seconds before a first attempt's output is logged. Most of it would be repeated by the
+result at once, and it is needed only if the owner and the engine's host fail together."""
 
 
 class LogWriter:
     """Times are wall seconds."""
 
     def __init__(
-        self, shard: int, acquisition: Acquisition, replay: Replay, limits: LogLimits, now: float
+        self,
+        shard: int,
+        acquisition: Acquisition,
+        replay: Replay,
+        limits: LogLimits,
+        time_scale: float,
+        now: float,
     ) -> None:
         self._compaction = Compaction(
             limits,
@@ -50,6 +59,7 @@ class LogWriter:
             now,
         )
         self._shard = shard
+        self._time_scale = time_scale
         self._epoch = acquisition.epoch
         self._live_keys = dict.fromkeys(replay.snapshots)
         """The programs that a replay would find."""
@@ -115,13 +125,15 @@ class LogWriter:
     ) -> list[Entry[ProgramRecord | None]]:
         """Return the transaction's log entries, and add the rows that they need to `batch`."""
         entries: list[Entry[ProgramRecord | None]] = []
+        checkpoint_before = transaction.started_at - CHECKPOINT_DELAY_S * self._time_scale
         for key, program in transaction.programs.items():
             if not program.is_live:
                 self._live_keys.pop(key, None)
                 _write_dormant_program(batch, program)
                 entries.append(Entry(key, None, False, []))
             elif key in self._live_keys:
-                entries.append(_build_change_entry(program, transaction.summaries.get(key) or []))
+                summaries = transaction.summaries.get(key) or []
+                entries.append(_build_change_entry(program, summaries, checkpoint_before))
             else:
                 self._live_keys[key] = None
                 if key not in transaction.admitted_keys:  # Its row must not expire now.
@@ -206,20 +218,29 @@ def _build_snapshot_entry(program: Program) -> Entry[ProgramRecord | None]:
     return Entry(program.key, _build_full_record(program), True, list(program.history.values()))
 
 
-def _build_change_entry(program: Program, summaries: list[bytes]) -> Entry[ProgramRecord | None]:
-    """Return an entry that holds each new call, and only what has changed of the other ones."""
+def _build_change_entry(
+    program: Program, summaries: list[bytes], checkpoint_before: float
+) -> Entry[ProgramRecord | None]:
+    """Return an entry that holds each new call, and only what has changed of the other ones.
+
+    It omits the first attempt's output of calls admitted after the model time `checkpoint_before`.
+    """
+    if not program.open_calls:
+        return Entry(program.key, _build_record(program, []), False, summaries)
     new_calls, updates = [], []
     for call in program.open_calls.values():
-        previous_state = call.logged_state
+        record, previous = call.record, call.logged_state
         state = _mark_logged(call)
-        if previous_state is None:
-            new_calls.append(call.record)
-        elif state != previous_state:
-            new_text = call.record.text[previous_state.text_length :]
+        if previous is None:
+            new_calls.append(record)
+            continue
+        if record.admitted_at > checkpoint_before and call.attempt and record.attempt_count == 1:
+            state.text_length, state.output_tokens = previous.text_length, previous.output_tokens
+        if state != previous:
+            new_text = record.text[previous.text_length : state.text_length]
             updates.append(msgspec.structs.replace(state, new_text=new_text))
-    has_all_calls = len(new_calls) == len(program.open_calls)
-    record = _build_record(program, new_calls)
-    return Entry(program.key, record, False, summaries, None if has_all_calls else updates)
+    call_updates = None if len(new_calls) == len(program.open_calls) else updates
+    return Entry(program.key, _build_record(program, new_calls), False, summaries, call_updates)
 
 
 def _mark_logged(call: OpenCall) -> CallUpdate:
@@ -255,7 +276,7 @@ def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
         program.last_engine,
         program.is_finished,
         calls,
-        [attempt.record for attempt in program.attempts.values()],
+        [attempt.record for attempt in program.attempts.values()] if program.attempts else [],
         program.rejection_count,
         program.rejected_s,
         program.retains_prompts,

@@ -99,7 +99,9 @@ class Shard:
         has_store = acquisition is not None
         if acquisition is not None:
             log_limits = log_limits or LogLimits()
-            self._log = LogWriter(index, acquisition, replay, log_limits, now / time_scale)
+            self._log = LogWriter(
+                index, acquisition, replay, log_limits, time_scale, now / time_scale
+            )
         self._aliases = aliases = Aliases()
         self._abandoned = abandoned = AbandonedCalls(time_scale)
         self.waiters = waiters = Waiters(commits, self.outbox, hosts, abandoned)

@@ -88,7 +88,13 @@ class Waiters:
             self._send_delta(waiter, delta)
 
     def send_result(self, call: OpenCall, result: Call) -> None:
-        self._send_call_state(self._take_call_waiters(call), result)
+        if len(call.waiters) == 1 and not call.polls:  # The fast path of the usual case.
+            waiter, call.streams = call.waiters.popitem()[0], ()
+            del self._by_peer[waiter.peer][waiter.request_id]
+            reply = CallState(waiter.request_id, result, waiter.program_id)
+            self._commits.transaction.replies.append((waiter.peer, reply))
+        else:
+            self._send_call_state(self._take_call_waiters(call), result)
         if result_waiters := call.program.result_waiters:
             waiters = self._unregister(result_waiters.pop(result.sequence - 1, ()))
             for index, waiter in enumerate(waiters):
