@@ -250,7 +250,7 @@ def test_pipelined_requests_wait_while_their_client_does_not_read(server, path):
     assert server.request(build_request(b"/echo", b"other client")).endswith(b"other client")
     assert server.server.unsent_bytes < 2 * PAGE_BYTES
     connections = server.loop.call(list, server.server.connections)
-    assert sum(len(connection.queued_exchanges) for connection in connections) < 1000
+    assert sum(len(connection.queued_exchanges) for connection in connections) < 200
 
 
 def test_pipelined_requests_continue_once_their_client_reads(server):

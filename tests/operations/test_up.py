@@ -19,6 +19,7 @@ from plas.runtime.ports import PortInUseError, PortReservations
 from tests.engine.helpers import wait_until
 from tests.operations.helpers import (
     AUTH_TABLE,
+    PLAS,
     get_status,
     has_ended,
     list_descendants,
@@ -206,3 +207,16 @@ def test_keys_limits_and_tls_come_from_the_settings_file(start_cluster, tmp_path
     assert (result.returncode, "scheduler-0" in result.stdout) == (0, True), result.stderr
     result = run_plas("status", "--url", cluster.url, "--ca-file", tmp_path / "ca.pem")
     assert (result.returncode, "401" in result.stderr) == (2, True)
+
+
+def test_up_serves_with_the_servers_that_answer_and_warns_of_the_others(
+    start_cluster, start_process
+):
+    with PortReservations() as ports:
+        live, dead = (f"127.0.0.1:{ports.allocate_port('127.0.0.1')}" for _ in range(2))
+        start_process(*PLAS, "engine", "--standalone", live, "--drain-timeout-s", 1)
+        cluster = start_cluster("--server-url", f"http://{live}", "--server-url", f"http://{dead}")
+        with Client(cluster.url) as client:
+            assert run_chain(client, "p", 2)[-1].status == "completed"
+        assert get_status(cluster.url)["engine_count"] == 1
+        assert wait_until(lambda: dead in (cluster.data_dir / "up.log").read_text())

@@ -74,8 +74,8 @@ class GatewaySettings(Settings, frozen=True):
     """An admitted call of a compatible API that has no result after this long gets status 200 and
     whitespace until its result, because proxies time out after 60 s of silence by default."""
     access_log: bool = False
-    """Logs one line per request, without text. It is off because each line costs about as much CPU
-    time as the HTTP handling of its request. Turn it on to audit or trace requests. See
+    """Logs one line per request, without text. It is off because a line costs about 25 us of CPU
+    time and 300 bytes of disk. Turn it on to audit or trace requests. See
     journal/gateway-limits.md."""
     min_compressed_bytes: Annotated[int, msgspec.Meta(ge=0)] | None = None
     """A call's new text is stored uncompressed if it is shorter. The store chooses the default."""

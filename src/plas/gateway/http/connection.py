@@ -13,8 +13,9 @@ from plas.gateway.http.socket_exchange import STATUS_LINES, SocketExchange
 if TYPE_CHECKING:
     from plas.gateway.http.server import HttpServer
 
-PARSE_STEP_BYTES = 8192
-"""Input is parsed in steps of this size, which bounds the number of queued requests."""
+PARSE_STEP_BYTES = 2048
+"""A step of the parser ends at the first line break after this many bytes. Every request has one,
+so this bounds the number of queued requests, and a request with a JSON body takes one step."""
 LINGER_S = 5
 """How long a client can go on sending after an error, before a reset may discard that error."""
 
@@ -30,7 +31,9 @@ class HttpConnection(asyncio.Protocol):
         self._exchange: SocketExchange | None = None
         """The request that is being handled."""
         self._parser: RequestParser | None = RequestParser(self)
-        self._unparsed_data: bytes | memoryview = b""
+        self._input = b""
+        """Received data that is parsed up to `_input_offset`. It counts in `buffered_bytes`."""
+        self._input_offset = 0
         self._input_error: HttpError | None = None
         """Sent after the responses to the queued requests."""
         self._upgraded_protocol: asyncio.Protocol | None = None
@@ -75,8 +78,11 @@ class HttpConnection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         self.server.event_count += 1
         if self._parser is not None:
-            self._unparsed_data = bytes(self._unparsed_data) + data if self._unparsed_data else data
+            self._input += data
+            self.server.buffered_bytes += len(data)
             self._process_input()
+            if self._input and self.server.is_over_buffer_limit(len(self._input)):
+                self.abort()
         elif self._upgraded_protocol is not None:
             self._deadline_tick = self.server.tick + self.server.limits.idle_timeout_s
             self._upgraded_protocol.data_received(data)
@@ -151,15 +157,17 @@ class HttpConnection(asyncio.Protocol):
                 if self._exchange is not None:
                     break
                 self._dispatch_next_exchange(parser)
-            elif data := self._unparsed_data:
-                self._unparsed_data = b""
-                step_bytes = max(PARSE_STEP_BYTES, parser.missing_body_bytes)
-                if len(data) > step_bytes:
-                    view = memoryview(data)
-                    data, self._unparsed_data = view[:step_bytes], view[step_bytes:]
+            elif data := self._input:
+                start = self._input_offset
+                end = data.find(b"\n", start + max(PARSE_STEP_BYTES, parser.missing_body_bytes))
+                if end < 0:
+                    end, self._input, self._input_offset = len(data), b"", 0
+                    server.buffered_bytes -= end
+                else:
+                    self._input_offset = end
                 if not parser.received_bytes:
                     self._deadline_tick = server.tick + server.limits.transfer_timeout_s
-                self._input_error = parser.parse(data)
+                self._input_error = parser.parse(data[start:end])
             else:
                 break
         self._is_processing_input = False
@@ -194,7 +202,8 @@ class HttpConnection(asyncio.Protocol):
         self.server.buffered_bytes -= sum(len(exchange.body) for exchange in self.queued_exchanges)
         self.queued_exchanges.clear()
         self._parser = self._input_error = None
-        self._unparsed_data = b""
+        self.server.buffered_bytes -= len(self._input)
+        self._input = b""
 
     def _close_after_output(self) -> None:
         self._stop_parsing()
