@@ -12,7 +12,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from plas.client import Client, PlasError
-from plas.deploy.data_directory import Identity
+from plas.deploy.data_directory import CellSize, Identity
 from plas.deploy.topology import DEFAULT_DATA_DIR, ClusterPlan, Topology, split_evenly
 from plas.runtime.ports import PortReservations
 from tests.engine.helpers import TIMEOUT_S, wait_until
@@ -103,11 +103,12 @@ def test_a_new_plan_has_the_requested_size_and_changes_no_running_process(sizes)
             )
             topology = replace(base, engine_count=engine_count, first_group_id=1000, **counts)
             identity = Identity(cell_count, 1, "sqlite", "secret", "key")
+            engine_counts = [split_evenly(engine_count, cell_count, i) for i in range(cell_count)]
+            identity.cell_sizes = [CellSize("sqlite", 1, count, count) for count in engine_counts]
             plan = ClusterPlan(topology, identity, ports, plan)
             for spec in plan.processes:
                 assert specs_by_name.setdefault(spec.name, spec) == spec
-            for cell in range(cell_count):
+            for cell, expected_count in enumerate(engine_counts):
                 hosts = [host for host in plan.placements.values() if host.cell == cell]
-                expected_count = split_evenly(engine_count, cell_count, cell)
                 assert sum(host.engine_count for host in hosts) == expected_count
             assert ClusterPlan(topology, identity, ports, plan).placements == plan.placements

@@ -13,6 +13,7 @@ import pytest
 import trustme
 
 from plas.cli.main import SERVER_COMMANDS
+from plas.cli.up import choose_default_port
 from plas.client import CallRequest, Client, Simulation
 from plas.runtime.config import load_config
 from plas.runtime.ports import PortInUseError, PortReservations
@@ -220,3 +221,8 @@ def test_up_serves_with_the_servers_that_answer_and_warns_of_the_others(
             assert run_chain(client, "p", 2)[-1].status == "completed"
         assert get_status(cluster.url)["engine_count"] == 1
         assert wait_until(lambda: dead in (cluster.data_dir / "up.log").read_text())
+
+
+def test_the_default_port_avoids_local_servers():
+    assert choose_default_port(["http://localhost:8000", "http://127.0.0.1:8001/v1"]) == 8002
+    assert choose_default_port(["http://gpu.example:8000"]) == 8000

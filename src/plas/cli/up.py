@@ -6,8 +6,10 @@ data directory continues where this one ended.
 """
 
 import argparse
+import itertools
 import secrets
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -41,6 +43,7 @@ from plas.runtime.config import (
     TlsSettings,
     load_settings,
 )
+from plas.runtime.security import is_loopback
 
 
 class LocalSettings(Settings, frozen=True):
@@ -64,9 +67,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add(
         "--port",
         type=parse_non_negative_int,
-        default=DEFAULT_PORT,
         metavar="P",
-        help="port that the gateways share; 0 picks a free one (default: %(default)s)",
+        help="port that the gateways share; 0 picks a free one "
+        f"(default: {DEFAULT_PORT}, or the next one that no local --server-url has)",
     )
     add(
         "--data-dir",
@@ -223,6 +226,14 @@ def build_config(
     )
 
 
+def choose_default_port(server_urls: list[str]) -> int:
+    """vLLM also listens on `DEFAULT_PORT` by default, so skip the ports of local servers."""
+    server_ports = {
+        url.port for url in map(urlsplit, server_urls) if is_loopback(url.hostname or "")
+    }
+    return next(port for port in itertools.count(DEFAULT_PORT) if port not in server_ports)
+
+
 def build_topology(
     arguments: argparse.Namespace, data_dir: Path, identity: Identity, config: ClusterConfig
 ) -> Topology:
@@ -254,7 +265,9 @@ def build_topology(
     return Topology(
         data_dir=data_dir,
         host=arguments.host,
-        port=arguments.port,
+        port=choose_default_port(arguments.server_url)
+        if arguments.port is None
+        else arguments.port,
         scheme="https" if config.tls else "http",
         store_url=arguments.store or "",
         engine_count=engine_count,
