@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from plas.gateway import hashing
 from plas.gateway.compatible.chat import decode_chat_request
-from plas.gateway.hashing import BLOCK_BYTES, KeyedHash, PromptHasher
+from plas.gateway.hashing import BLOCK_BYTES, KeyedHash
 from plas.gateway.prompts import PromptEncoder
 from plas.protocol.settings import Limits
 
@@ -19,11 +19,9 @@ both_hashes = pytest.mark.parametrize("secret", ["", "secret"])
 indexes = st.integers(0, len(TEXT) - 1) | st.sampled_from([BLOCK_BYTES - 1, BLOCK_BYTES])
 
 
-def compute_key(secret, pieces):
-    hasher = PromptHasher(KeyedHash(secret), False)
-    for piece in pieces:
-        hasher.add_bytes(piece)
-    return hasher.compute_key()
+def compute_keys(secret, *items):
+    """Return the keys of the first item and of all items."""
+    return KeyedHash(secret).compute_prompt_keys(b"", items, b"", 1, b"", b"")[:2]
 
 
 def build_submit(secret, text):
@@ -39,10 +37,10 @@ def build_submit(secret, text):
 @given(indexes, indexes)
 def test_key_depends_on_every_byte_and_not_on_the_pieces(secret, first, second):
     start, end = sorted((first, second))
-    key = compute_key(secret, [TEXT])
-    assert compute_key(secret, [TEXT[:start], memoryview(TEXT)[start:end], TEXT[end:]]) == key
-    assert compute_key(secret, [TEXT[:start], b"\xff", TEXT[start + 1 :]]) != key
-    assert compute_key(secret, [TEXT[:end]]) != key
+    key, prefix_key = compute_keys(secret, TEXT)[1], compute_keys(secret, TEXT[:start])[1]
+    for base in (TEXT[:start], memoryview(TEXT)[:start]):
+        assert compute_keys(secret, base, TEXT[start:end], TEXT[end:]) == (prefix_key, key)
+    assert compute_keys(secret, TEXT[:start], b"\xff", TEXT[start + 1 :])[1] != key != prefix_key
 
 
 @both_hashes
@@ -51,7 +49,7 @@ def test_prompts_with_equal_xxh3_hashes_have_different_keys(monkeypatch, secret)
         intdigest = xxhash.xxh3_64().intdigest
         update = len
 
-    monkeypatch.setattr(hashing, "xxh3_64", CollidingHash)
+    monkeypatch.setattr(hashing, "xxh3_64", lambda _: CollidingHash())
     first, second = (build_submit(secret, letter * 1000) for letter in "ab")
     assert first.body_hash == second.body_hash
     assert first.base_key != second.base_key

@@ -9,6 +9,7 @@ import pytest
 
 from plas.protocol import calls
 from tests.http.background import wait_until
+from tests.operations.helpers import write_settings
 
 CHAT = "/v1/chat/completions"
 TOOLS = {
@@ -139,7 +140,7 @@ def test_retry_joins_only_an_abandoned_call_with_the_same_whole_body(http, task)
     for stream in streams:
         stream.close()
     for path in paths:
-        assert http.get(f"{path}").status_code == 202
+        assert http.get(path).status_code == 202
     wait_until(lambda: all(http.get(path).json()["status"] == "cancelled" for path in paths))
 
 
@@ -230,6 +231,43 @@ def test_deleted_program_gets_a_successor(http, task, session_id, has_call_ids):
         assert http.delete(f"/v1/programs/{program_id}").is_success
         program_ids.add(program_id)
     assert len(program_ids) == 3
+
+
+def test_every_call_of_a_session_can_be_resubmitted_after_its_program_has_ended(http, task):
+    agent, responses = Agent(http, "chat/completions", task, {"X-Session-Id": task}), []
+    for turn in range(3):
+        subagent = Agent(http, "chat/completions", "subtask", {"x-parent-session-id": task})
+        for step, caller in enumerate((agent, subagent, agent)):
+            caller.run_step(step == 0, headers={"X-Call-Id": f"{turn}-{step}"})
+            responses.append(caller.response)
+        agent.add_user_message("next")
+    for response in responses:
+        assert http.send(response.request).json()["choices"] == response.json()["choices"]
+
+
+def test_new_key_and_resumed_session_work_after_retention(start_cluster, tmp_path):
+    cluster = start_cluster(
+        "--time-scale", 20, "--config", write_settings(tmp_path, "retention_s = 1")
+    )
+    with httpx.Client(base_url=cluster.url, timeout=60) as http:
+        first_ids = [
+            Agent(http, "messages", "task", headers).run_step()
+            for headers in ({"Idempotency-Key": "old"}, {"X-Session-Id": "session"})
+        ]
+        wait_until(
+            lambda: all(http.get(f"/v1/programs/{key}").status_code == 410 for key in first_ids)
+        )
+        for headers in ({"Idempotency-Key": "new"}, {"X-Session-Id": "session"}):
+            assert Agent(http, "messages", "task", headers).run_step() not in first_ids
+
+
+def test_text_of_an_ended_program_is_dropped_and_its_result_stays(http, task):
+    agent = Agent(http, "chat/completions", task)
+    calls_path = f"/v1/programs/{agent.run_step()}/calls"
+    call_id = agent.response.headers["X-Call-Id"]
+    child = http.put(f"{calls_path}/child", json=build_body("next", parent=call_id))
+    assert child.json()["error"]["code"] == "unknown_dependency"
+    assert http.get(f"{calls_path}/{call_id}").json()["output"] == agent.items[-1]
 
 
 def test_explicit_program_is_never_split(http, task):

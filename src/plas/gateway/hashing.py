@@ -11,7 +11,7 @@ import msgspec
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from xxhash import xxh3_64
 
-BLOCK_BYTES = 64 * 1024
+BLOCK_BYTES = 32 * 1024
 KEY_BYTES = 16
 KEY_ID_BYTES = 4
 
@@ -41,42 +41,42 @@ class KeyedHash:
         """Return `KEY_BYTES` bytes that identify a long `text` together with a short `suffix`."""
         return sha256(self.compute_tag(text) + suffix).digest()[:KEY_BYTES]
 
+    def compute_prompt_keys(
+        self,
+        preamble: bytes,
+        items: Sequence[EncodedMessage],
+        separator: bytes,
+        base_count: int,
+        base_suffix: bytes | None,
+        suffix: bytes,
+    ) -> tuple[bytes, bytes, int]:
+        """Return the key of a base, the key of a prompt, and a checksum without key or suffix.
 
-class PromptHasher:
-    """Hashes a prompt piece by piece. The results do not depend on how it is split into pieces."""
-
-    __slots__ = ("_compute_tag", "_tags", "_tail", "checksum")
-
-    def __init__(self, keyed_hash: KeyedHash, is_retained: bool) -> None:
-        self._compute_tag = keyed_hash.compute_tag
-        # The salt keeps a retained prompt from extending one whose text will be dropped.
-        self._tags = b"r" if is_retained else b"t"
-        self._tail = b""
-        self.checksum = xxh3_64()
-        """Has no key and no salt, so it is the same after a change of the secret."""
-
-    def add_bytes(self, data: bytes | memoryview) -> None:
-        self.checksum.update(data)
-        start = BLOCK_BYTES - len(self._tail)
-        if len(data) < start:
-            self._tail += data
-            return
-        compute_tag, view = self._compute_tag, memoryview(data)
-        end = len(data) - (len(data) - start) % BLOCK_BYTES
-        self._tags += compute_tag(self._tail + view[:start])
-        for index in range(start, end, BLOCK_BYTES):
-            self._tags += compute_tag(view[index : index + BLOCK_BYTES])
-        self._tail = bytes(view[end:])
-
-    def add_messages(self, messages: Sequence[EncodedMessage], separator: bytes) -> None:
-        """Add each message and `separator`. A first message that is a view is not copied."""
-        if messages and isinstance(messages[0], memoryview):
-            self.add_bytes(messages[0])
-            self.add_bytes(separator.join([b"", *messages[1:], b""]))
-        elif messages:
-            self.add_bytes(separator.join([*messages, b""]))
-
-    def compute_key(self, suffix: bytes = b"") -> bytes:
-        """Return the key of the added text together with `suffix`, which is not added."""
-        tags = self._tags + b"+" + self._compute_tag(suffix) if suffix else self._tags
-        return sha256(self._compute_tag(self._tail) + tags).digest()[:KEY_BYTES]
+        The prompt is `preamble`, each item followed by `separator`, and the short `suffix`. The
+        base has `base_count` items and `base_suffix`; if that is None, its key is empty. A first
+        item that is a view can span several items of the base, and is not copied.
+        """
+        compute_tag, checksum = self.compute_tag, xxh3_64(preamble)
+        tags = b"1" + compute_tag(preamble) if preamble else b"0"
+        pieces = [*items, b""]
+        if type(view := pieces[0]) is memoryview:
+            end = len(view) - len(view) % BLOCK_BYTES
+            for start in range(0, end, BLOCK_BYTES):
+                checksum.update(block := view[start : start + BLOCK_BYTES])
+                tags += compute_tag(block)
+            pieces[0] = view[end:]
+        text = memoryview(separator.join(pieces))
+        checksum.update(text)
+        new_items = items[base_count:]
+        base_length = len(text) - sum(map(len, new_items)) - len(new_items) * len(separator)
+        keys, start = [], 0
+        for end, ending in ((base_length, base_suffix), (len(text), suffix)):
+            while end - start >= BLOCK_BYTES:
+                tags += compute_tag(text[start : start + BLOCK_BYTES])
+                start += BLOCK_BYTES
+            if ending is None:
+                keys.append(b"")
+            else:
+                data = b"%c%b%b%b" % (len(ending), ending, tags, compute_tag(text[start:end]))
+                keys.append(sha256(data).digest()[:KEY_BYTES])
+        return keys[0], keys[1], checksum.intdigest()

@@ -49,7 +49,8 @@ def find_header_id(headers: dict[bytes, bytes], names: tuple[bytes, ...]) -> str
     for name in names:
         if value := headers.get(name):
             text = value.strip().decode("utf-8", "surrogateescape")
-            return check_id(text, name.decode())
+            is_plain = 0 < len(text) <= MAX_ID_LENGTH and text.isprintable()
+            return text if is_plain else check_id(text, name.decode())
     return None
 
 

@@ -6,15 +6,16 @@ bytes, into a key by which the scheduler finds that call. The gateway keeps no s
 """
 
 from collections.abc import Sequence
+from hashlib import sha256
 
 import msgspec
 import zstandard
 from xxhash import xxh3_64_intdigest
 
 from plas.gateway.errors import build_request_error, decode_json
-from plas.gateway.hashing import EncodedMessage, KeyedHash, PromptHasher
+from plas.gateway.hashing import KEY_BYTES, EncodedMessage, KeyedHash
 from plas.gateway.http.exchange import HttpError
-from plas.gateway.identifiers import find_program_tag, remove_program_tag
+from plas.gateway.identifiers import remove_program_tag
 from plas.gateway.sampling import (
     JsonObject,
     Parameters,
@@ -31,6 +32,8 @@ from plas.protocol.settings import Limits
 MAX_MESSAGE_COUNT = 20_000
 COMPRESSION_LEVEL = 1
 SYSTEM_SEPARATOR = "\n\n"
+KEY_SALTS = {True: b"r", False: b"t"}
+"""By `retains_prompt`, so that a retained prompt never extends one whose text will be dropped."""
 
 _message_decoder = msgspec.json.Decoder(ChatMessage)
 _json_encoder = msgspec.json.Encoder()
@@ -42,10 +45,9 @@ NO_TOOLS_MESSAGE = _json_encoder.encode({"role": TOOLS_ROLE, "content": []})
 
 class PromptKeys(msgspec.Struct, gc=False):
     base_key: bytes
-    """The key of the prompt without its last `new_count` messages, or empty if all are new."""
+    """The key of the prompt without `CallInput.decoded_messages`, or empty if all are new."""
     prompt_key: bytes
     checksum: int
-    new_count: int
 
 
 class CallInput(msgspec.Struct, gc=False):
@@ -64,12 +66,12 @@ class CallInput(msgspec.Struct, gc=False):
     """Replaces the hashes of `messages`, which can then omit the messages of the base."""
     extensions: JsonObject | None = None
     """Further fields of the server's request. They override `parameters`."""
-    decoded_messages: Sequence[ChatMessage] = ()
+    decoded_messages: list[ChatMessage] = []
     """The last of `messages`, if the caller has them in this form. `build_submit` consumes them."""
     retains_prompt: bool = False
     merges_system_messages: bool = False
-    program_tag: str = ""
-    """`build_submit` sets this to the program tag of the last assistant message."""
+    last_output: ChatMessage | None = None
+    """`build_submit` sets this to the last assistant message."""
 
     def offers_tools(self) -> bool:
         return self.tools_message not in (None, NO_TOOLS_MESSAGE)
@@ -104,7 +106,7 @@ class PromptEncoder:
             encoded_messages[:] = encode_messages(messages)
         for index, message in enumerate(messages):
             if message.role == "assistant":
-                call.program_tag = find_program_tag(message)
+                call.last_output = message
             if message.tool_calls or message.tool_call_id:
                 encoded_messages[index] = remove_program_tag(message, encoded_messages[index])
         if call.tools_message and not (call.has_parent_tools or submit.base_key):
@@ -117,17 +119,12 @@ class PromptEncoder:
         return submit
 
     def _compute_keys(self, call: CallInput, start: int) -> PromptKeys:
-        hasher, separator = PromptHasher(self.hash, call.retains_prompt), call.separator
-        if call.tools_message and not call.has_parent_tools:
-            hasher.add_bytes(call.tools_message + separator)
-        base_key = b""
-        if start:
-            hasher.add_messages(call.messages[:start], separator)
-            base_key = hasher.compute_key()
-        new_messages = call.messages[start:]
-        hasher.add_messages(new_messages, separator)
-        checksum = hasher.checksum.intdigest()
-        return PromptKeys(base_key, hasher.compute_key(), checksum, len(new_messages))
+        tools, separator, salt = call.tools_message, call.separator, KEY_SALTS[call.retains_prompt]
+        preamble = tools + separator if tools and not call.has_parent_tools else b""
+        keys = self.hash.compute_prompt_keys(
+            preamble, call.messages, separator, start, salt if start else None, salt
+        )
+        return PromptKeys(*keys)
 
     def _build_request(
         self, tenant: str, program_id: str, call_id: str, call: CallInput, keys: PromptKeys
@@ -153,7 +150,7 @@ class PromptEncoder:
         body_hash = xxh3_64_intdigest(definition, seed)
         submit = Submit(0, 0, tenant, program_id, call_id, body_hash, b"", b"", sampling)
         submit.parent, submit.depends_on = parent, call.depends_on
-        submit.body_mac = self.hash.key_id + self.hash.compute_digest(body)
+        submit.body_mac = self.hash.key_id + sha256(body).digest()[:KEY_BYTES]
         submit.retains_prompt = call.retains_prompt
         return submit
 
@@ -193,25 +190,27 @@ def count_prompt_tokens(call: CallInput) -> int:
     return count_tokens(b"".join(map(build_message_segment, messages)))
 
 
-def check_message_count(message_count: int) -> None:
-    if message_count > MAX_MESSAGE_COUNT:
-        message = f"the prompt has {message_count} messages; the limit is {MAX_MESSAGE_COUNT}"
-        raise HttpError(413, "too_many_messages", message)
+def build_message_count_error(message_count: int) -> HttpError:
+    message = f"the prompt has {message_count} messages; the limit is {MAX_MESSAGE_COUNT}"
+    return HttpError(413, "too_many_messages", message)
 
 
 def _decode_new_messages(call: CallInput, is_incremental: bool) -> list[ChatMessage]:
     """Return the messages after the base if `is_incremental`, and otherwise all of them."""
-    end, keys = len(call.messages), call.keys
-    check_message_count(end)
-    start = end - keys.new_count if keys and keys.base_key and is_incremental else 0
-    messages, call.decoded_messages = list(reversed(call.decoded_messages)), ()
-    for index in range(end - len(messages) - 1, start - 1, -1):
-        message = decode_json(_message_decoder, call.messages[index], "messages", index)
+    encoded_messages, keys = call.messages, call.keys
+    count = len(encoded_messages)
+    if count > MAX_MESSAGE_COUNT:
+        raise build_message_count_error(count)
+    last_messages, call.decoded_messages = call.decoded_messages, []
+    if is_incremental and keys and keys.base_key:
+        return last_messages
+    messages = []
+    for index in reversed(range(count - len(last_messages))):
+        message = decode_json(_message_decoder, encoded_messages[index], "messages", index)
         messages.append(message)
-        if is_incremental and not keys and message.role == "assistant":
+        if message.role == "assistant" and is_incremental and not keys:
             break
-    messages.reverse()
-    return messages
+    return messages[::-1] + last_messages
 
 
 def _decode_tools(tools_message: bytes) -> ChatMessage:

@@ -21,7 +21,7 @@ _UNSUPPORTED_FIELDS = {
             "return_hidden_states return_routed_experts audio image moderation"
         ),
         "use `tools` and `tool_choice`": "functions function_call",
-        "this API has another field for it": "messages max_tokens max_completion_tokens n_predict",
+        "this API has another field for it": "input_ids max_completion_tokens n_predict",
         "the scheduler places and orders calls": (
             "priority id_slot kv_transfer_params data_parallel_rank routed_dp_rank rid request_id "
             "bootstrap_host bootstrap_port bootstrap_room session_params"

@@ -13,7 +13,7 @@ import msgspec
 from plas.gateway.errors import build_request_error, decode_json
 from plas.gateway.hashing import EncodedMessage
 
-MIN_BODY_BYTES = 32 * 1024
+MIN_BODY_BYTES = 12 * 1024
 """Below this, the search saves nothing."""
 PLACEHOLDER = b"0"
 ASSISTANT_FIELD = (b"role", b"assistant")
@@ -51,8 +51,10 @@ def cut_history(
     for name, value in search.output_fields:
         field, index = b'"%b"%b"%b"' % (name, colon, value), len(body)
         for _ in range(max(search.output_count, min_output_count)):
-            index = max(output_index, body.rfind(field, output_index, index))
-        output_index = index
+            if (index := body.rfind(field, output_index, index)) < 0:
+                break
+        else:
+            output_index = index
     end = body.rfind(b'}%b{"' % separator, start, output_index + 1) + 1
     if not end:
         return None

@@ -59,10 +59,10 @@ class Renderer(ABC):
         channel = delta.channel
         if channel != self._channel and not self._can_switch_channel(channel):
             return b""
-        events = b""
-        if channel >= 0 and not delta.offset:
-            events = self._start_tool(channel, delta.tool_call_id, delta.tool_name)
-        return events + self._extend_channel(channel, delta.offset, delta.text)
+        if delta.offset or channel < 0:
+            return self._extend_channel(channel, delta.offset, delta.text)
+        events = self._start_tool(channel, delta.tool_call_id, delta.tool_name)
+        return events + self._extend_channel(channel, 0, delta.text)
 
     def render_stream_end(self, call: Call) -> bytes:
         """Render the unsent output of the completed `call`, and the events that end a stream."""

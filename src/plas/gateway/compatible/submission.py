@@ -31,6 +31,7 @@ from plas.gateway.identifiers import (
     PROGRAM_ID_HEADERS,
     decode_program_tag,
     find_header_id,
+    find_program_tag,
     generate_call_id,
     is_sdk_retry,
     is_valid_id,
@@ -170,10 +171,10 @@ class _Submission(msgspec.Struct):
     def _submit_to_inferred_program(self) -> None:
         request, submit, session = self.request, self.submit, self.session
         self._mark_inferred()
-        if session is not None or request.call.program_tag:
-            submit.program_id = decode_program_tag(
-                request.call.program_tag, session.root if session else None
-            )
+        output = request.call.last_output
+        tag = find_program_tag(output) if output else ""
+        if session or tag:
+            submit.program_id = decode_program_tag(tag, session.root if session else None)
             self._send_submit()
             return
         messages = (

@@ -14,12 +14,14 @@ from xxhash import xxh3_64_intdigest
 
 from plas.gateway.compatible.history import expose_opening
 from plas.gateway.errors import decode_json
-from plas.gateway.hashing import EncodedMessage, PromptHasher
+from plas.gateway.hashing import EncodedMessage
 from plas.gateway.prompts import (
+    KEY_SALTS,
+    MAX_MESSAGE_COUNT,
     CallInput,
     PromptEncoder,
     PromptKeys,
-    check_message_count,
+    build_message_count_error,
     encode_messages,
 )
 from plas.protocol.chat import ChatMessage
@@ -42,7 +44,8 @@ class Conversation(Generic[ItemT]):
     def __init__(
         self, item_format: ItemFormat[ItemT], items: Sequence[EncodedMessage], separator: bytes
     ) -> None:
-        check_message_count(len(items))
+        if len(items) > MAX_MESSAGE_COUNT:
+            raise build_message_count_error(len(items))
         self._format = item_format
         self._items = items
         self._separator = separator
@@ -72,19 +75,21 @@ class Conversation(Generic[ItemT]):
             call.decoded_messages = self.translate_items(start, end) if end else []
             turns.append(encode_messages(call.decoded_messages) if end else [])
         last_turn, last_start = self._last_turn, self._last_start = turns[-1], bounds[-2]
-        hasher = PromptHasher(prompts.hash, call.retains_prompt)
-        name = self._format.array_name.encode()
-        hasher.add_bytes(b"".join([name, call.tools_message or b"", *call.messages]))
-        hasher.add_messages(self._items[: bounds[0]], self._separator)
-        base_key = b""
-        if last_start:
-            unstable_text = b"".join(chain.from_iterable(turns[:-1]))
-            base_key = hasher.compute_key(unstable_text)
-        hasher.add_messages(self._items[bounds[0] : bounds[1]], self._separator)
-        unstable_text = b"".join(chain.from_iterable(turns[1:]))
-        prompt_key = hasher.compute_key(unstable_text)
-        checksum = xxh3_64_intdigest(unstable_text, hasher.checksum.intdigest())
-        call.keys = PromptKeys(base_key, prompt_key, checksum, len(last_turn))
+        base_suffix = suffix = KEY_SALTS[call.retains_prompt]
+        unstable_text = b""
+        if len(turns) > 1:
+            unstable_text = b"".join(chain.from_iterable(turns[1:]))
+            suffix += prompts.hash.compute_tag(unstable_text)
+            base_suffix += prompts.hash.compute_tag(b"".join(chain.from_iterable(turns[:-1])))
+        base_key, prompt_key, checksum = prompts.hash.compute_prompt_keys(
+            b"".join([self._format.array_name.encode(), call.tools_message or b"", *call.messages]),
+            self._items[: bounds[1]],
+            self._separator,
+            bounds[0],
+            base_suffix if last_start else None,
+            suffix,
+        )
+        call.keys = PromptKeys(base_key, prompt_key, xxh3_64_intdigest(unstable_text, checksum))
         base = encode_messages(self.translate_items(0, last_start)) if is_whole else ()
         call.messages = [*call.messages, *base, *last_turn]
 
