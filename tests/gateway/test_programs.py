@@ -9,7 +9,6 @@ import pytest
 
 from plas.protocol import calls
 from tests.http.background import wait_until
-from tests.operations.helpers import write_settings
 
 CHAT = "/v1/chat/completions"
 TOOLS = {
@@ -245,10 +244,8 @@ def test_every_call_of_a_session_can_be_resubmitted_after_its_program_has_ended(
         assert http.send(response.request).json()["choices"] == response.json()["choices"]
 
 
-def test_new_key_and_resumed_session_work_after_retention(start_cluster, tmp_path):
-    cluster = start_cluster(
-        "--time-scale", 20, "--config", write_settings(tmp_path, "retention_s = 1")
-    )
+def test_new_key_and_resumed_session_work_after_retention(start_cluster):
+    cluster = start_cluster("--time-scale", 20, "--retention-s", 1)
     with httpx.Client(base_url=cluster.url, timeout=60) as http:
         first_ids = [
             Agent(http, "messages", "task", headers).run_step()

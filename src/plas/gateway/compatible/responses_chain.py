@@ -75,7 +75,9 @@ def continue_response(
     copy_prompt = partial(
         _copy_prompt, call, "" if is_unchanged else instructions, previous.instructions_length
     )
-    return response_id, Parent(previous.program_id, previous.is_inferred, is_unchanged, copy_prompt)
+    return response_id, Parent(
+        previous.program_id, previous.call_id, previous.is_inferred, is_unchanged, copy_prompt
+    )
 
 
 def build_previous_response_error(cause: str) -> HttpError:

@@ -43,6 +43,7 @@ from plas.protocol.calls import ErrorCode, Submit, Wait
 
 FULL_PROGRAM_RETRY_AFTER_S = 1.0
 
+_STREAM, _ADMISSION_AND_FINAL = Wait.STREAM, Wait.ADMISSION_AND_FINAL
 _SUCCESSOR_CAUSES = (
     "program_deleted",
     "program_finished",
@@ -67,6 +68,7 @@ class Parent(msgspec.Struct, gc=False):
     """The stored call that a request continues."""
 
     program_id: str
+    call_id: str
     is_inferred: bool
     can_be_extended: bool
     """If false, the request changes the start of the parent's prompt."""
@@ -133,7 +135,7 @@ class _Lookup(Completion):
 
 
 class _Submission(msgspec.Struct):
-    """What is kept until the call is admitted."""
+    """What is kept until the call is admitted. A fallback decodes the body again."""
 
     gateway: Gateway
     exchange: Exchange
@@ -146,7 +148,9 @@ class _Submission(msgspec.Struct):
     has_generated_id: bool = False
     is_retry: bool = False
     # `start` sets these.
-    request: CompletionRequest = None  # type: ignore[assignment]
+    parent: Parent | None = None
+    prompt_cache_key: str | None = None
+    renderer: Renderer = None  # type: ignore[assignment]
     submit: Submit = None  # type: ignore[assignment]
 
     def start(self, request: CompletionRequest, data: bytes) -> None:
@@ -155,22 +159,23 @@ class _Submission(msgspec.Struct):
         submit = prompts.build_submit(
             self.tenant, program_id or "", self.call_id, request.call, parent is None
         )
-        submit.wait = Wait.STREAM if request.is_streaming else Wait.ADMISSION_AND_FINAL
-        self.request, self.submit = request, submit
+        submit.wait = _STREAM if request.is_streaming else _ADMISSION_AND_FINAL
+        self.submit, self.renderer = submit, request.renderer
+        self.parent, self.prompt_cache_key = parent, request.prompt_cache_key
         if self.has_generated_id:
             scope = f"{self.tenant}\n{program_id or (self.session and self.session.root)}".encode()
             submit.retry_key = prompts.hash.compute_digest(data, submit.body_mac + scope)
             submit.is_retry = self.is_retry
         if parent is not None:
-            self._submit_to_parent(parent)
+            self._submit_to_parent(parent, request.call)
         elif program_id is None:
-            self._submit_to_inferred_program()
+            self._submit_to_inferred_program(request)
         else:
             self._send_submit()
 
-    def _submit_to_inferred_program(self) -> None:
-        request, submit, session = self.request, self.submit, self.session
-        self._mark_inferred()
+    def _submit_to_inferred_program(self, request: CompletionRequest) -> None:
+        submit, session = self.submit, self.session
+        self._mark_inferred(request.call)
         output = request.call.last_output
         tag = find_program_tag(output) if output else ""
         if session or tag:
@@ -198,7 +203,7 @@ class _Submission(msgspec.Struct):
             lambda _: self._send_submit,
         )
 
-    def _submit_to_parent(self, parent: Parent) -> None:
+    def _submit_to_parent(self, parent: Parent, call: CallInput) -> None:
         if self.explicit_program_id not in (None, parent.program_id):
             raise build_request_error(
                 f"`previous_response_id` belongs to program {parent.program_id!r}, "
@@ -206,26 +211,26 @@ class _Submission(msgspec.Struct):
             )
         self.submit.program_id = parent.program_id
         if parent.is_inferred and self.explicit_program_id is None:
-            self._mark_inferred()
+            self._mark_inferred(call)
         if parent.can_be_extended:
             self._send_submit()
         else:
             self._copy_parent_prompt(parent, parent.program_id)
 
-    def _mark_inferred(self) -> None:
+    def _mark_inferred(self, call: CallInput) -> None:
         submit, session = self.submit, self.session
-        submit.is_inferred = self.request.renderer.is_inferred = True
-        submit.ends_program = self.request.call.offers_tools()
+        submit.is_inferred = self.renderer.is_inferred = True
+        submit.ends_program = call.offers_tools()
         if session is not None:
             submit.alias, submit.is_session_alias = session.root.encode(), True
             submit.ends_program &= not session.is_subagent
 
     def _build_successor_id(self, program_id: str) -> str:
-        return build_successor_id(program_id, f"{self.call_id}\n{self.request.prompt_cache_key}")
+        return build_successor_id(program_id, f"{self.call_id}\n{self.prompt_cache_key}")
 
     def _send_submit(self) -> None:
-        operation_type = StreamedCompletion if self.request.is_streaming else Completion
-        operation = operation_type(self.gateway, self.exchange, self.request.renderer)
+        operation_type = StreamedCompletion if self.submit.wait is _STREAM else Completion
+        operation = operation_type(self.gateway, self.exchange, self.renderer)
         sampling, exchange = self.submit.sampling, self.exchange
         sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
         self._start_operation(operation, self.submit, self._choose_fallback)
@@ -233,7 +238,7 @@ class _Submission(msgspec.Struct):
     def _start_lookup(
         self, request: calls.Request, on_reply: Callable[[Any], None], on_error: Resubmitter
     ) -> None:
-        operation = _Lookup(self.gateway, self.exchange, self.request.renderer)
+        operation = _Lookup(self.gateway, self.exchange, self.renderer)
         operation.on_reply = on_reply
         self._start_operation(operation, request, on_error)
 
@@ -256,8 +261,8 @@ class _Submission(msgspec.Struct):
             return _reject_call_of_full_program
         if code not in _SUCCESSOR_CAUSES:
             return None
-        if self.request.parent is not None:
-            return partial(self._copy_parent_prompt, self.request.parent, successor_id)
+        if self.parent is not None:
+            return partial(self._copy_parent_prompt, self.parent, successor_id)
         return partial(self._resubmit, program_id=successor_id)
 
     def _resubmit(self, **changes: Any) -> None:
@@ -271,9 +276,8 @@ class _Submission(msgspec.Struct):
 
     def _copy_parent_prompt(self, parent: Parent, program_id: str) -> None:
         """Read the text of the parent, and submit the whole prompt to `program_id`."""
-        assert self.request.call.parent is not None
         self._start_lookup(
-            calls.GetPrompt(0, 0, self.tenant, parent.program_id, self.request.call.parent),
+            calls.GetPrompt(0, 0, self.tenant, parent.program_id, parent.call_id),
             lambda prompt: self._replace_call(parent.copy_prompt(prompt.parts), program_id),
             lambda _: None,
         )
