@@ -2,7 +2,8 @@
 
     python journal/experiments/gateway_cpu.py [--seconds 3] [--rate CALLS_PER_S] [CASE...]
 
-A case is API:PROMPT_TOKENS[:stream]. Prompts are source code of the standard library, in turns of
+A case is API:PROMPT_TOKENS[:stream][:stock], where `stock` sends no IDs.
+Prompts are source code of the standard library, in turns of
 200 assistant and 900 user tokens. The API `health` measures the HTTP server alone.
 """
 
@@ -46,6 +47,7 @@ async def run_scheduler(config, address):
             call = calls.Call(submit.call_id, "running", 0, 9, 9, 200, 9, 1, calls.Timing())
             if step == DELTA_COUNT:
                 call.status, call.text, call.finish_reason = "completed", TEXT[:800], "stop"
+                call.sequence = 1
             if step == 0:
                 connection.send(calls.Admitted(submit.request_id, submit.call_id, 9))
             elif step == DELTA_COUNT:
@@ -67,7 +69,7 @@ async def run_scheduler(config, address):
     await asyncio.Event().wait()
 
 
-def build_request(api, prompt_tokens, is_streaming, index):
+def build_request(api, prompt_tokens, modes, index):
     if api == "health":
         return b"GET /health HTTP/1.1\r\nHost: localhost\r\n\r\n"
     start, messages = index * 5000, []
@@ -77,14 +79,15 @@ def build_request(api, prompt_tokens, is_streaming, index):
         messages.append({"role": role, "content": TEXT[start : start + 4 * tokens]})
         start += 4 * tokens
     body = {"input" if api == "responses" else "messages": messages, "max_tokens": 200}
-    body = json.dumps(body | ({"stream": True} if is_streaming else {})).encode()
+    body = json.dumps(body | ({"stream": True} if "stream" in modes else {})).encode()
     start_line = {
         "native": f"PUT /v1/programs/p{index}/calls/c?wait_s=60",
         "chat": "POST /v1/chat/completions",
     }.get(api, f"POST /v1/{api}")
+    ids = "" if "stock" in modes else f"X-Program-Id: p{index}\r\nX-Call-Id: c\r\n"
     return (
         f"{start_line} HTTP/1.1\r\nHost: localhost\r\nAccept: */*\r\nUser-Agent: benchmark\r\n"
-        f"Content-Type: application/json\r\nX-Program-Id: p{index}\r\nX-Call-Id: c\r\n"
+        f"Content-Type: application/json\r\n{ids}"
         f"Content-Length: {len(body)}\r\n\r\n"
     ).encode() + body
 
@@ -103,7 +106,7 @@ async def measure_case(case, port, process, seconds, rate):
             writer.write(request)
             head = await reader.readuntil(b"\r\n\r\n")
             assert head.startswith(b"HTTP/1.1 200"), head
-            if mode:
+            if "stream" in mode:
                 await reader.readuntil(b"\r\n0\r\n\r\n")
             else:
                 await reader.readexactly(int(head.split(b"Content-Length: ")[1].split()[0]))
@@ -134,7 +137,8 @@ def main():
     arguments = parser.parse_args()
     address, port = f"127.0.0.1:{find_free_port()}", find_free_port()
     with tempfile.NamedTemporaryFile("w") as file:
-        print(f'[[cells]]\nstore = ""\nschedulers = ["{address}"]', file=file, flush=True)
+        print('secret = "benchmark"\n[[cells]]\nstore = "sqlite://127.0.0.1:1"', file=file)
+        print(f'schedulers = ["{address}"]', file=file, flush=True)
         config = load_config(Path(file.name))
         multiprocessing.Process(
             target=lambda: uvloop.run(run_scheduler(config, address)), daemon=True
