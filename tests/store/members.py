@@ -4,26 +4,19 @@ import asyncio
 from contextlib import suppress
 
 from plas.deploy.member.status import MemberStatus
-from plas.protocol import rpc
 from plas.runtime.security import build_credentials
+from plas.store.postgres.replicated import read_member_status
 from tests.store.servers import WAIT_TIMEOUT_S, StoreProcess, StoreServers
 
 
 async def read_status(servers: StoreServers, name: str) -> MemberStatus | None:
     [member] = [member for member in servers.members if member.name == name]
-    queue: asyncio.Queue[MemberStatus] = asyncio.Queue()
+    address, credentials = (
+        f"{member.host}:{member.status_port}",
+        build_credentials(servers.config, 0),
+    )
     with suppress(OSError):
-        connection = await rpc.connect(
-            f"{member.host}:{member.status_port}",
-            build_credentials(servers.config, 0),
-            MemberStatus,
-            lambda _connection, statuses: queue.put_nowait(statuses[-1]),
-            lambda _connection: None,
-        )
-        try:
-            return await asyncio.wait_for(queue.get(), 5)
-        finally:
-            connection.close()
+        return await read_member_status(address, credentials, MemberStatus)
     return None
 
 

@@ -354,3 +354,17 @@ async def test_status_reports_the_size(store: Store) -> None:
     initial_bytes = (await store.read_status()).size_bytes
     await store.commit([build_batch(1, prompts=bytes(4 << 20))])
     assert (await store.read_status()).size_bytes > initial_bytes + (3 << 20)
+
+
+async def test_space_of_dropped_prompts_is_reused(store: Store) -> None:
+    text, sizes = random.Random(0).randbytes(1 << 20), []
+    for number in range(1, 41):
+        references = [(f"p{number}", index, number, index << 14, 1 << 14) for index in range(64)]
+        parts = {"archived_prompts": references, "dropped_prompts": [f"p{number - 1}"]}
+        await store.commit([build_batch(number, prompts=text, log_start=number, **parts)])
+        await maintain_log(store, 0)
+        if isinstance(store, PostgresStore):
+            async with store._pool.use_connection() as connection:
+                await connection.execute("VACUUM archived_prompts")  # Autovacuum would take longer.
+        sizes.append((await store.read_status()).size_bytes)
+    assert sizes[-1] < sizes[9] + 2 * len(text)

@@ -24,7 +24,14 @@ from plas.store.connect import create_store
 from plas.store.interface import CommitStatus
 from plas.store.postgres.replication import CLIENT_ROLE, derive_credential
 from tests.store.members import read_status, wait_for_redundancy
-from tests.store.servers import HOST, StoreProcess, StoreServers, wait_until, write_config
+from tests.store.servers import (
+    HOST,
+    WAIT_TIMEOUT_S,
+    StoreProcess,
+    StoreServers,
+    wait_until,
+    write_config,
+)
 from tests.store.writer import (
     EMPTY_RECORD,
     build_batch,
@@ -274,3 +281,16 @@ async def test_leader_is_confirmed_through_the_raft_log(servers: StoreServers) -
         assert not await client.confirm_value(LEADER_KEY, standby.name)
     finally:
         await client.close()
+
+
+async def test_status_reports_the_disk_and_a_lost_standby(servers: StoreServers) -> None:
+    _, standby, _ = await wait_for_redundancy(servers)
+    store = create_store(servers.config, 0)
+    status = await retry_until_available(store.read_status)
+    assert (status.standby_count, status.synchronous_standby_count) == (2, 2)
+    assert 0 < status.size_bytes < status.disk_total_bytes - status.disk_free_bytes
+    standby.kill()
+    async with asyncio.timeout(WAIT_TIMEOUT_S):
+        while (await retry_until_available(store.read_status)).synchronous_standby_count != 1:
+            pass
+    await store.close()

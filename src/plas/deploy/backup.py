@@ -11,7 +11,9 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from functools import cache, partial
 from pathlib import Path
+from typing import Any
 
+import msgspec
 import uvloop
 
 from plas.deploy.data_directory import (
@@ -23,6 +25,7 @@ from plas.deploy.data_directory import (
     write_json,
 )
 from plas.deploy.member.context import MemberContext
+from plas.protocol.slots import SlotMap
 from plas.runtime.config import ClusterConfig, ConfigError, load_config
 from plas.scheduler.redaction import redact_record
 from plas.store.connect import POSTGRES_SCHEMES
@@ -48,8 +51,10 @@ def back_up_cluster(data_dir: Path, backup_dir: Path) -> None:
     if read_identity(data_dir) is None:
         raise ConfigError(f"{data_dir} is not a data directory of `plas up`")
     config = load_config(data_dir / CONFIG_FILE)
+    slot_maps = set()
     with _create_atomically(backup_dir) as directory:
-        for cell, settings in enumerate(config.cells):
+        for cell in filter(config.get_shard_count, range(len(config.cells))):
+            settings = config.cells[cell]
             if settings.store.startswith(POSTGRES_SCHEMES):
                 raise ConfigError(
                     f"cell {cell} uses your own PostgreSQL; back it up with that server's tools"
@@ -57,7 +62,13 @@ def back_up_cluster(data_dir: Path, backup_dir: Path) -> None:
             member = next((member.name for member in settings.store_members), None)
             name = member or f"store-{cell}"
             (directory / name).mkdir()
-            _copy_store(config, cell, member, data_dir / name, directory / name)
+            layout = _copy_store(config, cell, member, data_dir / name, directory / name)
+            slot_maps.add(layout.get("slot_map", b""))
+        # The cells are copied in turn, so a program that moves between two could be in no copy.
+        if len(slot_maps) > 1 or any(
+            body and msgspec.msgpack.decode(body, type=SlotMap).resize for body in slot_maps
+        ):
+            raise ConfigError(f"a resize of {data_dir} is in progress; back it up afterwards")
         for path in (data_dir / CONFIG_FILE, *data_dir.glob("*.json")):
             if path.name not in (PROCESSES_FILE, MANIFEST_FILE):
                 shutil.copy(path, directory)
@@ -102,7 +113,8 @@ def _compute_digests(directory: Path) -> dict[str, str]:
 
 def _copy_store(
     config: ClusterConfig, cell: int, member: str | None, data_dir: Path, copy_dir: Path
-) -> None:
+) -> dict[str, Any]:
+    """Return the copy's row of the table `layout`, whose columns depend on its version."""
     if member is not None:
         context = MemberContext(config, cell, member, copy_dir)
         from plas.deploy.member.backup import copy_database  # Needs the extra [postgres].
@@ -114,6 +126,8 @@ def _copy_store(
             source.execute("VACUUM INTO ?", (str(copy_path),))  # Copies no free page.
         with closing(sqlite3.connect(copy_path)) as copy, copy:
             _redact_sqlite_log(copy)
+            copy.row_factory = sqlite3.Row
+            return dict(*copy.execute("SELECT * FROM layout"))
     except sqlite3.Error as error:
         raise ConfigError(f"cannot back up {source_path}: {error}") from error
 

@@ -8,11 +8,9 @@ from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.security import build_credentials
 from plas.store.interface import Store, StoreUnavailableError
 from plas.store.postgres.client import PostgresStore
+from plas.store.postgres.replicated import ReplicatedStore
 from plas.store.postgres.replication import (
-    CLIENT_ROLE,
     REPLICATED_STORE,
-    build_client_url,
-    derive_credential,
 )
 from plas.store.rollback import RETRY_INTERVAL_S, RollbackDetector
 from plas.store.sqlite.client import SqliteClient
@@ -46,8 +44,7 @@ def create_store(config: ClusterConfig, cell: int) -> Store:
 def create_back_end(config: ClusterConfig, cell: int) -> Store:
     url = config.cells[cell].store
     if url == REPLICATED_STORE:
-        password = derive_credential(config, cell, CLIENT_ROLE)
-        return PostgresStore(build_client_url(config, cell), cell, password)
+        return ReplicatedStore(config, cell)
     if url.startswith(POSTGRES_SCHEMES):
         return PostgresStore(url, cell)
     return SqliteClient(get_sqlite_address(config, cell), build_credentials(config, cell))

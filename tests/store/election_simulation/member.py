@@ -182,7 +182,12 @@ class SimulatedMember:
         self.peers = SimulatedPeers(self)
         self._etcd = SimulatedEtcd(self)
         self.failover = Failover(
-            SimpleNamespace(member=self, peers=self.list_peers(), is_disk_full=lambda: False),
+            SimpleNamespace(
+                member=self,
+                peers=self.list_peers(),
+                is_disk_full=lambda: False,
+                read_disk_space=lambda: (1, 1),
+            ),
             self.peers,
             self.database,
             SimpleNamespace(status=EtcdStatus(str(next(self.cluster.numbers)))),

@@ -7,8 +7,10 @@ import os
 import secrets
 import subprocess
 from functools import cache, partial
+from typing import Any
 
 import psycopg
+from psycopg.rows import dict_row
 from psycopg.types.json import Jsonb
 
 from plas.deploy.member.context import MemberContext, wait_until
@@ -27,8 +29,8 @@ WHERE status IS DISTINCT FROM {ProgramStatus.DELETED}
 """
 
 
-async def copy_database(context: MemberContext) -> None:
-    """Fill the empty directory of `context` with a snapshot of the cell's primary."""
+async def copy_database(context: MemberContext) -> dict[str, Any]:
+    """Copy the primary into the empty directory of `context`, and return the row of `layout`."""
     context.log_directory.mkdir()
     context.prepare_directories()
     database = Database(context)
@@ -50,16 +52,17 @@ async def copy_database(context: MemberContext) -> None:
             )
         )
         try:
-            _copy_rows(context, source_url, copy_url)
+            layout = _copy_rows(context, source_url, copy_url)
         except psycopg.Error as error:
             raise ConfigError(f"cannot back up cell {context.cell}: {error}") from error
         server.terminate()
         await wait_until(lambda: server.poll() is not None)
     if server.returncode != 0:
         raise ConfigError(f"the backup's PostgreSQL server exited with code {server.returncode}")
+    return layout
 
 
-def _copy_rows(context: MemberContext, source_url: str, copy_url: str) -> None:
+def _copy_rows(context: MemberContext, source_url: str, copy_url: str) -> dict[str, Any]:
     @cache
     def is_deleted(shard: int, key: str) -> bool:
         query = "SELECT 1 FROM programs WHERE (shard, key, status) = (%s, %s, %s)"
@@ -96,6 +99,7 @@ def _copy_rows(context: MemberContext, source_url: str, copy_url: str) -> None:
                 log.write_row(
                     (number, shard, segment, Jsonb(changes), compress_value(record), prompts)
                 )
+        return source.cursor(row_factory=dict_row).execute("SELECT * FROM layout").fetchall()[0]
 
 
 def _copy_other_tables(

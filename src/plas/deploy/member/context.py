@@ -85,8 +85,13 @@ class MemberContext:
         if self.postgres_directory.exists():
             self.postgres_directory.chmod(0o700)
 
+    def read_disk_space(self) -> tuple[int, int]:
+        """Return the free and the total bytes of the member's disk."""
+        usage = shutil.disk_usage(self.state_directory)
+        return usage.free, usage.total
+
     def is_disk_full(self) -> bool:
-        return shutil.disk_usage(self.state_directory).free < MIN_FREE_BYTES
+        return self.read_disk_space()[0] < MIN_FREE_BYTES
 
     def check_ports(self) -> None:
         """Fail at once on a port that a server would only fail to bind again and again."""

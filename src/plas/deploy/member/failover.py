@@ -4,6 +4,8 @@ import asyncio
 import logging
 from contextlib import suppress
 
+import msgspec
+
 from plas.deploy.member.context import TICK_S, MemberContext
 from plas.deploy.member.database import Database
 from plas.deploy.member.disk import SLOW_FLUSH_S, DiskMonitor, is_disk_slower
@@ -18,7 +20,7 @@ from plas.deploy.member.etcd_client import EtcdClient
 from plas.deploy.member.patroni import LEADER_KEY, format_standby_names
 from plas.deploy.member.peers import Peers
 from plas.deploy.member.processes import MemberError
-from plas.deploy.member.status import DatabaseStatus, MemberStatus, Position
+from plas.deploy.member.status import DatabaseStatus, MemberStatus, Position, summarize_store
 
 # Counted in ticks, so that a pause of this process does not look like the primary's silence.
 FAILOVER_TICKS = 20
@@ -135,7 +137,7 @@ class Failover:
             writer.close()
 
     def _build_status(self, database: DatabaseStatus, echoed_nonces: list[str]) -> MemberStatus:
-        return MemberStatus(
+        status = MemberStatus(
             name=self._name,
             nonce=self._peers.nonce,
             echoed_nonces=echoed_nonces,
@@ -148,7 +150,12 @@ class Failover:
             ),
             is_disk_full=self._context.is_disk_full(),
             flush_s=self._disk.get_flush_s(),
+            disk_space=self._context.read_disk_space(),
         )
+        if database.state != "primary":
+            return status
+        store = summarize_store(status, self._peers.get_statuses())
+        return msgspec.structs.replace(status, store=store)
 
     def _count_ticks(self, database: DatabaseStatus) -> None:
         # Arriving WAL shows a primary that works, even if its supervisor is slow or stopped.

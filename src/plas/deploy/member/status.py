@@ -4,6 +4,8 @@ from typing import Literal
 
 import msgspec
 
+from plas.protocol.statistics import StoreStatus
+
 Position = tuple[int, int]
 """The timeline and the LSN of the end of a member's WAL."""
 
@@ -73,3 +75,23 @@ class MemberStatus(msgspec.Struct, frozen=True):
     is_disk_full: bool = False
     flush_s: float = 0.0
     """The current latency of a durable write to the member's disk."""
+    disk_space: tuple[int, int] = (0, 0)
+    """The free and the total bytes of the member's disk."""
+    store: StoreStatus = msgspec.field(default_factory=StoreStatus)
+    """The result of `summarize_store`, if the member is the primary."""
+
+
+def summarize_store(primary: MemberStatus, peers: list[MemberStatus]) -> StoreStatus:
+    """Describe the disk with the least free space, and the standbys that follow `primary`."""
+    standbys = [peer for peer in peers if peer.database.is_following(primary)]
+    lsns = [member.database.position[1] for member in (primary, *standbys)]
+    free_bytes, total_bytes = min(member.disk_space for member in (primary, *peers))
+    return StoreStatus(
+        disk_free_bytes=free_bytes,
+        disk_total_bytes=total_bytes,
+        standby_count=len(standbys),
+        synchronous_standby_count=sum(
+            f'"{standby.name}"' in primary.database.standby_names for standby in standbys
+        ),
+        replication_lag_bytes=lsns[0] - min(lsns),
+    )

@@ -13,7 +13,7 @@ from plas.runtime.config import ConfigError
 from plas.store.interface import SCHEMA_VERSION, StorePermanentError, StoreUnavailableError
 
 POLL_INTERVAL_S = 0.1
-SILENCE_TIMEOUT_S = 2.0
+RESPONSE_TIMEOUT_S = 2.0
 PRIMARY_WAIT_S = 1.0
 OPERATION_TIMEOUT_S = 60.0
 """Covers the loss of a single connection. A shorter one would only queue retries on a row lock."""
@@ -134,7 +134,7 @@ class PrimaryPool:
             if not connection.is_closed():
                 return connection
             self._discard_connection(connection)
-        index = await self._wait_for_primary()
+        index = await self.wait_for_primary()
         try:
             connection = await self._connect(index)
         except CONNECTION_ERRORS as error:
@@ -147,7 +147,8 @@ class PrimaryPool:
         self._has_connected = True
         return connection
 
-    async def _wait_for_primary(self) -> int:
+    async def wait_for_primary(self) -> int:
+        """Return the index of the primary in `host_urls`."""
         if not self._monitors:
             self._monitors = [
                 asyncio.create_task(self._monitor_host(index))
@@ -170,7 +171,7 @@ class PrimaryPool:
         return await asyncpg.connect(
             self.host_urls[index],
             password=self._password,
-            timeout=SILENCE_TIMEOUT_S,
+            timeout=RESPONSE_TIMEOUT_S,
             target_session_attrs=SessionAttribute.any,
             server_settings=self._settings,
         )
@@ -189,7 +190,7 @@ class PrimaryPool:
         self._errors.pop(index, None)
         try:
             while True:
-                timeline = await connection.fetchval(_TIMELINE_QUERY, timeout=SILENCE_TIMEOUT_S)
+                timeline = await connection.fetchval(_TIMELINE_QUERY, timeout=RESPONSE_TIMEOUT_S)
                 self._record_timeline(index, timeline)
                 await asyncio.sleep(POLL_INTERVAL_S)
         finally:
