@@ -48,6 +48,19 @@ is the place for longer history.
 - A recording is read from the schedulers while it runs, not from the store, whose retention and deletions
   would bias it. Shards buffer calls only while a recorder polls.
 
+## How faithful a recording is
+
+`swing` (4 engines, seed 5, 900 s) was replayed at time scale 60 and recorded, once per API:
+
+| | Programs | Calls | Service | Client delays | `plas plan --slowdown 2` |
+|---|---|---|---|---|---|
+| The replayed file | 613 | 10,259 | 1,246 s | 39,942 s | 3 engines |
+| Recorded from the native API | 613 | 10,259 | 1,248 s | 46,786 s | 3 |
+| Recorded from chat with `--no-finish` | 613 | 10,259 | 1,248 s | 49,410 s | 2 |
+
+A shard sees a client's delay plus the round trip from result to next submission. The excess is 11 to 15 ms of
+wall time per call, which the time scale multiplied by 60, enough to change one plan. Record at real speed.
+
 ## Reloading
 
 SIGHUP also arrives when a terminal closes, and must not leave a cluster running unseen, so `plas up` stops

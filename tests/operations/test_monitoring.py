@@ -2,6 +2,7 @@
 
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -187,3 +188,20 @@ def test_usage_is_exact_across_a_failover_and_private_to_its_tenant(cluster, cli
     assert get_response(f"{cluster.url}/v1/usage").status_code == 401
     signal_process(cluster, "store", signal.SIGSTOP)
     assert get_response(f"{cluster.url}/v1/usage", "operator-key").status_code == 503
+
+
+def test_usage_never_falls_and_stays_exact_during_resizes(cluster, client):
+    call_count = 0
+    for cell_count, shard_count in ((2, 3), (1, 1)):
+        options = ("--data-dir", cluster.data_dir, "--cells", cell_count, "--shards", shard_count)
+        with ThreadPoolExecutor() as pool:
+            resize = pool.submit(run_plas, "resize", *options)
+            while not resize.done():
+                call_count += len(run_chain(client, f"p{call_count}", 2))
+                response = get_response(f"{cluster.url}/v1/usage", "tenant-key").raise_for_status()
+                assert response.json()["tenants"][0]["call_count"] == call_count
+        assert resize.result().returncode == 0, resize.result().stderr
+        wait_until(lambda: not get_status(cluster.url, "tenant-key")["is_resizing"])
+        overview = get_response(f"{cluster.url}/dashboard/overview", "operator-key").json()
+        assert [cell["shard_count"] for cell in overview["cells"]] == [shard_count] * cell_count
+    assert overview["call_count"] == call_count
