@@ -22,20 +22,20 @@ def test_fcfs_admission_counts_idle_contexts_and_shared_prefixes_once():
     fleet = Fleet("fcfs-admission", 1, cache_share=0.9, retry_after_s=5)
     for program_id in "ab":
         fleet.finish_call(fleet.submit_call(program_id, 20_000, prefix_tokens=40_000))
-    assert fleet.policy.check_admission("t", 1, 0.0) is None
+    assert fleet.policy.check_admission("t", False, 0.0) is None
     fleet.submit_call("c", 20_000, prefix_tokens=40_000)
-    assert fleet.policy.check_admission("t", 1, 0.0) == ("backlog", 5)
+    assert fleet.policy.check_admission("t", False, 0.0) == ("backlog", 5)
     fleet.policy.remove_program(fleet.programs["a"], 0.0)
-    assert fleet.policy.check_admission("t", 1, 0.0) is None
+    assert fleet.policy.check_admission("t", False, 0.0) is None
 
 
 def test_fcfs_admission_admits_while_one_engine_has_room_and_frees_finished_contexts():
     fleet = Fleet("fcfs-admission", 2, cache_share=0.9, retry_after_s=5)
     fleet.finish_call(fleet.submit_call("a", 99_000))
     fleet.submit_call("b", 85_000)
-    assert fleet.policy.check_admission("t", 1, 0.0) is None
+    assert fleet.policy.check_admission("t", False, 0.0) is None
     fleet.submit_call("c", 6000)
-    assert fleet.policy.check_admission("t", 1, 0.0) == ("backlog", 5)
+    assert fleet.policy.check_admission("t", False, 0.0) == ("backlog", 5)
     fleet.policy.remove_program(fleet.programs["a"], 0.0)
     assert fleet.commands == [ReleaseContext(0, "t", "a")]
 

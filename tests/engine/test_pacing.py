@@ -1,49 +1,44 @@
-"""The `plas` engine policy holds young programs at their slowdown target."""
+"""The `plas` engine policy holds foreground programs at their slowdown target."""
 
 import pytest
 
 from plas.protocol.engines import ReleaseContext
-from plas.protocol.priority import Priority
+from plas.protocol.priority import WAIT_TIMEOUT_CAUSE, Priority
 from plas.protocol.segments import pack_segment
 from tests.engine.driver import EngineDriver, compute_alone_s
 
-OLD_US = 60_000_000
+LONG_PROGRAM_US = 60_000_000
 
 
-def measure_slowdown(driver, hints):
-    """Run one call of 1,000 output tokens beside 20 cold prefills of old programs."""
-    attempt_id = driver.submit(0, 2000, 1000, priority=Priority(*hints))
+def measure_slowdown(driver, priority):
+    """Run one call of 1,000 output tokens beside 20 cold prefills of long programs."""
+    attempt_id = driver.submit(0, 2000, 1000, priority=priority)
     for _ in range(20):
-        driver.submit(0.1, 40_000, 50, OLD_US)
+        driver.submit(0.1, 40_000, 50, LONG_PROGRAM_US)
     driver.run()
     assert len(driver.results) == 21
     return driver.finish_times[attempt_id] / compute_alone_s(2000, 0, 1000)
 
 
 @pytest.mark.parametrize("target", [1.5, 2.0, 2.5])
-def test_old_prefills_use_the_slack_of_a_young_call_and_no_more(target):
-    assert measure_slowdown(EngineDriver(), (target, 0.0)) == pytest.approx(target, abs=0.06)
+def test_background_prefills_use_the_slack_of_a_foreground_call_and_no_more(target):
+    assert measure_slowdown(EngineDriver(), Priority(target, 0.0)) == pytest.approx(
+        target, abs=0.06
+    )
 
 
-def test_slack_from_earlier_calls_lets_old_prefills_run_at_full_speed():
-    assert measure_slowdown(EngineDriver(), (1.5, 100.0)) > 2.8
+def test_slack_from_earlier_calls_lets_background_prefills_run_at_full_speed():
+    assert measure_slowdown(EngineDriver(), Priority(1.5, 100.0)) > 2.8
 
 
-def test_promoted_prefill_keeps_the_bound_when_young_calls_have_no_slack():
-    driver = EngineDriver(promotion_threshold_s=10)
-    for _ in range(40):
-        driver.submit(0, 100, 4000, priority=Priority(1.0, -1.0))
-    attempt_id = driver.submit(1, 200_000, 10, OLD_US)
-    driver.run()
-    result = driver.results[attempt_id]
-    assert result.was_promoted
-    assert 10 < result.max_wait_s < 11.5 + compute_alone_s(200_000, 0, 1)
-
-
-@pytest.mark.parametrize(("prompt_tokens", "service_us"), [(20_000, OLD_US // 2), (40_000, OLD_US)])
-def test_old_call_with_less_service_or_a_larger_context_runs_first(prompt_tokens, service_us):
+@pytest.mark.parametrize(
+    ("prompt_tokens", "service_us"), [(20_000, LONG_PROGRAM_US // 2), (40_000, LONG_PROGRAM_US)]
+)
+def test_background_call_with_less_service_or_a_larger_context_runs_first(
+    prompt_tokens, service_us
+):
     driver = EngineDriver(max_num_seqs=1)
-    overtaken_id = driver.submit(0, 20_000, 100, OLD_US)
+    overtaken_id = driver.submit(0, 20_000, 100, LONG_PROGRAM_US)
     attempt_id = driver.submit(0.1, prompt_tokens, 100, service_us)
     driver.run()
     assert driver.finish_times[attempt_id] < driver.finish_times[overtaken_id]
@@ -64,7 +59,7 @@ def test_release_evicts_a_finished_branch_and_keeps_its_parent():
     assert 0 < cache.match_prefix(other)[0] < 10_000
 
 
-def test_short_young_prompt_overtakes_a_long_cold_one():
+def test_short_foreground_prompt_overtakes_a_long_cold_one():
     driver = EngineDriver()
     driver.submit(0, 200_000, 10, priority=Priority(2.5, 0.0))
     attempt_id = driver.submit(0.5, 300, 10, priority=Priority(2.5, 0.0))
@@ -72,35 +67,58 @@ def test_short_young_prompt_overtakes_a_long_cold_one():
     assert driver.finish_times[attempt_id] < 1.5
 
 
-def test_deferred_old_calls_leave_room_for_contexts_between_calls():
+def test_deferred_background_calls_leave_capacity_for_contexts_between_calls():
     driver = EngineDriver(cache_tokens=100_000)
     for _ in range(20):
-        driver.submit(0, 9000, 100, OLD_US)
+        driver.submit(0, 9000, 100, LONG_PROGRAM_US)
     driver.run(until_s=0.5)
     assert 60_000 < driver.engine.get_load()[2] <= 72_500
 
 
-def test_outputs_of_preempted_calls_do_not_shrink_the_batch_of_promoted_ones():
-    driver = EngineDriver(cache_tokens=100_000, promotion_threshold_s=1)
-    for _ in range(400):
-        driver.submit(0, 2000, 1000, OLD_US)
+def test_promoted_prefill_is_paced_until_it_is_overdue():
+    driver = EngineDriver()
+    for _ in range(40):
+        driver.submit(0, 100, 4000, priority=Priority(1.0, -1.0))
+    attempt_id = driver.submit(1, 200_000, 1, LONG_PROGRAM_US, priority=Priority(overdue_in_s=5))
     driver.run()
-    # One quantum of each call takes about 55 s in full batches.
-    assert max(result.max_wait_s for result in driver.results.values()) < 80
+    result, alone_s = driver.results[attempt_id], compute_alone_s(200_000, 0, 1)
+    assert result.was_promoted
+    assert alone_s + 3 < result.max_wait_s < alone_s + 5
+
+
+def test_slow_decode_steps_of_other_calls_do_not_delay_an_overdue_call():
+    driver = EngineDriver()
+    for index in range(120):
+        driver.submit(0, pack_segment(1, 250_000) + pack_segment(2 + index, 10), 1000)
+    attempt_id = driver.submit(30, 60_000, 1, priority=Priority(overdue_in_s=0))
+    driver.run(until_s=60)
+    assert driver.results[attempt_id].max_wait_s < compute_alone_s(60_000, 0, 1) + 0.3
+
+
+def test_call_returns_to_the_shard_at_the_threshold_counted_from_its_last_token():
+    driver = EngineDriver(promotion_threshold_s=10, max_num_seqs=1)
+    preempted_id = driver.submit(0, 1000, 1000, LONG_PROGRAM_US)
+    driver.submit(1, 100, 4000, priority=Priority(2.0))
+    waiting_id = driver.submit(2, 1000, 10, LONG_PROGRAM_US, waited_s=1.5)
+    driver.run()
+    for attempt_id, expected_at in [(preempted_id, 11), (waiting_id, 10.5)]:
+        assert driver.results[attempt_id].finish_reason == WAIT_TIMEOUT_CAUSE
+        assert driver.finish_times[attempt_id] == pytest.approx(expected_at, abs=0.05)
+    assert driver.texts[preempted_id] == driver.results[preempted_id].text != ""
+
+
+def test_outputs_of_preempted_calls_do_not_shrink_the_batch_of_promoted_ones():
+    driver = EngineDriver(cache_tokens=100_000)
+    for _ in range(400):
+        driver.submit(0, 2000, 1000, LONG_PROGRAM_US, priority=Priority(overdue_in_s=0))
+    driver.run()
+    # The prefills take 11 s, and one quantum of each call takes 7 s more in full batches.
+    assert max(result.first_token_s for result in driver.results.values()) < 20
 
 
 def test_engine_counts_the_waiting_calls_that_are_promoted():
     driver = EngineDriver(max_num_seqs=1)
-    for waited_s in (130.0, 125.0, 120.0, 0.0):
-        driver.submit(0, 1000, 1000, waited_s=waited_s, priority=Priority(2.0, 0.0))
-    driver.run(until_s=0.5)
+    for overdue_in_s in (5.0, 5.0, 5.0, None):
+        driver.submit(0, 1000, 1000, priority=Priority(overdue_in_s=overdue_in_s))
+    driver.run(until_s=0.3)
     assert driver.engine.scheduler.count_promoted_waiting() == 2
-
-
-def test_calls_from_a_long_shard_queue_do_not_starve_a_promoted_call():
-    driver = EngineDriver(promotion_threshold_s=10, max_num_seqs=1)
-    for index in range(60):
-        driver.submit(index, 1000, 125, OLD_US, waited_s=1000.0 + index)
-    attempt_id = driver.submit(0.5, 1000, 10, OLD_US)
-    driver.run()
-    assert 10 < driver.results[attempt_id].max_wait_s < 15

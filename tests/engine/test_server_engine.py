@@ -220,8 +220,8 @@ def test_call_without_a_slot_returns_to_its_shard_at_no_charge():
 def test_call_returns_for_promotion_at_the_threshold():
     harness = Harness()
     harness.dispatch_call(0)
-    harness.dispatch_call(1, waited_s=THRESHOLD_S - 1)
-    harness.advance_time(1.0)
+    harness.dispatch_call(1, waited_s=THRESHOLD_S - 9, attempt=2)
+    harness.advance_time(9.0)
     assert harness.get_result(1).finish_reason == WAIT_TIMEOUT_CAUSE
 
 

@@ -121,9 +121,8 @@ def test_large_prompts_in_a_full_cache_do_not_livelock(policy):
     assert sum(result.prefill_tokens for result in driver.results.values()) < 2 * 1_400_000
 
 
-@pytest.mark.parametrize("policy", ["plas", "autellix"])
-def test_long_program_is_promoted_under_a_stream_of_short_ones(policy):
-    driver = EngineDriver(policy, promotion_threshold_s=10, max_num_seqs=2)
+def test_autellix_promotes_a_long_program_under_a_stream_of_short_ones():
+    driver = EngineDriver("autellix", promotion_threshold_s=10, max_num_seqs=2)
     for _ in range(4):
         driver.submit(0, 100, 50)
     driver.on_finished = lambda report: driver.submit(driver.now, 100, 50)

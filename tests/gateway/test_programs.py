@@ -103,7 +103,8 @@ def test_2000_conversations_of_one_call_fit_one_engine(start_cluster):
     assert len(set(post_all(cluster.url, bodies, 32))) == 2000
 
 
-def test_few_shot_requests_with_one_cache_key_are_separate_programs(cluster):
+def test_few_shot_requests_with_one_cache_key_are_separate_programs(start_cluster):
+    cluster = start_cluster("--engines", 6)
     example = [{"role": "user", "content": "2 + 2"}, {"role": "assistant", "content": "4"}]
     bodies = [build_body(f"{index} + 1", prompt_cache_key="constant") for index in range(1500)]
     bodies = [body | {"messages": example + body["messages"]} for body in bodies]

@@ -3,11 +3,14 @@
 from itertools import count
 
 from plas.bench.baselines.registry import create_policy
-from plas.protocol.engines import EngineSpec, Sampling
+from plas.protocol.engines import EngineSpec, Finished, Sampling
 from plas.protocol.segments import count_tokens, pack_segment
 from plas.protocol.settings import Limits, PolicySettings
 from plas.scheduler.records import CallRecord
 from plas.scheduler.state import EngineHandle, OpenCall, Program
+
+TYPICAL_PROGRAM_US = 1_000_000
+LONG_PROGRAM_US = 60_000_000
 
 
 class Fleet:
@@ -19,26 +22,34 @@ class Fleet:
         )
         self.now = 0.0
         self.programs, self.bound_engines, self.commands = {}, {}, []
+        self.priorities = {}
         self._hashes = count(1000)
         self.engines = [self.add_engine(index) for index in range(engine_count)]
 
-    def add_engine(self, index):
-        engine = EngineHandle(EngineSpec(index, f"e{index}", 100_000), 1)
+    def add_engine(self, index, cache_tokens=100_000, **fields):
+        engine = EngineHandle(EngineSpec(index, f"e{index}", cache_tokens, **fields), 1)
         self.policy.add_engine(engine, self.now)
         return engine
 
     def start_attempt(self, call, engine, now, prefill_us=0, priority=None):
         self.bound_engines[call] = engine
+        self.priorities[call] = priority
         call.program.last_engine = engine.spec.name
 
     def send_command(self, engine, command):
         self.commands.append(command)
 
+    def add_program(self, program_id, tenant="t", age_s=0.0, **fields):
+        program = Program(program_id, tenant, program_id, self.now - age_s, self.now, **fields)
+        self.programs[program_id] = program
+        self.policy.add_program(program, self.now)
+        return program
+
     def submit_call(self, program_id, new_tokens, parent=None, prefix_tokens=0, service_us=0):
         if program_id not in self.programs:
-            self.programs[program_id] = Program(program_id, "t", program_id, self.now, self.now)
-            self.policy.add_program(self.programs[program_id], self.now)
-        self.programs[program_id].attained_service_us += service_us
+            self.add_program(program_id, age_s=service_us / 1e6, attained_service_us=service_us)
+        else:
+            self.programs[program_id].attained_service_us += service_us
         context = parent.prompt if parent else pack_segment(1, prefix_tokens)
         prompt = context + pack_segment(next(self._hashes), new_tokens)
         call_id, parent_id = f"c{next(self._hashes)}", parent and parent.record.call_id
@@ -64,3 +75,44 @@ class Fleet:
 
     def get_engine_index(self, call):
         return self.bound_engines[call].spec.engine if call in self.bound_engines else None
+
+
+class PlasFleet(Fleet):
+    """Drives `plas`, which has already served programs of `TYPICAL_PROGRAM_US`."""
+
+    def __init__(self, engine_count, limits=None, **parameters):
+        super().__init__("plas", 0, limits, **parameters)
+        self.now = -100.0
+        engine = self.add_engine(-1)
+        for index in range(100):
+            self.serve_program(f"earlier-{index}", "earlier", TYPICAL_PROGRAM_US)
+        self.run_pass(self.now)
+        self.policy.remove_engine(engine, self.now)
+        self.now = 0.0
+        self.commands.clear()
+        self.engines = [self.add_engine(index) for index in range(engine_count)]
+
+    def serve_program(self, program_id, tenant, service_us, prompt_tokens=100):
+        """Run a program of one call to its end."""
+        program = self.add_program(program_id, tenant)
+        call = self.submit_call(program_id, prompt_tokens)
+        program.attained_service_us = service_us
+        self.finish_call(
+            call, Finished(0, 0, service_us, 0, 0, "completed", "", b"", "stop", 0, 0, 0, 0)
+        )
+        self.policy.remove_program(program, self.now)
+
+    def list_releases(self):
+        return [(command.engine, command.program_id) for command in self.commands]
+
+
+def build_full_fleet(engine_count=1):
+    """Return engines that long programs fill to 80%, and the calls that do so."""
+    fleet = PlasFleet(engine_count)
+    parents = [
+        fleet.submit_call(f"long-{index}", 1000, service_us=LONG_PROGRAM_US)
+        for index in range(2 * engine_count)
+    ]
+    for parent in parents:
+        fleet.finish_call(parent)
+    return fleet, [fleet.submit_call(call.program.program_id, 39_000, call) for call in parents]

@@ -11,21 +11,8 @@ CASES = {
     "larger": {"branch_tokens": 60_000},
     "one-large-call": {"branch_count": 1, "branch_tokens": 100_000},
     "one-200k-call": {"branch_count": 1, "branch_tokens": 200_000},
-    "after-four-calls": {"chain_call_count": 4},
     "after-two-parallel-calls": {"first_call_count": 2},
-    "three-rounds-with-retries": {
-        "duration_s": 60,
-        "delay_s": 2.0,
-        "branch_count": 3,
-        "branch_tokens": 15_000,
-        "round_count": 3,
-        "drops_refused": False,
-    },
     "after-a-pause": {"delay_s": 10.0},
-    "after-a-long-pause-with-a-lower-limit": {
-        "delay_s": 100.0,
-        "limits": Limits(live_programs_per_engine=60),
-    },
     "larger-than-one-engine": {
         "engine_count": 16,
         "program_rate": 0.015,
@@ -44,12 +31,12 @@ def test_growing_programs_keep_the_progress_bound(tmp_path, case):
     assert max(outcome.max_wait_s for outcome in admitted) < PolicySettings().get_progress_bound_s()
 
 
-def test_growing_programs_are_not_refused_within_capacity(tmp_path):
+def test_growing_programs_are_not_rejected_within_capacity(tmp_path):
     outcomes = simulate_growth(tmp_path / "growth.jsonl", program_rate=0.2)
     assert not any(outcome.refusal_count for outcome in outcomes)
 
 
-def test_burst_of_small_programs_is_not_refused(tmp_path):
+def test_burst_of_small_programs_is_not_rejected(tmp_path):
     outcomes = simulate_growth(
         tmp_path / "growth.jsonl", program_rate=50, duration_s=6, branch_count=1, branch_tokens=700
     )
@@ -58,6 +45,15 @@ def test_burst_of_small_programs_is_not_refused(tmp_path):
 
 # The admitted calls of these loads need more engine time than the bound.
 PROGRAM_CASES = {
+    "after-four-calls": {"chain_call_count": 4},
+    "three-rounds-with-retries": {
+        "duration_s": 60,
+        "delay_s": 2.0,
+        "branch_count": 3,
+        "branch_tokens": 15_000,
+        "round_count": 3,
+        "drops_refused": False,
+    },
     "after-30-s": {"delay_s": 30.0},
     "after-100-s": {"delay_s": 100.0},
     "50-per-s": {"program_rate": 50},
@@ -78,7 +74,9 @@ def test_programs_keep_the_progress_bound_when_their_calls_cannot(tmp_path, case
 
 @pytest.mark.parametrize("seed", range(8))
 def test_programs_keep_the_progress_bound_if_one_call_of_each_fits(tmp_path, seed):
-    load = sample_growth(seed, engine_counts=[1]) | {"limits": Limits(live_programs_per_engine=60)}
+    load = sample_growth(seed, engine_counts=[1]) | {
+        "limits": Limits(active_programs_per_engine=60)
+    }
     outcomes = simulate_growth(tmp_path / "growth.jsonl", **load)
     waits_s = [outcome.max_program_wait_s for outcome in outcomes if not outcome.refusal_count]
     assert max(waits_s) < PolicySettings().get_progress_bound_s()

@@ -1,150 +1,99 @@
-"""Refusal of new programs when promoted work stops fitting, the most demanding tenant first."""
+"""The backlog's drain time first relaxes the slowdown target, and then rejects new programs."""
 
 import math
-from collections import Counter
 
-from plas.protocol.cost_model import compute_prefill_us
+from plas.policy.interface import Rejection
+from plas.policy.parameters import PlasParameters
+from plas.policy.priority import HISTORY_S
+from plas.policy.tenants import RETRY_AFTER_S, Tenant, Tenants
 
-TREND_WINDOWS_S = (10.0, 60.0)
-"""The queue load's trend is the difference of its moving averages over these two windows."""
-TREND_WEIGHT = 2.0
-"""It projects the trend by 100 s, about as long as a new program takes to reach the queue."""
-SHORT_DRAIN_RANGE_S = (30.0, 120.0)
-SHORT_DRAIN_WEIGHT = 1.5
-"""The queue counts this many times at the shorter drain time, and once at the longer. It then holds
-too few calls to bridge a peak, so its recomputes only cost throughput."""
-DEMAND_WINDOW_S = 120.0
-MAX_DEMAND_RATIO = 1.6
-"""Of demand to the service that a tenant received before its refusals began. Without this limit,
-an ordinary tenant's retries would keep it refused."""
-LARGE_EXCESS_SHARE = 0.4
-"""A tenant that exceeds an equal share by this much of all demand gets half of the reduction."""
-DOMINANT_EXCESS_RANGE = (0.55, 0.85)
-"""It gets the rest over this range, which its retries reach in a lasting overload. They would
-otherwise keep the queue too long for the other tenants' next peak."""
-DOMINANT_REFUSED_RANGE = (0.1, 0.7)
-"""Its refusals must also be this share of all demand. Otherwise a tenant with most of the traffic
-would be refused well below capacity."""
+OVERLOAD_SHARE = 0.25
+"""While a tenant is being rejected, its limit is this share of `max_queue_load`. A burst can thus
+queue deeply, while a sustained overload wastes little time on recomputes."""
+HEAVIER_TENANT_WEIGHT = 0.8
+"""This share of a heavier tenant's backlog counts against a lighter tenant, up to a cap."""
+RELAXATION_SHARE = 0.4
+"""The slowdown target rises once the backlog reaches this share of `max_queue_load`."""
+FREE_SLOT_RATIO = 18
+"""A tenant may have this many programs with an open call for each further one that the shard can
+take. It gets new programs up to half of that."""
 
 
-def interpolate(value: float, low: float, high: float) -> float:
-    """Return 0 up to `low`, 1 from `high` on, and a straight line between them."""
-    return min(max((value - low) / (high - low), 0.0), 1.0)
-
-
-class QueueLoad:
-    """The engine time that it takes to promote each waiting call once, over `drain_time_s`.
-
-    At 1 the progress bound is lost. Long before that, the recomputes displace useful work.
-    """
-
-    def __init__(self, drain_time_s: float) -> None:
-        self.projected = 0.0
+class Admission:
+    def __init__(self, parameters: PlasParameters, drain_time_s: float, tenants: Tenants) -> None:
+        self.slowdown_target = parameters.slowdown_target
+        self.queue_load = 0.0
+        """The time to promote every waiting call once, as a share of `drain_time_s`."""
+        self._parameters = parameters
         self._drain_time_s = drain_time_s
-        long_share = interpolate(drain_time_s, *SHORT_DRAIN_RANGE_S)
-        self._queue_weight = SHORT_DRAIN_WEIGHT * (1 - long_share) + long_share
-        self._averages = [0.0, 0.0]
-        self._admitted_us = 0
+        self._tenants = tenants
+        self._peak_load = 0.0
+        self._limit_us = math.inf
+        self._program_interval_s = 0.0
+        self._work_ends_at = -math.inf
+        """When the engines would finish the admitted programs, if each needed the mean service."""
 
-    def add_admission(self, prompt_tokens: int) -> None:
-        """Count a new program at once, so that a burst cannot pass between two updates."""
-        self._admitted_us += compute_prefill_us(0, prompt_tokens)
-
-    def compute_with_admissions(self, total_speed: float) -> float:
-        """Return `projected` plus the programs that it does not include yet."""
-        return self.projected + self._admitted_us / 1e6 / self._drain_time_s / total_speed
-
-    def update(self, elapsed_s: float, total_speed: float, cost_us: float) -> None:
-        # Without engines there is an outage, not an overload, so only new programs count.
-        current = 0.0
-        if total_speed:
-            self._admitted_us = 0
-            current = self._queue_weight * cost_us / 1e6 / self._drain_time_s / total_speed
-        self._averages = recent, earlier = [
-            current + (average - current) * math.exp(-elapsed_s / window_s)
-            for average, window_s in zip(self._averages, TREND_WINDOWS_S, strict=True)
-        ]
-        self.projected = current + TREND_WEIGHT * max(min(recent, current) - earlier, 0.0)
-
-
-class _TenantShares:
-    """Sums by tenant over the current and the previous window."""
-
-    def __init__(self) -> None:
-        self._current_us: dict[str, float] = {}
-        self._previous_us: dict[str, float] = {}
-        self._current_total_us = 0.0
-        self._previous_total_us = 0.0
-
-    def add_service(self, tenant: str, service_us: float) -> None:
-        self._current_us[tenant] = self._current_us.get(tenant, 0.0) + service_us
-        self._current_total_us += service_us
-
-    def start_window(self) -> None:
-        self._previous_us, self._current_us = self._current_us, {}
-        self._previous_total_us, self._current_total_us = self._current_total_us, 0.0
-
-    def get_service_us(self, tenant: str) -> float:
-        return self._current_us.get(tenant, 0.0) + self._previous_us.get(tenant, 0.0)
-
-    def compute_share(self, service_us: float) -> float:
-        return service_us / (self._current_total_us + self._previous_total_us or 1)
-
-    def compute_excess(self, tenant: str) -> float:
-        """Return the tenant's share of the total, less an equal share."""
-        if not (share := self.compute_share(self.get_service_us(tenant))):
-            return 0.0
-        return share - 1 / max(len(self._current_us), len(self._previous_us))
-
-
-class TenantDemand:
-    """A tenant's demand is the service that it has received, or has asked for and been refused."""
-
-    def __init__(self) -> None:
-        self.program_counts: Counter[str] = Counter()
-        self._served = _TenantShares()
-        self._demanded = _TenantShares()
-        self._excess_before_refusals: dict[str, float] = {}
-        self._refused_in_window: dict[str, float] = {}
-        self._window_end_at = -math.inf
-
-    def add_program(self, tenant: str) -> None:
-        self.program_counts[tenant] += 1
-
-    def remove_program(self, tenant: str) -> None:
-        if remaining_count := self.program_counts.pop(tenant) - 1:
-            self.program_counts[tenant] = remaining_count
-
-    def add_service(self, tenant: str, service_us: float) -> None:
-        self._served.add_service(tenant, service_us)
-        self._demanded.add_service(tenant, service_us)
-
-    def add_refusal(self, tenant: str, service_us: float) -> None:
-        """A refused tenant would otherwise seem to ask for less, and shift refusals to others."""
-        excess = self._get_served_excess(tenant)
-        self._excess_before_refusals[tenant] = self._refused_in_window[tenant] = excess
-        self._demanded.add_service(tenant, service_us)
-
-    def advance(self, now: float) -> None:
-        if now >= self._window_end_at:
-            self._window_end_at = now + DEMAND_WINDOW_S
-            self._served.start_window()
-            self._demanded.start_window()
-            self._excess_before_refusals, self._refused_in_window = self._refused_in_window, {}
-
-    def compute_excess(self, tenant: str) -> float:
-        """Return 0 for a tenant within an equal share, and up to 1 for one far above it."""
-        excess = min(
-            self._demanded.compute_excess(tenant),
-            MAX_DEMAND_RATIO * self._get_served_excess(tenant),
+    def check_new_program(
+        self, tenant: Tenant, is_retry: bool, free_slot_count: int, now: float
+    ) -> Rejection | None:
+        """`free_slot_count` is the number of further programs that may have an open call."""
+        if 2 * tenant.active_count >= FREE_SLOT_RATIO * free_slot_count:
+            return Rejection("active_programs", RETRY_AFTER_S)
+        limit_us, max_work_s = self._limit_us, math.inf
+        if now - tenant.rejected_at < self._drain_time_s:
+            limit_us *= OVERLOAD_SHARE
+            if is_retry:
+                # It is late already, so it gets only the capacity that first attempts leave.
+                max_work_s = RETRY_AFTER_S
+            elif tenant.exceeds_share:
+                max_work_s = self._drain_time_s
+        work_s = max(self._work_ends_at - now, 0.0)
+        if work_s <= max_work_s and tenant.queued_us + tenant.other_backlog_us <= limit_us:
+            self._work_ends_at = now + min(
+                work_s + self._program_interval_s, 2 * self._drain_time_s
+            )
+            return None
+        tenant.rejected_at = now
+        self._peak_load = self._parameters.max_queue_load
+        has_others = len(self._tenants.by_name) > 1
+        admits_others = has_others and self._tenants.shared_backlog_us <= limit_us
+        return Rejection(
+            "tenant_share" if admits_others and not is_retry else "backlog", RETRY_AFTER_S
         )
-        # Squared, so that the largest of many ordinary tenants keeps nearly the whole limit.
-        large = interpolate(excess, 0, LARGE_EXCESS_SHARE) ** 2
-        refused_us = self._demanded.get_service_us(tenant) - self._served.get_service_us(tenant)
-        refused_share = self._demanded.compute_share(refused_us)
-        dominant = interpolate(excess, *DOMINANT_EXCESS_RANGE)
-        return (large + min(dominant, interpolate(refused_share, *DOMINANT_REFUSED_RANGE))) / 2
 
-    def _get_served_excess(self, tenant: str) -> float:
-        excess = self._excess_before_refusals.get(tenant)
-        return self._served.compute_excess(tenant) if excess is None else excess
+    @staticmethod
+    def check_return(tenant: Tenant, free_slot_count: int) -> float | None:
+        return None if tenant.active_count < FREE_SLOT_RATIO * free_slot_count else RETRY_AFTER_S
+
+    def update(
+        self, elapsed_s: float, total_speed: float, overflow_us: float, program_service_us: float
+    ) -> None:
+        """Measure the backlog. `overflow_us` is the cost of bound calls that exceed the caches."""
+        tenants = self._tenants.by_name.values()
+        token_us = overflow_us and overflow_us / (sum(t.bound_tokens for t in tenants) or 1)
+        backlogs_us = {t: t.queued_us + token_us * t.bound_tokens for t in tenants}
+        capacity_us = 1e6 * self._drain_time_s * total_speed
+        self.queue_load = sum(backlogs_us.values()) / capacity_us
+        self._limit_us = self._parameters.max_queue_load * capacity_us
+        utilization = 1 - 1 / self._parameters.slowdown_target
+        self._program_interval_s = program_service_us / 1e6 / utilization / total_speed
+        self._attribute_backlogs(backlogs_us)
+        self._update_target(elapsed_s)
+
+    def _attribute_backlogs(self, backlogs_us: dict[Tenant, float]) -> None:
+        """Count against each tenant all backlog of lighter tenants, and a part of the rest."""
+        cap_us = OVERLOAD_SHARE * self._limit_us
+        parts_us = {t: HEAVIER_TENANT_WEIGHT * min(us, cap_us) for t, us in backlogs_us.items()}
+        counted_us = self._tenants.shared_backlog_us = sum(parts_us.values())
+        for tenant in sorted(backlogs_us, key=Tenant.compute_usage):
+            counted_us += backlogs_us[tenant] - parts_us[tenant]
+            tenant.other_backlog_us = counted_us - tenant.queued_us
+
+    def _update_target(self, elapsed_s: float) -> None:
+        """Follow the recent peak of the backlog, so that the target holds while it drains."""
+        parameters = self._parameters
+        queue_load = min(self.queue_load, parameters.max_queue_load)
+        self._peak_load = max(self._peak_load * math.exp(-elapsed_s / HISTORY_S), queue_load)
+        excess = 2 * (self._peak_load / parameters.max_queue_load / RELAXATION_SHARE - 1)
+        target_range = max(parameters.overload_slowdown_target - parameters.slowdown_target, 0)
+        self.slowdown_target = parameters.slowdown_target + target_range * min(max(excess, 0), 1)

@@ -26,12 +26,12 @@ CONTEXT_UNIT_TOKENS = 8192
 waiting request holds its context or must recompute it."""
 SLACK_HORIZON_STEPS = 80
 """Slack is spent, and lateness is amortized, over this many steps."""
-MAX_LATENESS_S = 1.0
+MAX_LATENESS_S = 5.0
 """A request makes up for at most this much delay beyond its target."""
-FOREGROUND_PREFILL_RATIO = 2.0
-"""Foreground prefills get at least this multiple of a token interval per step."""
-PROMOTED_PREFILL_RATIO = 0.15
-"""Promoted prefills get at least this share of the decode time per step."""
+MIN_PREFILL_RATIO = 0.5
+"""A foreground or promoted prefill may lengthen a step by this share, even without any slack."""
+MIN_ATTEMPT_S = 8.0
+"""An engine keeps a request for at least this long before it returns the request to the shard."""
 RESERVED_CACHE_SHARE = 0.28
 """Background requests leave this share of the cache to the contexts of programs between calls."""
 
@@ -101,6 +101,11 @@ def compute_step_limit_s(request: Request[HandleT], output_tokens: int, now: flo
     return interval_s + max(slack_s, -MAX_LATENESS_S) / SLACK_HORIZON_STEPS
 
 
+def compute_return_time(wait_started_at: float, arrived_at: float, threshold_s: float) -> float:
+    """Return when an engine returns a waiting request that is not promoted to the shard."""
+    return max(wait_started_at + threshold_s, arrived_at + MIN_ATTEMPT_S)
+
+
 def is_overdue(request: Request[HandleT], now: float) -> bool:
     """Return whether only promoted requests may run until `request` has its first token."""
     return request.level == PROMOTED_LEVEL and now >= request.overdue_at
@@ -121,9 +126,9 @@ def plan_prefill(
     spare_s = max(step_limit_s - decode_step_s, 0.0)
     if foreground := [request for request in prefilling if request.token_interval_s < math.inf]:
         foreground.sort(key=lambda request: request.prefill_tokens)
-        return foreground, max(spare_s, FOREGROUND_PREFILL_RATIO * foreground[0].token_interval_s)
+        return foreground, max(spare_s, MIN_PREFILL_RATIO * foreground[0].token_interval_s)
     if first.level == PROMOTED_LEVEL:
-        return prefilling, max(spare_s, PROMOTED_PREFILL_RATIO * decode_step_s)
+        return prefilling, max(spare_s, MIN_PREFILL_RATIO * decode_step_s)
     return prefilling, spare_s
 
 

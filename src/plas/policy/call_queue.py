@@ -1,96 +1,66 @@
 """The shard's queue of calls that are not bound to an engine yet."""
 
-import heapq
-from collections.abc import Iterator
+import msgspec
 
-from plas.scheduler.state import OpenCall
+from plas.policy.contexts import ProgramState
+from plas.policy.heap import KeyedHeap
+from plas.policy.promotion import PromotionQueue
+from plas.policy.views import OpenCall
 
-_Heap = list[tuple[float, int, OpenCall]]
+
+class QueueEntry(msgspec.Struct, gc=False):
+    """A queued call's `policy_state`."""
+
+    is_foreground: bool
+    cost_us: int
+    """What it would cost to promote the call once."""
 
 
 class CallQueue:
-    """Young and old calls each have their own order, and two further orders span all calls.
+    def __init__(self, promotions: PromotionQueue) -> None:
+        self.call_count = 0
+        self._promotions = promotions
+        self._foreground: KeyedHeap[OpenCall] = KeyedHeap()
+        self._background: KeyedHeap[OpenCall] = KeyedHeap()
+        self._not_promoted: KeyedHeap[OpenCall] = KeyedHeap()
 
-    One is by the call's wait, and one by its program's.
-    """
+    def add_call(self, call: OpenCall, is_foreground: bool, cost_us: int, key: float) -> None:
+        state: ProgramState = call.program.policy_state
+        state.tenant.queued_us += cost_us
+        self.call_count += 1
+        call.policy_state = QueueEntry(is_foreground, cost_us)
+        self._not_promoted.push(call, call.wait_started_at)
+        if is_foreground:
+            self._foreground.push(call, key)
+        else:
+            self.demote_call(call)
 
-    def __init__(self) -> None:
-        self.cost_us = 0
-        """What it would cost to promote every queued call once."""
-        self._entries: dict[OpenCall, tuple[int, int]] = {}
-        self._last_entry_id = 0
-        self._young: _Heap = []
-        self._old: _Heap = []
-        self._by_wait: _Heap = []
-        self._by_program_wait: _Heap = []
+    def demote_call(self, call: OpenCall) -> None:
+        call.policy_state.is_foreground = False
+        self._foreground.discard(call)
+        self._background.push(call, call.program.attained_service_us)
 
-    def __len__(self) -> int:
-        return len(self._entries)
+    def require_promotion(self, call: OpenCall) -> None:
+        """Let the queued `call` leave the queue by promotion only."""
+        self._foreground.discard(call)
+        self._background.discard(call)
 
-    def __iter__(self) -> Iterator[OpenCall]:
-        """Iterate in order of arrival."""
-        return iter(self._entries)
+    def remove_call(self, call: OpenCall) -> QueueEntry:
+        entry: QueueEntry = call.policy_state
+        state: ProgramState = call.program.policy_state
+        state.tenant.queued_us -= entry.cost_us
+        self.call_count -= 1
+        self.require_promotion(call)
+        self._not_promoted.discard(call)
+        self._promotions.remove_call(call, state.promoted_at)
+        return entry
 
-    def __reversed__(self) -> Iterator[OpenCall]:
-        return reversed(self._entries)
+    def get_first(self, is_foreground: bool) -> OpenCall | None:
+        return (self._foreground if is_foreground else self._background).peek()
 
-    def add_call(self, call: OpenCall, is_young: bool, key: float, cost_us: int) -> None:
-        self._last_entry_id = entry_id = self._last_entry_id + 1
-        self._entries[call] = (entry_id, cost_us)
-        self.cost_us += cost_us
-        self._push(self._young if is_young else self._old, (key, entry_id, call))
-        item = (call.wait_started_at, entry_id, call)
-        self._push(self._by_wait, item)
-        self._push(self._by_program_wait, item)
-
-    def remove_call(self, call: OpenCall) -> None:
-        self.cost_us -= self._entries.pop(call)[1]
-
-    def move_to_old(self, call: OpenCall) -> None:
-        cost_us = self._entries[call][1]
-        self.remove_call(call)
-        self.add_call(call, False, call.wait_started_at, cost_us)
-
-    def get_first(self, is_young: bool) -> OpenCall | None:
-        return self._peek(self._young if is_young else self._old)
-
-    def get_longest_waiting(self) -> OpenCall | None:
-        return self._peek(self._by_wait)
-
-    def get_overdue(self, threshold_s: float, now: float) -> OpenCall | None:
-        """Return the longest waiting call if it has waited for `threshold_s`."""
-        call = self.get_longest_waiting()
-        return call if call is not None and now - call.wait_started_at >= threshold_s else None
-
-    def find_least_recently_served(self) -> tuple[OpenCall, float] | None:
-        """Return a call of the program that has waited longest, and the start of that wait."""
-        heap = self._by_program_wait
-        while (call := self._peek(heap)) is not None:
-            started_at, entry_id, _ = heap[0]
-            if (served_at := call.program.policy_state.served_at) <= started_at:
-                return call, started_at
-            heapq.heapreplace(heap, (served_at, entry_id, call))
-        return None
-
-    def rebuild_program_order(self) -> None:
-        """Apply decreases of `served_at`. `find_least_recently_served` sees only increases."""
-        self._by_program_wait = [
-            (max(call.wait_started_at, call.program.policy_state.served_at), entry_id, call)
-            for call, (entry_id, _) in self._entries.items()
-        ]
-        heapq.heapify(self._by_program_wait)
-
-    def _is_current(self, item: tuple[float, int, OpenCall]) -> bool:
-        entry = self._entries.get(item[2])
-        return entry is not None and entry[0] == item[1]
-
-    def _push(self, heap: _Heap, item: tuple[float, int, OpenCall]) -> None:
-        if len(heap) > 2 * len(self._entries) + 64:
-            heap[:] = filter(self._is_current, heap)
-            heapq.heapify(heap)
-        heapq.heappush(heap, item)
-
-    def _peek(self, heap: _Heap) -> OpenCall | None:
-        while heap and not self._is_current(heap[0]):
-            heapq.heappop(heap)
-        return heap[0][2] if heap else None
+    def promote_calls(self, wait_started_before: float) -> None:
+        """Pass the calls that have waited since `wait_started_before` to the promotion queue."""
+        while (call := self._not_promoted.peek(wait_started_before)) is not None:
+            self._not_promoted.discard(call)
+            state: ProgramState = call.program.policy_state
+            self._promotions.add_call(call, max(call.wait_started_at, state.promoted_at))

@@ -6,27 +6,35 @@ from collections import OrderedDict
 import msgspec
 
 from plas.policy.engines import EngineLoad, EnginePool
-from plas.scheduler.state import OpenCall, Program
+from plas.policy.tenants import Tenant
+from plas.policy.views import OpenCall, Program
+from plas.protocol.segments import SEGMENT_BYTES
 
 MAX_BRANCH_COUNT = 16
-RETURN_WEIGHT = 0.02
-"""Of one abandoned context in the moving average of returns."""
+"""The engines of this many recent branches of a program are remembered."""
 MAX_RETURN_SHARE = 0.2
+"""Abandoned contexts are released only while programs return to fewer than this share of them."""
 
 
-class ProgramContexts(msgspec.Struct, gc=False, eq=False):
+class ProgramState(msgspec.Struct, gc=False, eq=False):
     """A program's `policy_state`."""
 
+    tenant: Tenant
+    counted_service_us: int
+    """The attained service that the measurements include."""
     loads: list[EngineLoad] = []
     """The engines that hold one of its contexts, as far as they have reported."""
     last_load: EngineLoad | None = None
     branch_loads: dict[str, EngineLoad] = {}
     """The engine of the last call of each recent branch, by call ID."""
+    call_count: int = 0
+    """Its queued and bound calls."""
     bound_count: int = 0
-    served_at: float = -math.inf
-    """Its latest turn in the queue, or the end of its latest attempt if that completed."""
+    promoted_at: float = -math.inf
     abandoned_call_id: str = ""
     """The latest call whose context the program has abandoned."""
+    prefix: bytes = b""
+    """Its first prompt without the last message, which later programs can share."""
 
 
 class Binding(msgspec.Struct, gc=False):
@@ -34,103 +42,144 @@ class Binding(msgspec.Struct, gc=False):
 
     load: EngineLoad
     tokens: int
-    is_young: bool
-    urgency: float
+    is_foreground: bool
+    deadline_weight: float
     expires_at: float = 0.0
 
 
+class _ReturnRate:
+    """Measures how often contexts that seemed abandoned are needed again."""
+
+    def __init__(self) -> None:
+        self.return_count = 0.0
+        self._abandon_count = 0.0
+
+    def abandon_contexts(self, state: ProgramState) -> list[EngineLoad]:
+        """Return the engines that should release the contexts of the program with `state`."""
+        self._abandon_count += 1
+        return state.loads if self.return_count < MAX_RETURN_SHARE * self._abandon_count else []
+
+    def decay_counts(self, decay: float) -> None:
+        self.return_count *= decay
+        self._abandon_count *= decay
+
+
 class ContextTracker:
-    """Soft state: a wrong entry costs one recompute, which corrects it."""
+    """This is soft state: a wrong entry costs one recompute, which corrects it."""
 
     def __init__(self, pool: EnginePool, idle_grace_s: float) -> None:
-        self.programs: dict[tuple[str, str], ProgramContexts] = {}
+        self._states: dict[tuple[str, str], ProgramState] = {}
         self._pool = pool
         self._idle_grace_s = idle_grace_s
-        self._idle: OrderedDict[ProgramContexts, Binding] = OrderedDict()
-        self._return_share = 0.0
-        """Of abandoned contexts, those that a later call has extended."""
+        self._idle: OrderedDict[ProgramState, Binding] = OrderedDict()
+        self._branch_returns = _ReturnRate()
+        self._successors = _ReturnRate()
 
-    def add_program(self, program: Program) -> None:
-        program.policy_state = self.programs[program.tenant, program.program_id] = ProgramContexts()
+    def add_program(self, program: Program, tenant: Tenant) -> None:
+        program.policy_state = state = ProgramState(tenant, program.attained_service_us)
+        self._states[program.tenant, program.program_id] = state
+        self._successors.return_count += bool(program.last_engine and not state.counted_service_us)
 
     def remove_program(self, program: Program) -> list[EngineLoad]:
-        """Return the engines that hold its contexts."""
-        contexts = self.programs.pop((program.tenant, program.program_id))
+        """Return the engines that should release the contexts of `program`."""
+        state = self._states.pop((program.tenant, program.program_id))
         program.policy_state = None
-        self.deactivate(contexts)
-        return contexts.loads
+        self.deactivate(state)
+        return self._successors.abandon_contexts(state) if program.has_ended else state.loads
 
     def find_cached_engine(self, call: OpenCall) -> EngineLoad | None:
+        state: ProgramState = call.program.policy_state
+        if state.last_load is None:
+            # The program is a successor, has been idle, or was served by the shard's last owner.
+            return self._pool.by_name.get(call.program.last_engine)
         if not call.parent_tokens:
             return None
-        contexts: ProgramContexts = call.program.policy_state
-        if contexts.last_load is None:
-            # The program was served by an earlier owner of the shard, or has been idle.
-            return self._pool.by_name.get(call.program.last_engine)
-        load = contexts.branch_loads.get(call.record.parent or "", contexts.last_load)
-        if load.is_usable and load in contexts.loads:
+        load = state.branch_loads.get(call.record.parent or "", state.last_load)
+        if load.is_usable and load in state.loads:
             return load
         # A sibling that is running has restored the parent's context.
-        load = contexts.last_load
-        return load if contexts.bound_count and load.is_usable else None
+        load = state.last_load
+        return load if state.bound_count and load.is_usable else None
 
-    def abandon_contexts(self, program: Program) -> list[EngineLoad]:
+    def abandon_contexts(self, state: ProgramState) -> list[EngineLoad]:
         """Return the engines that can evict whatever the program's only open call does not extend.
 
         That is right after a compaction or a fan-out, and wrong for the caller of a subagent, so it
         stops while programs often return to such contexts.
         """
-        contexts: ProgramContexts = program.policy_state
-        contexts.abandoned_call_id = next(reversed(program.history))
-        self._return_share *= 1 - RETURN_WEIGHT
-        return contexts.loads if self._return_share < MAX_RETURN_SHARE else []
+        state.abandoned_call_id = next(reversed(state.branch_loads))
+        return self._branch_returns.abandon_contexts(state)
 
-    def bind_call(self, call: OpenCall, load: EngineLoad, is_young: bool, urgency: float) -> None:
-        contexts: ProgramContexts = call.program.policy_state
-        if call.record.parent == contexts.abandoned_call_id:
-            contexts.abandoned_call_id = ""
-            self._return_share += RETURN_WEIGHT
-        contexts.bound_count += 1
-        contexts.last_load = load
-        if load not in contexts.loads:
-            contexts.loads.append(load)
-        load.add_contexts(1, call.prompt_tokens, is_young)
-        load.urgency += urgency
-        call.policy_state = Binding(load, call.prompt_tokens, is_young, urgency)
+    def decay_counts(self, decay: float) -> None:
+        self._branch_returns.decay_counts(decay)
+        self._successors.decay_counts(decay)
 
-    def release_call(self, call: OpenCall, now: float) -> None:
-        """The context of the program's last bound call stays active for `idle_grace_s`."""
-        contexts: ProgramContexts = call.program.policy_state
+    def bind_call(
+        self, call: OpenCall, load: EngineLoad, is_foreground: bool, deadline_weight: float
+    ) -> None:
+        state: ProgramState = call.program.policy_state
+        if call.record.parent == state.abandoned_call_id:
+            state.abandoned_call_id = ""
+            self._branch_returns.return_count += 1
+        if state.last_load is None and not call.parent_tokens:
+            state.prefix = call.prompt[:-SEGMENT_BYTES]
+        state.bound_count += 1
+        state.last_load = load
+        if load not in state.loads:
+            state.loads.append(load)
+        tokens = call.prompt_tokens
+        state.tenant.bound_tokens += tokens
+        load.call_count += 1
+        load.foreground_call_count += is_foreground
+        load.deadline_weight += deadline_weight
+        load.add_tokens(tokens, is_foreground)
+        call.policy_state = Binding(load, tokens, is_foreground, deadline_weight)
+
+    def release_call(self, call: OpenCall, shared_tokens: int, now: float) -> EngineLoad:
+        """Unbind `call`. The context of a program's last call stays active for `idle_grace_s`."""
+        state: ProgramState = call.program.policy_state
         binding: Binding = call.policy_state
         call.policy_state = None
-        contexts.bound_count -= 1
-        binding.load.urgency -= binding.urgency
-        branch_loads = contexts.branch_loads
+        state.bound_count -= 1
+        state.tenant.bound_tokens -= binding.tokens
+        load = binding.load
+        load.call_count -= 1
+        load.foreground_call_count -= binding.is_foreground
+        load.deadline_weight -= binding.deadline_weight
+        branch_loads = state.branch_loads
         branch_loads.pop(call.record.parent or "", None)
-        branch_loads[call.record.call_id] = binding.load
+        branch_loads[call.record.call_id] = load
         if len(branch_loads) > MAX_BRANCH_COUNT:
             del branch_loads[next(iter(branch_loads))]
-        self.deactivate(contexts)
-        binding.expires_at = now + self._idle_grace_s
-        self._idle[contexts] = binding
-        if contexts.bound_count:
-            self.deactivate(contexts)
+        if state.bound_count:
+            load.add_tokens(-binding.tokens, binding.is_foreground)
+        else:
+            self.deactivate(state)
+            shared_tokens = min(shared_tokens, binding.tokens)
+            binding.tokens -= shared_tokens
+            load.add_tokens(-shared_tokens, binding.is_foreground)
+            binding.expires_at = now + self._idle_grace_s
+            self._idle[state] = binding
+            state.tenant.pausing_count += 1
+        return load
 
     def record_eviction(self, load: EngineLoad, owner: tuple[str, str]) -> None:
-        contexts = self.programs.get(owner)
+        state = self._states.get(owner)
         # With a call bound, the report can be older than that call's recompute.
-        if contexts is not None and not contexts.bound_count and load in contexts.loads:
-            contexts.loads.remove(load)
-            if load is contexts.last_load:
-                self.deactivate(contexts)
+        if state is not None and not state.bound_count and load in state.loads:
+            state.loads.remove(load)
+            if load is state.last_load:
+                self.deactivate(state)
 
-    def deactivate(self, contexts: ProgramContexts) -> None:
-        if (binding := self._idle.pop(contexts, None)) is not None:
-            binding.load.add_contexts(-1, -binding.tokens, binding.is_young)
+    def deactivate(self, state: ProgramState) -> None:
+        """Stop counting the idle context of the program with `state`."""
+        if (binding := self._idle.pop(state, None)) is not None:
+            binding.load.add_tokens(-binding.tokens, binding.is_foreground)
+            state.tenant.pausing_count -= 1
 
     def expire_idle(self, now: float) -> None:
         while self._idle:
-            contexts, binding = next(iter(self._idle.items()))
+            state, binding = next(iter(self._idle.items()))
             if binding.expires_at > now:
                 return
-            self.deactivate(contexts)
+            self.deactivate(state)

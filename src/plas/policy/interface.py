@@ -8,10 +8,10 @@ Times are model seconds.
 from collections.abc import Callable, Mapping
 from typing import Literal, NamedTuple, Protocol
 
+from plas.policy.views import EngineHandle, OpenCall, Program
 from plas.protocol.engines import EngineCommand, EngineStatus, Finished
 from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
 from plas.protocol.settings import Limits, PolicySettings, TenantSettings
-from plas.scheduler.state import EngineHandle, OpenCall, Program
 
 RejectionReason = Literal[
     "backlog",  # The queued work takes too long to drain.
@@ -51,8 +51,8 @@ class Policy(Protocol):
 
     def update_engine(self, engine: EngineHandle, status: EngineStatus, now: float) -> None: ...
 
-    def check_admission(self, tenant: str, prompt_tokens: int, now: float) -> Rejection | None:
-        """Return None to admit a new program."""
+    def check_admission(self, tenant: str, is_retry: bool, now: float) -> Rejection | None:
+        """Return None to admit a new program. `is_retry` says that it was rejected before."""
 
     def check_return(self, program: Program, now: float) -> float | None:
         """Return None to admit a call of a program with no open call, or else the retry delay."""

@@ -1,4 +1,4 @@
-"""The parameters of `plas` in the scheduler. journal/scheduling.md has the measurements."""
+"""The parameters of `plas`. docs/scheduling.md describes them."""
 
 from typing import Annotated
 
@@ -6,39 +6,43 @@ import msgspec
 
 from plas.protocol.settings import PositiveFloat
 
-NonNegativeFloat = Annotated[float, msgspec.Meta(ge=0)]
 Slowdown = Annotated[float, msgspec.Meta(gt=1)]
 
 
 class PlasParameters(msgspec.Struct, frozen=True):
-    """Watermarks are shares of an engine's cache or batch, whichever is fuller."""
+    """Watermarks are shares of an engine's cache."""
 
-    young_call_count: Annotated[int, msgspec.Meta(ge=0)] = 20
-    """A program is young until more than this many of its calls have become runnable."""
-    young_service_ratio: PositiveFloat = 2.5
-    """It is also old once it has attained this multiple of that many average calls' service."""
-
-    min_slowdown_target: Slowdown = 2.2
-    """The slowdown at which engines hold young programs while the cache has room."""
-    slowdown_target: Slowdown = 2.38
-    """The same while the cache is full, so that deferred work loses its context."""
-    overload_slowdown_target: Slowdown = 6.0
-    """The same in an overload, where throughput matters most."""
-
+    slowdown_target: Slowdown = 2.44
+    """The slowdown at which engines hold programs with little attained service."""
+    overload_slowdown_target: Slowdown = 2.85
+    """The value to which `slowdown_target` rises with the backlog."""
+    foreground_share: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.38
+    """At least this share of all service goes to programs that are held at `slowdown_target`."""
     restore_watermark: PositiveFloat = 0.62
-    """An old program's call with no cached context binds only to an engine below this."""
-    young_watermark: PositiveFloat = 0.75
-    """The same for a young program's call, counting only the load of young programs."""
+    """A background call with no cached context binds only to an engine below this."""
     pause_watermark: PositiveFloat = 0.82
     """Above this, cached calls wait in the shard's queue, those with small contexts first."""
-    pause_range: PositiveFloat = 0.14
-    """How far above `pause_watermark` a context of average size is paused."""
-    idle_grace_s: NonNegativeFloat = 10.0
+    idle_grace_s: Annotated[float, msgspec.Meta(ge=0)] = 10.0
     """A context counts towards its engine's load for this long after its call."""
-    affinity_horizon_steps: NonNegativeFloat = 100.0
-    """A call without a parent follows its prefix unless this many faster steps repay it."""
-
     max_queue_load: PositiveFloat = 0.35
-    """Refuse every new program once the projected queue load reaches this."""
-    fair_share_range: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.87
-    """A tenant far above its fair share is refused this much below the limits."""
+    """New programs are rejected once the backlog takes this share of the drain time."""
+
+
+REMOVED_PARAMETERS = {
+    "young_call_count": "delete it, and set foreground_share to protect more or fewer programs",
+    "young_service_ratio": "delete it, and set foreground_share to protect more or fewer programs",
+    "min_slowdown_target": "delete it, and set slowdown_target instead",
+    "fair_share_range": "delete it, and give tenants a weight instead",
+} | dict.fromkeys(
+    (
+        "affinity_horizon_steps",
+        "max_debt_s",
+        "pause_range",
+        "promoted_chunk_tokens",
+        "reserve_share",
+        "young_retention_s",
+        "young_watermark",
+    ),
+    "delete it from the configuration and the command line",
+)
+"""The upgrade step for each parameter of version 0.1 that no longer exists."""

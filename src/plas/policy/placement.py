@@ -1,99 +1,120 @@
 """Where a runnable call goes, and whether it must wait in the shard's queue instead."""
 
-from plas.policy.engines import EngineLoad, EnginePool, get_step_s
+import math
+
+from plas.policy.engines import EngineLoad, EnginePool
 from plas.policy.parameters import PlasParameters
 from plas.policy.prefix_index import PrefixIndex
-from plas.protocol.cost_model import PS_PER_S, compute_prefill_ps
-from plas.scheduler.state import OpenCall
+from plas.policy.views import OpenCall
+from plas.protocol.cost_model import PS_PER_S
 
-MAX_OCCUPANCY = 2.0
-"""Above this, calls wait in the shard's queue, where admission and the round robin see them."""
-SMALL_FAN_OUT_SHARE = 0.1
+PAUSE_RANGE = 0.17
+"""A context of average size is paused this far above `pause_watermark`."""
+DEADLINE_LOAD = 0.2
+"""For a recompute, each call without slack counts as this share of a step's overhead, or of the
+cache. Recomputes thus gather on the engines that can run long steps."""
+RECOMPUTE_STEPS = 16
+"""A call recomputes its context elsewhere only if this many faster steps save as much time."""
+FAN_OUT_SHARE = 0.1
 """A fan-out stays on one engine while its new tokens take at most this share of the cache."""
-URGENCY_OCCUPANCY = 0.2
-URGENCY_STEP_S = 0.0012
-"""For a recompute, an urgent call counts as this much occupancy, or step time. Recomputes thus
-gather on the engines that can run long steps."""
-OVERFLOW_WEIGHT = 10
-"""Occupancy above 1 counts this many times more."""
-PROMOTION_AFFINITY = 1.0
-"""A promoted call leaves its cached context if another engine's occupancy is this much lower."""
 
 
-def _rank_for_recompute(load: EngineLoad) -> float:
-    return load.step_s + URGENCY_STEP_S * load.urgency
-
-
-def _rank_for_promotion(load: EngineLoad) -> float:
-    occupancy = load.get_occupancy()
-    return occupancy + OVERFLOW_WEIGHT * max(occupancy - 1, 0) + URGENCY_OCCUPANCY * load.urgency
-
-
-def follows_siblings(call: OpenCall, load: EngineLoad) -> bool:
+def _follows_siblings(call: OpenCall, load: EngineLoad) -> bool:
     """Return whether siblings pin its context on `load`, so that pausing it would free little."""
     sibling_count: int = call.program.policy_state.bound_count
     new_tokens = sibling_count * (call.prompt_tokens - call.parent_tokens)
-    return (
-        sibling_count > 0
-        and new_tokens <= SMALL_FAN_OUT_SHARE * load.handle.spec.cache_tokens
-        and load.get_occupancy() < MAX_OCCUPANCY
-    )
+    return sibling_count > 0 and new_tokens <= FAN_OUT_SHARE * load.spec.cache_tokens
+
+
+def _has_slot(load: EngineLoad, is_foreground: bool) -> bool:
+    # A real server cannot always preempt a request, so each of its calls takes a slot.
+    can_preempt = is_foreground and not load.spec.is_server
+    return (load.foreground_call_count if can_preempt else load.call_count) < load.spec.max_num_seqs
+
+
+def _compute_recompute_s(load: EngineLoad, token_count: int) -> float:
+    return load.spec.cost_model.compute_prefill_ps(0, token_count) / PS_PER_S
+
+
+def _rank_for_promotion(load: EngineLoad) -> tuple[bool, float]:
+    occupancy = load.context_tokens * load.token_share
+    return occupancy > 1, occupancy + DEADLINE_LOAD * load.deadline_weight * (occupancy <= 1)
 
 
 class Placement:
-    """A young call sees only the load of young programs, because it displaces the old ones."""
+    """A foreground call counts only the foreground load, because it displaces the rest."""
 
     def __init__(self, parameters: PlasParameters, pool: EnginePool) -> None:
         self._parameters = parameters
         self._pool = pool
         self._prefixes = PrefixIndex()
 
-    def has_room(self, load: EngineLoad, is_young: bool) -> bool:
+    def can_return(self, call: OpenCall, load: EngineLoad, is_foreground: bool) -> bool:
+        """Return whether a call whose context is cached on `load` may bind to it at once."""
+        if not (_has_slot(load, is_foreground) and self._pool.is_eligible(call, load)):
+            return False
+        tokens, best = call.prompt_tokens, self._pool.least_loaded
+        if (
+            best is not None
+            and load.step_s > 2 * best.step_s
+            and RECOMPUTE_STEPS * (load.step_s - best.step_s) > _compute_recompute_s(best, tokens)
+        ):
+            return False
+        load_tokens = load.foreground_tokens if is_foreground else load.context_tokens
+        excess = (load_tokens + tokens) * load.token_share - self._parameters.pause_watermark
+        # A paused context is recomputed at each promotion, so the small ones are paused first.
+        mean_tokens = (load.context_tokens + tokens) / (load.call_count + 1)
+        return excess * mean_tokens <= PAUSE_RANGE * tokens or _follows_siblings(call, load)
+
+    def select_engine(
+        self, call: OpenCall, cached: EngineLoad | None, is_foreground: bool
+    ) -> EngineLoad | None:
+        """Return the engine with capacity on which `call` costs the least, if any has capacity."""
+        pool = self._pool
+        matches: dict[EngineLoad, int] = {}
+        if cached is not None and pool.is_eligible(call, cached):
+            if _follows_siblings(call, cached) and _has_slot(cached, is_foreground):
+                return cached
+            matches = {cached: call.parent_tokens or call.prompt_tokens}
+        elif not call.parent_tokens:
+            matches = self._prefixes.match_prompt(call.prompt)
+        holders = [load for load in matches if load.is_usable and pool.is_eligible(call, load)]
+        deadline_load = DEADLINE_LOAD if is_foreground and call.parent_tokens else 0.0
+        best, best_cost_s = None, math.inf
+        for load in holders + pool.sample_candidates(call):
+            cost_s = load.step_s
+            if deadline_load:
+                cost_s += (
+                    deadline_load * load.deadline_weight * load.spec.cost_model.step_overhead_s
+                )
+            if load in matches:
+                cost_s -= _compute_recompute_s(load, matches[load]) / RECOMPUTE_STEPS
+            if cost_s < best_cost_s and self._has_capacity(call, load, is_foreground):
+                best, best_cost_s = load, cost_s
+        return best
+
+    def select_for_promotion(
+        self, call: OpenCall, cached: EngineLoad | None, free_before: float
+    ) -> EngineLoad:
+        """Choose among the engines whose earlier promoted calls end before `free_before`."""
+        loads = self._pool.list_eligible(call)
+        free_loads = [load for load in loads if load.promotions_end_at < free_before]
+        if not free_loads:
+            return min(loads, key=lambda load: load.promotions_end_at)
+        if cached is not None and cached in free_loads:
+            return cached
+        return min(free_loads, key=_rank_for_promotion)
+
+    def record_prompt(self, call: OpenCall, load: EngineLoad) -> None:
+        self._prefixes.add_prompt(call.prompt, load, len(self._pool.loads))
+
+    def _has_capacity(self, call: OpenCall, load: EngineLoad, is_foreground: bool) -> bool:
         """Return whether the engine can take a call whose context it has to compute."""
         parameters = self._parameters
-        watermark = parameters.young_watermark if is_young else parameters.restore_watermark
-        return load.is_usable and load.get_occupancy(is_young) < watermark
-
-    def find_room(self, call: OpenCall, is_young: bool) -> EngineLoad | None:
-        """Choose an engine for a call whose context is not cached."""
-        candidates = self._pool.sample_candidates()
-        if not call.parent_tokens and (matches := self._prefixes.match_prompt(call.prompt)):
-            horizon_steps = self._parameters.affinity_horizon_steps
-            candidates = sorted(
-                [*matches, *candidates],
-                key=lambda load: (
-                    load.step_s * horizon_steps
-                    - compute_prefill_ps(0, matches.get(load, 0)) / PS_PER_S
-                ),
-            )
-        elif is_young and call.program.history:
-            candidates = sorted(candidates, key=_rank_for_recompute)
+        if is_foreground:
+            occupancy = (load.foreground_tokens + call.prompt_tokens) * load.token_share
+            has_cache = occupancy < parameters.pause_watermark or not load.foreground_call_count
         else:
-            candidates = sorted(candidates, key=get_step_s)
-        return next((load for load in candidates if self.has_room(load, is_young)), None)
-
-    def should_pause(
-        self, call: OpenCall, load: EngineLoad, is_young: bool, mean_prompt_tokens: float
-    ) -> bool:
-        """Return whether a call whose context is cached on `load` must wait in the shard's queue.
-
-        From there it moves to another engine if one has room first.
-        """
-        parameters = self._parameters
-        if (occupancy := load.get_occupancy(is_young)) >= MAX_OCCUPANCY:
-            return True
-        own_share = call.prompt_tokens / load.handle.spec.cache_tokens
-        excess = occupancy + own_share - parameters.pause_watermark
-        # A paused context is recomputed at each promotion, so the small ones are paused first.
-        is_small = excess * mean_prompt_tokens > parameters.pause_range * call.prompt_tokens
-        return is_small and not follows_siblings(call, load)
-
-    def choose_for_promotion(self, cached: EngineLoad | None) -> EngineLoad:
-        load = min(self._pool.sample_candidates(), key=_rank_for_promotion)
-        if cached and cached.get_occupancy() < load.get_occupancy() + PROMOTION_AFFINITY:
-            return cached
-        return load
-
-    def record_binding(self, call: OpenCall, load: EngineLoad) -> None:
-        if not call.parent_tokens:
-            self._prefixes.add_prompt(call.prompt, load, len(self._pool.loads))
+            occupancy = (load.context_tokens + call.prompt_tokens) * load.token_share
+            has_cache = occupancy < parameters.restore_watermark or not load.call_count
+        return has_cache and _has_slot(load, is_foreground)

@@ -27,6 +27,8 @@ class Program(Protocol):
     """The name of the engine of the latest attempt, which survives a takeover."""
     scheduled_count: int
     """The number of calls that the policy has queued or bound."""
+    has_ended: bool
+    """Whether the gateway has inferred its end. A successor can still continue its context."""
     policy_state: Any
 
     @property
@@ -49,6 +51,10 @@ class OpenCall(Protocol):
     runnable_at: float
     wait_started_at: float
     """When the call became runnable or was last known to make progress."""
+    avoided_engines: tuple[str, ...]
+    """The names of the engines on which its latest attempts failed."""
+    min_context_tokens: int
+    """A server has found the prompt to be longer than this."""
     policy_state: Any
 
     @property

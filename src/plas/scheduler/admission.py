@@ -69,7 +69,7 @@ class Admission:
         """Open the call of `request`, or raise `RequestError` and change no program."""
         call = self._build_call(program, request, now)
         if not program.call_count:
-            self._admit_program(program, call.prompt_tokens, now)
+            self._admit_program(program, now)
         elif not program.open_calls:
             self._admit_returning_program(program, now)
         program.is_inferred = request.is_inferred and (
@@ -108,10 +108,11 @@ class Admission:
                 raise RequestError("context_limit_exceeded", message)
         return call
 
-    def _admit_program(self, program: Program, prompt_tokens: int, now: float) -> None:
+    def _admit_program(self, program: Program, now: float) -> None:
         rejection: tuple[str, float] | None
         if self._enrolment.expects_service(now):
-            rejection = self._policy.check_admission(program.tenant, prompt_tokens, now)
+            is_retry = self._statistics.was_rejected(program)
+            rejection = self._policy.check_admission(program.tenant, is_retry, now)
         else:
             rejection = ("no_engines", NO_ENGINES_RETRY_AFTER_S * self._statistics.time_scale)
         if rejection is not None:

@@ -3,10 +3,11 @@
 import math
 from collections import deque
 from copy import copy
+from typing import cast
 
 import msgspec
 
-from plas.policy.interface import PolicyFactory
+from plas.policy.interface import Dispatcher, PolicyFactory
 from plas.protocol.calls import Counters, GetUsage, MergeUsage, ProgramRequest, ShardUsage
 from plas.protocol.engines import Hello, ReportFrame
 from plas.protocol.moves import (
@@ -108,7 +109,8 @@ class Shard:
         attempts = Attempts(
             self.epoch, settings.grant_us, limits, commits, hosts, counters, usage, has_store
         )
-        self.policy = policy = create_policy(settings, limits, attempts)
+        # A policy passes back only the calls and engines that it has received from the shard.
+        self.policy = policy = create_policy(settings, limits, cast(Dispatcher, attempts))
         self.programs = programs = Programs(
             settings.idle_timeout_s, self._log, policy, commits, waiters, statistics
         )

@@ -114,6 +114,9 @@ class Statistics:
         rejected.reason = reason
         self._rejected_programs[hash(program.key)] = rejected
 
+    def was_rejected(self, program: Program) -> bool:
+        return hash(program.key) in self._rejected_programs
+
     def describe_rejections(self, program: Program, now: float) -> str:
         """Return a clause for the error that a program has no admitted call, or an empty string."""
         rejected = self._rejected_programs.get(hash(program.key))

@@ -5,10 +5,10 @@ import msgspec
 from plas.bench.baselines.base import BaselinePolicy
 from plas.engine.simulated.policies.fcfs import read_parameters
 from plas.policy.interface import Dispatcher
+from plas.policy.views import EngineHandle, OpenCall, Program
 from plas.protocol.engines import Finished
 from plas.protocol.priority import Priority
 from plas.protocol.settings import Limits, PolicySettings
-from plas.scheduler.state import EngineHandle, OpenCall, Program
 
 
 class PinnedRoutingParameters(msgspec.Struct, frozen=True):

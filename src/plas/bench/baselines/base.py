@@ -8,10 +8,10 @@ from operator import attrgetter
 import msgspec
 
 from plas.policy.interface import Dispatcher, Rejection
+from plas.policy.views import EngineHandle, OpenCall, Program
 from plas.protocol.engines import EngineStatus, Finished
 from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
 from plas.protocol.settings import Limits, PolicySettings, TenantSettings
-from plas.scheduler.state import EngineHandle, OpenCall, Program
 
 PROGRAM_LIMIT_REJECTION = Rejection("active_programs", 10.0)
 
@@ -51,7 +51,7 @@ class BaselinePolicy(ABC):
         """No baseline reads the engines' own figures."""
         return
 
-    def check_admission(self, tenant: str, prompt_tokens: int, now: float) -> Rejection | None:
+    def check_admission(self, tenant: str, is_retry: bool, now: float) -> Rejection | None:
         program_limit = self._limits.live_programs_per_engine * max(len(self._loads), 1)
         return PROGRAM_LIMIT_REJECTION if self._program_count >= program_limit else None
 

@@ -8,9 +8,9 @@ import msgspec
 from plas.bench.baselines.base import BaselinePolicy, EngineLoad, get_call_count
 from plas.engine.simulated.policies.fcfs import read_parameters
 from plas.policy.interface import Dispatcher
+from plas.policy.views import EngineHandle, OpenCall
 from plas.protocol.segments import SEGMENT_BYTES, count_tokens
 from plas.protocol.settings import Limits, PolicySettings, PositiveFloat
-from plas.scheduler.state import EngineHandle, OpenCall
 
 # The gateway's prefix tree, for what programs share. A program's own context needs no entry.
 MAX_PREFIX_SEGMENTS = 4

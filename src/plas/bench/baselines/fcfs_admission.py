@@ -9,8 +9,8 @@ from plas.bench.baselines.working_set import (
 )
 from plas.engine.simulated.policies.fcfs import read_parameters
 from plas.policy.interface import Dispatcher, Rejection
+from plas.policy.views import OpenCall
 from plas.protocol.settings import Limits, PolicySettings, PositiveFloat
-from plas.scheduler.state import OpenCall
 
 
 class AdmissionParameters(msgspec.Struct, frozen=True):
@@ -26,10 +26,10 @@ class StickyAdmissionPolicy(WorkingSetPolicy):
         self._parameters = read_parameters(settings, AdmissionParameters)
         super().__init__(settings, limits, dispatcher, self._parameters.cache_share)
 
-    def check_admission(self, tenant: str, prompt_tokens: int, now: float) -> Rejection | None:
+    def check_admission(self, tenant: str, is_retry: bool, now: float) -> Rejection | None:
         if self._working_sets and self._find_most_room().room_tokens < 0:
             return Rejection("backlog", self._parameters.retry_after_s)
-        return super().check_admission(tenant, prompt_tokens, now)
+        return super().check_admission(tenant, is_retry, now)
 
     def _route_call(self, call: OpenCall, now: float) -> None:
         context: Context = call.program.policy_state

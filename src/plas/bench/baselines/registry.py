@@ -6,7 +6,7 @@ from plas.bench.baselines import autellix, fcfs, fcfs_admission, thunderagent
 from plas.engine.simulated.policies.fcfs import read_parameters
 from plas.engine.simulated.policies.registry import ENGINE_POLICIES
 from plas.policy.interface import Dispatcher, Policy, PolicyFactory
-from plas.policy.parameters import PlasParameters
+from plas.policy.parameters import REMOVED_PARAMETERS, PlasParameters
 from plas.policy.policy import PlasPolicy
 from plas.protocol.settings import Limits, PolicySettings
 from plas.runtime.config import ConfigError
@@ -45,6 +45,10 @@ def check_policy_settings(settings: PolicySettings) -> None:
         except msgspec.ValidationError as error:
             raise ConfigError(f"invalid parameter of policy {name!r}: {error}") from error
     if unknown_names := settings.parameters.keys() - known_names:
+        if name == "plas" and (upgrade_step := REMOVED_PARAMETERS.get(min(unknown_names))):
+            raise ConfigError(
+                f"parameter {min(unknown_names)!r} of policy 'plas' was removed; {upgrade_step}"
+            )
         raise ConfigError(
             f"policy {name!r} has no parameter {min(unknown_names)!r}; "
             f"its parameters are {', '.join(sorted(known_names))}"

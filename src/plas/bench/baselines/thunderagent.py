@@ -14,9 +14,9 @@ from plas.bench.baselines.working_set import (
 )
 from plas.engine.simulated.policies.fcfs import read_parameters
 from plas.policy.interface import Dispatcher
+from plas.policy.views import EngineHandle, OpenCall, Program
 from plas.protocol.engines import Finished
 from plas.protocol.settings import Limits, PolicySettings, PositiveFloat
-from plas.scheduler.state import EngineHandle, OpenCall, Program
 
 _get_tokens = attrgetter("tokens")
 

@@ -6,10 +6,10 @@ import msgspec
 
 from plas.bench.baselines.base import BaselinePolicy
 from plas.policy.interface import Dispatcher
+from plas.policy.views import EngineHandle, OpenCall, Program
 from plas.protocol.engines import Finished, ReleaseContext
 from plas.protocol.segments import SEGMENT_BYTES, count_tokens
 from plas.protocol.settings import Limits, PolicySettings
-from plas.scheduler.state import EngineHandle, OpenCall, Program
 
 RESERVED_TOKENS_PER_PROGRAM = 100
 MAX_SHARED_SEGMENTS = 3

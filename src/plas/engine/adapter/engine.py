@@ -319,10 +319,10 @@ class ServerEngine:
         """Return why the waiting `attempt` must return to its shard, if it must."""
         if self._is_faulty:
             return "the server is faulty"
-        if (
-            now - attempt.progressed_at >= self._settings.promotion_threshold_s
-            and attempt.scheduling.level != batching.PROMOTED_LEVEL
-        ):
+        return_at = batching.compute_return_time(
+            attempt.progressed_at, attempt.arrived_at, self._settings.promotion_threshold_s
+        )
+        if now >= return_at and attempt.scheduling.level != batching.PROMOTED_LEVEL:
             return WAIT_TIMEOUT_CAUSE
         is_late = now - attempt.queued_at >= self.requests.get_queue_timeout_s(attempt)
         return (

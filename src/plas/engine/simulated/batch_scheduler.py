@@ -78,10 +78,11 @@ class BatchScheduler:
     def plan_steps(self, now: float) -> int:
         """Fill the batch. Return for how many steps it stays the same, or 0 if it is empty."""
         batch = self.batch
-        if now >= self.next_promotion_at:
-            self._promote_overdue(now)
+        runs_promoted_only = self.policy.runs_promoted_only(now)
+        while runs_promoted_only and self.running and self.running[-1].rank[0] >= 0:
+            self._preempt(self.running[-1], now)
         if self.waiting:
-            self._start_waiting(now)
+            self._start_waiting(runs_promoted_only, now)
         free_tokens = self.capacity_tokens - self.cache.used_tokens - self.held_output_tokens
         if free_tokens < len(self.running):
             free_tokens = self._free_cache(now)
@@ -166,9 +167,9 @@ class BatchScheduler:
             self._end_wait(sequence, now)
         self.batch.add_decoder(sequence, step_count)
 
-    def _start_waiting(self, now: float) -> None:
+    def _start_waiting(self, runs_promoted_only: bool, now: float) -> None:
         waiting, running = self.waiting, self.running
-        while waiting:
+        while waiting and not (runs_promoted_only and waiting[0].rank[0] >= 0):
             sequence = waiting[0]
             has_slot = len(running) < self.policy.max_num_seqs
             if has_slot and self._has_capacity(sequence):
@@ -309,15 +310,21 @@ class BatchScheduler:
             self.on_wait_end(sequence, now)
         sequence.wait_started_at = now
 
-    def _promote_overdue(self, now: float) -> None:
+    def promote_overdue(self, now: float) -> list[Sequence]:
+        """Promote the sequences whose time has come, or return them if the shard promotes them."""
+        returned = []
         self.next_promotion_at = math.inf
         for sequence in self.waiting + self.running:
             if sequence.node is not None and sequence.is_context_complete:
                 continue
             if sequence.promotion_at <= now:
                 sequence.promotion_at = math.inf
+                if self.policy.returns_to_shard(sequence):
+                    returned.append(sequence)
+                    continue
                 sequence.was_promoted = True
                 self.policy.promote_sequence(sequence, now)
                 self.update_rank(sequence)
             elif sequence.promotion_at < self.next_promotion_at:
                 self.next_promotion_at = sequence.promotion_at
+        return returned

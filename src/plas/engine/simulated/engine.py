@@ -31,6 +31,7 @@ from plas.protocol.engines import (
     SetService,
     Work,
 )
+from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
 from plas.protocol.segments import count_tokens
 from plas.protocol.settings import PolicySettings
 
@@ -283,6 +284,11 @@ class SimulatedEngine:
         while self._granted:
             if self._is_stalled(sequence := self._granted.pop()):
                 scheduler.continue_sequence(sequence, now)
+        if now >= scheduler.next_promotion_at:
+            for sequence in scheduler.promote_overdue(now):
+                checkpoint = sequence.build_progress(self._rng, now, sequence.reported_length)
+                self.reports.append(checkpoint)
+                self._finish(sequence, "aborted", WAIT_TIMEOUT_CAUSE, now)
         if step_count := scheduler.plan_steps(now):
             self._step_count = step_count
             self.next_event_at = now + batch.compute_duration_s(step_count)

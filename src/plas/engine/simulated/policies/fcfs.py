@@ -38,7 +38,7 @@ class FcfsPolicy:
 
     def __init__(self, spec: EngineSpec, settings: PolicySettings) -> None:
         parameters = read_parameters(settings, self.parameters_type)
-        self.max_num_seqs = parameters.max_num_seqs
+        self.max_num_seqs = min(parameters.max_num_seqs, spec.max_num_seqs)
         self.token_budget = parameters.token_budget
 
     def add_sequence(self, sequence: Sequence, now: float) -> None:
@@ -57,6 +57,14 @@ class FcfsPolicy:
     def get_promotion_time(self, sequence: Sequence, now: float) -> float:
         """Return when to promote a sequence if it produces no token from now on."""
         return math.inf
+
+    def returns_to_shard(self, sequence: Sequence) -> bool:
+        """Return whether the shard, and not the engine, promotes `sequence` at that time."""
+        return False
+
+    def runs_promoted_only(self, now: float) -> bool:
+        """Return whether all sequences that are not promoted must wait."""
+        return False
 
     def promote_sequence(self, sequence: Sequence, now: float) -> None:
         """Its promotion time has come."""

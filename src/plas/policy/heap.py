@@ -1,0 +1,39 @@
+"""A priority queue from which any item can be removed."""
+
+import heapq
+from typing import Generic, TypeVar
+
+ItemT = TypeVar("ItemT")
+
+
+class KeyedHeap(Generic[ItemT]):
+    """Items with equal keys keep their order of insertion."""
+
+    def __init__(self) -> None:
+        self._heap: list[tuple[float, int, ItemT]] = []
+        self._entries: dict[ItemT, tuple[float, int, ItemT]] = {}
+        self._push_count = 0
+
+    def __len__(self) -> int:
+        return len(self._entries)
+
+    def __contains__(self, item: ItemT) -> bool:
+        return item in self._entries
+
+    def push(self, item: ItemT, key: float) -> None:
+        """Add `item`, or replace its key."""
+        if len(self._heap) > 2 * len(self._entries):
+            self._heap = sorted(self._entries.values())
+        self._push_count += 1
+        self._entries[item] = entry = (key, self._push_count, item)
+        heapq.heappush(self._heap, entry)
+
+    def discard(self, item: ItemT) -> None:
+        self._entries.pop(item, None)
+
+    def peek(self, max_key: float = float("inf")) -> ItemT | None:
+        """Return the item with the lowest key, unless that key exceeds `max_key`."""
+        heap = self._heap
+        while heap and self._entries.get(heap[0][2]) is not heap[0]:
+            heapq.heappop(heap)
+        return heap[0][2] if heap and heap[0][0] <= max_key else None

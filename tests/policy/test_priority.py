@@ -1,0 +1,84 @@
+"""Priority depends on attained service, on a scale that the policy measures."""
+
+import math
+import random
+
+import pytest
+
+from plas.bench.baselines.registry import check_policy_settings
+from plas.policy.parameters import REMOVED_PARAMETERS
+from plas.policy.priority import ServiceScale
+from plas.protocol.settings import PolicySettings
+from plas.runtime.config import ConfigError
+from tests.policy.policy_harness import LONG_PROGRAM_US, PlasFleet, build_full_fleet
+
+
+def measure_scale_us(services_us):
+    scale = ServiceScale(0.4)
+    for service_us in services_us:
+        scale.add_service(0, service_us // 2)
+        scale.add_service(service_us // 2, service_us)
+    scale.update(1.0)
+    return scale.scale_us
+
+
+def sample_services_us(factor=1):
+    rng = random.Random(1)
+    return [int(factor * rng.lognormvariate(13, 1.5)) for _ in range(2000)]
+
+
+def test_slowdown_target_rises_with_attained_service():
+    fleet = PlasFleet(1)
+    calls = [fleet.submit_call(f"p{power}", 100, service_us=2**power) for power in range(15, 30)]
+    targets = [fleet.priorities[call].slowdown_target for call in calls]
+    assert targets == sorted(targets)
+    assert targets[0] < 2.5
+    assert targets[-1] == math.inf
+
+
+def test_call_count_does_not_affect_priority():
+    fleet = PlasFleet(1)
+    call = first = fleet.submit_call("p", 10)
+    for _ in range(500):
+        fleet.finish_call(call)
+        call = fleet.submit_call("p", 10, call, service_us=100)
+    assert fleet.priorities[call].slowdown_target == fleet.priorities[first].slowdown_target
+
+
+def test_program_with_little_service_passes_long_ones_after_a_long_pause():
+    fleet, _ = build_full_fleet()
+    long = fleet.submit_call("long", 9000, service_us=600_000_000)
+    fleet.add_program("short", age_s=150, attained_service_us=100_000)
+    short = fleet.submit_call("short", 9000)
+    assert (fleet.get_engine_index(short), fleet.get_engine_index(long)) == (0, None)
+
+
+def test_queue_serves_the_least_attained_service_first():
+    fleet, _ = build_full_fleet()
+    calls = [
+        fleet.submit_call(f"p{factor}", 70_000, service_us=factor * LONG_PROGRAM_US)
+        for factor in (3, 1, 2)
+    ]
+    fleet.add_engine(1)
+    fleet.run_pass(1)
+    assert list(map(fleet.get_engine_index, calls)) == [None, 1, None]
+
+
+def test_scale_is_proportional_to_the_service_of_programs():
+    expected_us = 100 * measure_scale_us(sample_services_us())
+    assert measure_scale_us(sample_services_us(100)) == pytest.approx(expected_us, rel=0.1)
+
+
+def test_flood_of_tiny_programs_does_not_collapse_the_scale():
+    services_us = sample_services_us()
+    assert measure_scale_us(services_us + [500] * 100_000) > 0.5 * measure_scale_us(services_us)
+
+
+def test_equally_long_programs_all_stay_within_the_scale():
+    assert measure_scale_us([2_000_000] * 100) > 2_000_000
+
+
+@pytest.mark.parametrize("name", REMOVED_PARAMETERS)
+def test_removed_parameter_names_its_upgrade_step(name):
+    with pytest.raises(ConfigError, match=f"'{name}' of policy 'plas' was removed; delete it"):
+        check_policy_settings(PolicySettings(parameters={name: 1}))
