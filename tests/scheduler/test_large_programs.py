@@ -58,7 +58,7 @@ def test_flood_of_scans_is_rejected_until_the_next_commit(harness):
     request_ids = send_many(harness, 1000, calls.GetProgram)
     harness.commit()
     codes = [getattr(harness.replies[request_id][0], "code", None) for request_id in request_ids]
-    assert codes == [None] * 25 + ["scheduler_overloaded"] * 975
+    assert codes == [None] * 125 + ["scheduler_overloaded"] * 875
     assert len(harness.send(calls.GetProgram)[0].open_calls) == 200
 
 

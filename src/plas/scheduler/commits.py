@@ -16,7 +16,7 @@ MAX_SNAPSHOT_BYTES_PER_COMMIT = 8 << 20
 MAX_DEFERRED_REPLY_BYTES_PER_COMMIT = 1 << 20
 MIN_REPLY_BYTES = 1024
 FREE_SCAN_LENGTH = 512
-MAX_SCAN_LENGTH_PER_COMMIT = 20_000
+MAX_SCAN_LENGTH_PER_COMMIT = 100_000
 """Per tenant, in decoded call summaries, each of which takes about 2 microseconds."""
 # A result's ID holds its commit number above this many bits, and its index in the commit below.
 RESULT_INDEX_BITS = 24
