@@ -71,3 +71,29 @@ def test_window_without_programs_is_replaced_and_the_report_says_so():
 
 def test_run_without_programs_has_a_report():
     assert "0, 0 unfinished" in format_report(build_report([], ScoringWindow()))
+
+
+def test_goodput_counts_every_offered_short_program():
+    outcomes = [
+        build_outcome(0, 3),
+        build_outcome(0, 5, refusal_count=1),
+        build_outcome(0, None),
+        build_outcome(0, 1.5),
+        build_outcome(0, 1, call_count=21),
+    ]
+    report = build_report(outcomes, ScoringWindow())
+    assert (report.goodput, report.rejected_mean_completion_s) == (0.5, 50)
+
+
+def test_probe_tenant_is_scored_apart_from_the_others():
+    latencies_s = [1.0] * 20 + list(range(1, 11))
+    outcomes = [
+        build_outcome(0, 7, call_count=30, tenant="chat", call_latencies_s=latencies_s),
+        build_outcome(0, 2, refusal_count=1),
+    ]
+    report = build_report(outcomes, ScoringWindow(), "chat")
+    probe = report.probe
+    assert (probe.early_call_p90_s, probe.late_call_p90_s) == (1, 9)
+    assert (probe.own.slowdown.p99, probe.own.rejected_share) == (7, 0)
+    assert (probe.others.slowdown.p99, probe.others.rejected_share) == (2, 1)
+    assert "1.00 / 9.00" in format_report(report)

@@ -1,12 +1,16 @@
 from collections import Counter
 
+import msgspec
 import numpy as np
 import pytest
 
 from plas.bench.outcomes import compute_program_cost
 from plas.bench.scenarios.catalog import SCENARIOS
 from plas.bench.scenarios.generator import GeneratedWorkload
+from plas.bench.simulator.settings import build_default_settings
+from plas.bench.simulator.shard import ShardSimulation
 from plas.bench.workload import ScoringWindow, read_workload, write_workload
+from plas.protocol.settings import PolicySettings
 from plas.runtime.config import ConfigError
 
 
@@ -65,6 +69,21 @@ def test_scenario_is_valid_and_depends_only_on_its_seed(tmp_path, name):
     assert list(read_workload(tmp_path / "workload.jsonl")) == list(workload.generate_programs())
 
 
-def test_oversized_workload_is_refused_at_once():
+def test_oversized_workload_is_rejected_at_once():
     with pytest.raises(ConfigError, match="limit of 50,000,000 programs"):
         GeneratedWorkload("swing", 1_000_000)
+
+
+def test_renamed_programs_send_the_same_prompts_under_new_ids():
+    prefill_tokens, program_counts = [], []
+    for name in ("long-program-tenant", "renaming-tenant"):
+        workload = GeneratedWorkload(name, 1, load=0.3, seed=1, duration_s=400)
+        settings = build_default_settings(workload.metadata, 1)
+        settings = msgspec.structs.replace(
+            settings, policy=PolicySettings(name="fcfs"), engine_preset="large-cache"
+        )
+        simulation = ShardSimulation(workload, settings, 0)
+        prefill_tokens.append([outcome.prefill_tokens for outcome in simulation.run().outcomes])
+        program_counts.append(simulation.shard.counters.programs_admitted)
+    assert prefill_tokens[0] == prefill_tokens[1]
+    assert program_counts[1] >= program_counts[0] + 4

@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from plas.protocol.cost_model import compute_decode_ps, count_decode_steps
+from plas.protocol.cost_model import CostModel
 from tests.engine.driver import EngineDriver, compute_alone_s
 
 
@@ -75,9 +75,10 @@ def test_call_on_idle_engine_takes_its_alone_time(policy, parameters):
 @settings(derandomize=True)
 @given(context_tokens=st.integers(1, 300_000), budget_ps=st.integers(0, 10**13))
 def test_count_decode_steps_inverts_the_cost(context_tokens, budget_ps):
-    step_count = count_decode_steps(context_tokens, budget_ps)
-    assert compute_decode_ps(context_tokens, step_count) <= budget_ps
-    assert compute_decode_ps(context_tokens, step_count + 1) > budget_ps
+    for model in (CostModel(), CostModel(decode_context_ps=0), CostModel(decode_context_ps=333)):
+        step_count = model.count_decode_steps(context_tokens, budget_ps)
+        assert model.compute_decode_ps(context_tokens, step_count) <= budget_ps
+        assert model.compute_decode_ps(context_tokens, step_count + 1) > budget_ps
 
 
 def run_figure_2(policy, **parameters):
