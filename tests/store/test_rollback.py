@@ -8,6 +8,7 @@ import pytest
 
 from plas.bench.chaos.nodes import Nodes, wait_until
 from plas.client import Client
+from plas.runtime.config import ConfigError
 from plas.store.interface import SchedulerRow, StorePermanentError
 from plas.store.postgres.client import PostgresStore
 from plas.store.rollback import RollbackDetector
@@ -46,7 +47,10 @@ async def test_any_operation_detects_a_rollback_and_stops_later_schedulers(postg
     await asyncio.gather(*(store.close() for store in stores))
 
 
-def test_acknowledged_call_is_not_rerun_until_the_operator_clears_the_stop(start_cluster, tmp_path):
+@pytest.mark.parametrize("command", ["store", "up"])
+def test_acknowledged_call_is_not_rerun_until_the_operator_clears_the_stop(
+    start_cluster, tmp_path, command
+):
     cluster = start_cluster("--engines", 1, "--time-scale", 20)
     nodes, backup_dir = Nodes(cluster), tmp_path / "backup"
     run_plas("backup", "--data-dir", cluster.data_dir, backup_dir).check_returncode()
@@ -65,5 +69,11 @@ def test_acknowledged_call_is_not_rerun_until_the_operator_clears_the_stop(start
         with pytest.raises(httpx.HTTPError, match=r"timed out|503"):
             url = f"{cluster.url}/v1/programs/lost/calls/c0"
             httpx.get(url, timeout=2, trust_env=False).raise_for_status()
+    if command == "store":
         run_plas("store", "--config", cluster.config_path, "--clear-rollback").check_returncode()
+    else:
+        with pytest.raises(ConfigError, match="--clear-rollback"):
+            cluster.start()
+        cluster = start_cluster("--engines", 1, "--data-dir", cluster.data_dir, "--clear-rollback")
+    with Client(cluster.url) as client:
         assert run_chain(client, "new", 1)[0].status == "completed"
