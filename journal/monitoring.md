@@ -5,7 +5,7 @@
 With the only engine host frozen or the store dead, everything reported a healthy fleet. A shard keeps
 the last host that it knows, because it cannot tell that host's failure from its own isolation, and it
 answered `GetStats` without the store. The dashboard kept its history in the page, and showed counters
-that restart at a takeover. These decisions rest on reasoning and tests; no alternative was timed.
+that restart at a takeover.
 
 ## What can serve now
 
@@ -29,6 +29,11 @@ shard, so it fails only when this gateway reaches no owner.
 Events are differences between samples. Epochs and host incarnations reveal a restart that falls between
 two samples. Above 32 shards a gateway samples other cells only while a dashboard is in use. Prometheus
 is the place for longer history.
+
+With 400 engines and 40,000 live programs, the first overview took 109 to 195 ms, mostly in the schedulers'
+passes over the programs. Counting tenants in C, and estimating slowdowns from 1,000 live programs per shard,
+brought it to 51 to 79 ms (five requests each, on a shared machine). `/v1/cluster` takes 12 to 21 ms,
+`/v1/usage` 12 to 24 ms and `/metrics` 33 to 50 ms.
 
 ## Smaller decisions
 

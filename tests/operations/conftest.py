@@ -11,7 +11,7 @@ from tests.operations.agents import run_command
 
 @pytest.fixture
 def run_agent(tmp_path):
-    """Agents get a new home, and a proxy that refuses whatever is not for loopback."""
+    """Agents get a new home, and a proxy that rejects whatever is not for loopback."""
     home = tmp_path / "home"
     home.mkdir()
     with PortReservations() as ports:

@@ -165,6 +165,6 @@ class RecordedCall(msgspec.Struct, gc=False):
 class RecordedCalls(msgspec.Struct, gc=False):
     calls: list[RecordedCall]
     next_offset: int
-    """The offset to request next. Offsets count the calls that one owner has recorded."""
+    """The offset to request next. Offsets count the calls that one owner has completed."""
     dropped_call_count: int
     """Calls after the requested offset that no longer are in the shard's buffer."""

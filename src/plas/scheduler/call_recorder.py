@@ -16,20 +16,23 @@ LEADING_SEGMENT_COUNT = 8
 
 class CallRecorder:
     def __init__(self, time_scale: float) -> None:
-        self.is_recording = False
+        self._is_recording = False
         self._timeout_s = POLL_TIMEOUT_S * time_scale
         self._polled_at = 0.0
         self._calls: deque[RecordedCall] = deque(maxlen=MAX_BUFFERED_CALLS)
         self._next_offset = 0
 
     def tick(self, now: float) -> None:
-        if self.is_recording and now - self._polled_at > self._timeout_s:
-            self.is_recording = False
+        if self._is_recording and now - self._polled_at > self._timeout_s:
+            self._is_recording = False
             self._calls.clear()
 
     def record_call(self, call: OpenCall, result: Call, now: float) -> None:
-        program, record = call.program, call.record
+        """Count the call even while not recording, so that a late poll learns what it missed."""
         self._next_offset += 1
+        if not self._is_recording:
+            return
+        program, record = call.program, call.record
         self._calls.append(
             RecordedCall(
                 tenant=program.tenant,
@@ -48,7 +51,7 @@ class CallRecorder:
 
     def read_calls(self, offset: int, now: float) -> RecordedCalls:
         """Return the calls from `offset` on, and keep recording. A negative offset means now."""
-        self.is_recording, self._polled_at = True, now
+        self._is_recording, self._polled_at = True, now
         requested_count = max(0, self._next_offset - offset) if offset >= 0 else 0
         calls = list(islice(reversed(self._calls), requested_count))[::-1]
         return RecordedCalls(calls, self._next_offset, requested_count - len(calls))

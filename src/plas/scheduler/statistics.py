@@ -143,8 +143,7 @@ class Statistics:
             first_token_s = max(0.0, latency_s - report.engine_s) + report.first_token_s
             histograms.time_to_first_token.observe(first_token_s / time_scale)
         self._intervals[-1].get_tenant(call.program.tenant).service_us += report.service_us
-        if self.recorder.is_recording:
-            self.recorder.record_call(call, result, now)
+        self.recorder.record_call(call, result, now)
 
     def record_program_end(self, program: Program) -> None:
         """Count the slowdown of a program that has finished or left memory while idle."""

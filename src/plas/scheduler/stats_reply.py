@@ -2,6 +2,7 @@
 
 from collections import Counter
 from itertools import islice
+from operator import attrgetter
 from typing import Literal
 
 import msgspec
@@ -23,12 +24,15 @@ from plas.protocol.statistics import (
 )
 from plas.scheduler.hosts import HostLink, is_responsive
 from plas.scheduler.shard import Shard
-from plas.scheduler.state import EngineHandle
+from plas.scheduler.state import EngineHandle, Program
 from plas.scheduler.statistics import Interval, estimate_slowdown, get_size_group
 
 RECENT_PROGRAM_COUNT = 20
+MAX_SAMPLED_PROGRAMS = 1000
 STORE_TIMEOUT_S = 2.0
 """Wall seconds without an answer to a heartbeat or a commit that make the store unavailable."""
+
+_get_open_calls = attrgetter("open_calls")
 
 
 def build_stats(
@@ -41,7 +45,7 @@ def build_stats(
     store_status: StoreStatus | None = None,
 ) -> ShardStats:
     """`store_heartbeat_age_s` is the wall time since the store last answered the scheduler."""
-    statistics, live_programs = shard.statistics, shard.programs.live.values()
+    statistics, live_programs = shard.statistics, _list_live_programs(shard)
     links = shard.hosts.by_incarnation.values()
     commit_age_s = (now - (statistics.commit_started_at or now)) / statistics.time_scale
     has_store = max(store_heartbeat_age_s, commit_age_s) < STORE_TIMEOUT_S
@@ -58,7 +62,7 @@ def build_stats(
     if not serving_engines:
         load.state = "no_engines" if has_store else "store_unavailable"
     running_count = sum(len(link.attempts) for link in links)
-    open_count = sum(len(program.open_calls) for program in live_programs)
+    open_count = sum(map(len, map(_get_open_calls, live_programs)))
     offset = request.recording_offset
     return ShardStats(
         request_id=request.request_id,
@@ -125,6 +129,11 @@ def _is_quota(reason: str) -> bool:
     return reason.startswith("tenant_") and reason.endswith("_limit")
 
 
+def _list_live_programs(shard: Shard) -> list[Program]:
+    """Return the programs in any order, which is several times faster than in LRU order."""
+    return list(dict.values(shard.programs.live))
+
+
 def _collect_activity(shard: Shard, now: float) -> ShardActivity:
     recent_programs = [
         ProgramSummary(p.tenant, p.program_id, p.call_count, p.attained_service_us)
@@ -134,29 +143,29 @@ def _collect_activity(shard: Shard, now: float) -> ShardActivity:
 
 
 def _sum_tenants(shard: Shard, now: float) -> dict[str, TenantStats]:
-    window = Interval(now, 0)
+    window, programs = Interval(now, 0), _list_live_programs(shard)
     for interval in reversed(shard.statistics.list_intervals(TENANT_WINDOW_S, now)):
         for tenant, stats in interval.tenants.items():
             window.get_tenant(tenant).add(stats)
-    for program in shard.programs.live.values():
+    for tenant, program_count in Counter(map(attrgetter("tenant"), programs)).items():
+        window.get_tenant(tenant).live_program_count += program_count
+    for program in filter(_get_open_calls, programs):
         stats = window.get_tenant(program.tenant)
-        stats.live_program_count += 1
-        if program.open_calls:
-            stats.running_call_count += len(program.attempts)
-            stats.waiting_call_count += max(0, len(program.open_calls) - len(program.attempts))
+        stats.running_call_count += len(program.attempts)
+        stats.waiting_call_count += max(0, len(program.open_calls) - len(program.attempts))
     return window.tenants
 
 
 def _count_slowdowns(shard: Shard, now: float) -> list[dict[float, int]]:
-    """Include the live programs without an open call, because stock clients finish none."""
+    """Include a sample of the idle live programs, because stock clients finish no program."""
     intervals = shard.statistics.list_intervals(SLOWDOWN_WINDOW_S, now)
     counts: list[Counter[float]] = [Counter() for _ in CALL_COUNT_LABELS]
     for interval in intervals:
         for (group, rounded_slowdown), count in interval.slowdown_counts.items():
             counts[group][rounded_slowdown] += count
-    for program in reversed(shard.programs.live.values()):
-        if program.last_active_at < intervals[0].started_at:
-            break
-        if not program.open_calls and (slowdown := estimate_slowdown(program)) is not None:
-            counts[get_size_group(program)][round_slowdown(slowdown)] += 1
+    stride = 1 + len(shard.programs.live) // MAX_SAMPLED_PROGRAMS
+    for program in _list_live_programs(shard)[::stride]:
+        is_recent = program.last_active_at >= intervals[0].started_at
+        if is_recent and not program.open_calls and (slowdown := estimate_slowdown(program)):
+            counts[get_size_group(program)][round_slowdown(slowdown)] += stride
     return list(map(dict, counts))
