@@ -1,5 +1,8 @@
 # What a gateway does with a repeated prompt
 
+[Prompt keys that cannot collide](gateway-keyed-hash.md) has the later hash and measurements. The byte
+search now starts at 12 KB, and also applies to inferred programs.
+
 ## Problem
 
 Agents on the OpenAI and Anthropic APIs send the whole conversation with every call: 250 KB at 60k

@@ -17,7 +17,7 @@ class ModelServer(ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.requests = []
         self.scripts = []
-        """The deltas of each next response. A response waits at a `threading.Event`."""
+        """The deltas of each next response, which waits at an `Event` and breaks off at None."""
 
 
 class _Handler(BaseHTTPRequestHandler):
@@ -34,7 +34,8 @@ class _Handler(BaseHTTPRequestHandler):
         if any(message["role"] == "system" for message in body["messages"][1:]):
             self._send_json(400, {"error": {"message": "System message must be at the beginning."}})
             return
-        script = self.server.scripts.pop(0) if self.server.scripts else [{"content": "Done."}]
+        is_scripted = self.server.scripts and body.get("max_tokens") != 1  # 1 is a health probe.
+        script = self.server.scripts.pop(0) if is_scripted else [{"content": "Done."}]
         self.send_response(200)
         self.send_header("Content-Type", "text/event-stream")
         self.end_headers()
@@ -46,6 +47,8 @@ class _Handler(BaseHTTPRequestHandler):
     def _send_deltas(self, script, prompt_tokens, max_tokens):
         finish_reason = "length" if len(script) > max_tokens else "stop"
         for step in [{"role": "assistant"}, *script[:max_tokens]]:
+            if step is None:
+                return
             if isinstance(step, threading.Event):
                 step.wait(3 * TIMEOUT_S)
             else:

@@ -182,6 +182,20 @@ def test_each_kind_of_output_arrives_before_the_server_continues(server, cluster
     assert (reasoning, text, arguments) == ("I should ", "Running ", '{"first_key":1}')
 
 
+def test_lost_reasoning_ends_the_stream_and_a_resubmission_gets_the_result(server, http):
+    gate = threading.Event()
+    server.scripts = [[{"reasoning": "Lost."}, gate, None], [{"reasoning": "Kept."}]]
+    body, headers = {"messages": [USER], "stream": True}, {"X-Call-Id": "diverged"}
+    with http.stream("POST", "/v1/chat/completions", json=body, headers=headers) as response:
+        lines = response.iter_lines()
+        next(line for line in lines if "Lost." in line)
+        gate.set()
+        remaining_text = "".join(lines)
+    assert "stream_diverged" in remaining_text
+    assert "Kept." not in remaining_text
+    assert "Kept." in http.post("/v1/chat/completions", json=body, headers=headers).text
+
+
 def test_model_list_names_the_servers_model(openai_client):
     (model,) = openai_client.models.list()
     assert (model.id, model.max_model_len) == (MODEL, CONTEXT_TOKENS)

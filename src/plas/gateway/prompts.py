@@ -40,7 +40,7 @@ _json_encoder = msgspec.json.Encoder()
 _msgpack_encoder = msgspec.msgpack.Encoder()
 
 NO_TOOLS_MESSAGE = _json_encoder.encode({"role": TOOLS_ROLE, "content": []})
-"""Withdraws the tools of the parent's prompt."""
+"""This message withdraws the tools of the parent's prompt."""
 
 
 class PromptKeys(msgspec.Struct, gc=False):
@@ -61,9 +61,9 @@ class CallInput(msgspec.Struct, gc=False):
     has_parent_tools: bool = False
     """The parent's prompt holds `tools_message` already."""
     separator: bytes = b","
-    """Joins `messages` for hashing, so that a span of the body can stand for several of them."""
+    """This joins `messages` for hashing, so that a span of the body can stand for several."""
     keys: PromptKeys | None = None
-    """Replaces the hashes of `messages`, which can then omit the messages of the base."""
+    """These replace the hashes of `messages`, which can then omit the messages of the base."""
     extensions: JsonObject | None = None
     """Further fields of the server's request. They override `parameters`."""
     decoded_messages: list[ChatMessage] = []

@@ -15,7 +15,7 @@ _SEGMENT = struct.Struct("<QI")
 _SHORT_PROMPT_READERS: dict[int, Callable[[bytes], Iterable[int]]] = {
     count * SEGMENT_BYTES: struct.Struct("<" + "8xI" * count).unpack for count in range(8)
 }
-"""By length. They take a third of the time of `list_token_counts`."""
+"""Readers of token counts by prompt length in bytes. They are three times as fast as a view."""
 
 
 def pack_segment(content_hash: int, token_count: int) -> bytes:

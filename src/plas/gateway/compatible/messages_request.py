@@ -45,7 +45,7 @@ class Source(msgspec.Struct, gc=False):
 
 
 class Block(msgspec.Struct, gc=False):
-    """Has the fields of the types `text`, `image`, `document`, `thinking` and `tool_*`."""
+    """This has the fields of the types `text`, `image`, `document`, `thinking` and `tool_*`."""
 
     type: str
     text: str = ""

@@ -16,7 +16,7 @@ ModelName = Annotated[str, msgspec.Meta(max_length=256)]
 
 
 class Model(msgspec.Struct):
-    """Has the fields of both the OpenAI and the Anthropic format."""
+    """This has the fields of both the OpenAI and the Anthropic format."""
 
     id: str
     display_name: str

@@ -49,7 +49,7 @@ class InputPart(msgspec.Struct, gc=False):
 
 
 class InputItem(msgspec.Struct, gc=False):
-    """Has the fields of messages, reasoning, and tool calls and their outputs."""
+    """This has the fields of messages, reasoning, and tool calls and their outputs."""
 
     type: str = "message"
     role: Literal["user", "assistant", "system", "developer"] = "user"
@@ -65,7 +65,7 @@ class InputItem(msgspec.Struct, gc=False):
 
 
 class ResponsesTool(msgspec.Struct, gc=False):
-    """Has the fields of the types `function`, `custom` and `namespace`."""
+    """This has the fields of the types `function`, `custom` and `namespace`."""
 
     type: str
     name: str = ""
