@@ -8,15 +8,12 @@ import msgspec
 from plas.bench.standalone.server import UNLIMITED_CEILING_US, RequestPriorityPolicy
 from plas.engine.adapter.chunks import Choice, Chunk, Delta, PromptTokensDetails, Usage
 from plas.engine.adapter.conversation import Conversation
-from plas.engine.adapter.engine import ServerEngine
+from plas.engine.adapter.engine import CHUNK_INTERVAL_S, ServerEngine
 from plas.engine.adapter.requests import Request
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.simulated.engine import SimulatedEngine
 from plas.protocol.engines import Abort, Dispatch, EngineSpec, Finished, Progress
 from plas.protocol.settings import Limits, PolicySettings
-
-CHUNK_INTERVAL_S = 0.32
-"""About the time of the 16 tokens that the adapter asks vLLM to send per chunk."""
 
 
 class StockEngine(ServerEngine):

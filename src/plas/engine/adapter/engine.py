@@ -40,6 +40,11 @@ from plas.protocol.settings import Limits, PolicySettings
 
 PACING_INTERVAL_S = 0.1
 """Model seconds between the decisions about a request that pacing holds."""
+CHUNK_INTERVAL_S = 0.32
+STREAMED_CHUNK_INTERVAL_S = 0.05
+"""Model seconds between the chunks that a server is asked for, without and with a streaming client.
+Chunks take most of the CPU time of the adapter and of vLLM's API server."""
+MAX_CHUNK_TOKENS = 32
 REVIEW_INTERVAL_S = 1.0
 """Wall seconds between the checks of timeouts."""
 
@@ -277,11 +282,15 @@ class ServerEngine:
             ignore_eos=dispatch.sampling.ignore_eos,
             rank=attempt.scheduling.level - batching.PROMOTED_LEVEL,
             session_id=self.requests.cache.open_session(dispatch),
-            is_streaming=attempt.is_streaming,
+            chunk_tokens=self._count_chunk_tokens(attempt),
         )
         if self._plugin is not None:
             request.plugin_arguments = self._plugin.build_arguments(attempt, now)
         self._server.send_request(dispatch, request)
+
+    def _count_chunk_tokens(self, attempt: Attempt) -> int:
+        interval_s = STREAMED_CHUNK_INTERVAL_S if attempt.is_streaming else CHUNK_INTERVAL_S
+        return min(math.ceil(interval_s / self.requests.predict_decode_step_s()), MAX_CHUNK_TOKENS)
 
     def _preempt_request(self, now: float) -> bool:
         """Free the slot of the most-served attempt whose output can be continued later."""

@@ -8,6 +8,7 @@ from plas.engine.adapter.attempt import Attempt
 from plas.engine.adapter.cache_model import CacheModel
 from plas.engine.adapter.calibration import Calibration, Mark
 from plas.engine.simulated.prefix_cache import Node
+from plas.protocol.cost_model import PS_PER_S
 from plas.protocol.engines import EngineSpec
 
 QUEUE_TIMEOUT_S = 5.0
@@ -153,6 +154,12 @@ class OpenRequests:
     def get_queue_timeout_s(self, attempt: Attempt) -> float:
         """The timeout doubles with each attempt, so a call does not circle among full servers."""
         return math.ldexp(QUEUE_TIMEOUT_S * self._time_scale, min(attempt.dispatch.attempt - 1, 6))
+
+    def predict_decode_step_s(self) -> float:
+        """Return the duration of a step that decodes all open requests and prefills nothing."""
+        model = self.calibration.timing_model
+        decode_ps = model.compute_decode_ps(self.prompt_tokens, 1, len(self.by_attempt))
+        return model.step_overhead_s + decode_ps / PS_PER_S
 
     def predict_prefill_s(self, request: OpenRequest) -> float:
         cached_tokens = request.cached_tokens

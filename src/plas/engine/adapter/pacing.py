@@ -9,7 +9,6 @@ import math
 from plas.engine.adapter.attempt import Attempt
 from plas.engine.adapter.open_requests import OpenRequests
 from plas.policy import batching
-from plas.protocol.cost_model import PS_PER_S
 
 ADVANCE_STEPS = 16
 """A prefill can use the budget of this many future steps."""
@@ -44,7 +43,7 @@ class Pacer:
                 > self._cache_tokens - reserved_tokens
             ):
                 return False
-        step_s = self._predict_decode_step_s()
+        step_s = requests.predict_decode_step_s()
         _, budget_s = batching.plan_prefill([request], self._find_step_limit_s(now), step_s, now)
         self._credit_s += self._credit_rate * (now - self._updated_at)
         self._credit_s, self._updated_at = min(self._credit_s, self._credit_limit_s), now
@@ -61,11 +60,6 @@ class Pacer:
         self._credit_s -= prefill_s
         self._credit_limit_s = max(self._credit_s, 0.0)
         return True
-
-    def _predict_decode_step_s(self) -> float:
-        requests, model = self._requests, self._requests.calibration.timing_model
-        decode_ps = model.compute_decode_ps(requests.prompt_tokens, 1, len(requests.by_attempt))
-        return model.step_overhead_s + decode_ps / PS_PER_S
 
     def _find_step_limit_s(self, now: float) -> float:
         limit_s = math.inf

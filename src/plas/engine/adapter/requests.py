@@ -8,10 +8,6 @@ import msgspec
 from plas.engine.adapter.conversation import Conversation, split_messages
 from plas.engine.adapter.server_info import ServerInfo
 
-UNSTREAMED_CHUNK_TOKENS = 16
-"""vLLM sends this many tokens per chunk if no client reads the stream. Chunks are most of the CPU
-time of the adapter and of vLLM's API server."""
-
 
 class Request(msgspec.Struct, gc=False):
     """One HTTP request of an attempt. An attempt that is preempted makes several."""
@@ -25,7 +21,8 @@ class Request(msgspec.Struct, gc=False):
     rank: int = 0
     """A request with a lower rank has the higher priority."""
     session_id: str = ""
-    is_streaming: bool = False
+    chunk_tokens: int = 1
+    """vLLM sends this many tokens in each chunk but the first and the last."""
     plugin_arguments: dict[str, str] | None = None
 
 
@@ -58,8 +55,7 @@ def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) 
         body["stream_options"]["continuous_usage_stats"] = True
     if info.kind == "vllm" and request.session_id:
         body["session_id"] = request.session_id
-        if not request.is_streaming:
-            body["stream_interval"] = UNSTREAMED_CHUNK_TOKENS
+        body["stream_interval"] = request.chunk_tokens
     if request.plugin_arguments:
         body["vllm_xargs"] = request.plugin_arguments  # A client cannot choose its own priority.
     if tenant_salt is not None:
