@@ -21,6 +21,7 @@ import tomli_w
 from plas.bench.live.resources import measure_roles
 from plas.cli.bench import TIME_SCALE
 from plas.deploy.topology import split_evenly
+from plas.runtime.huge_pages import build_huge_page_environment
 from scripts.scale_out.fleet import derive_key
 
 STARTUP_S = 20
@@ -166,6 +167,7 @@ def measure_clients(arguments: argparse.Namespace, gateway_addresses: list[str])
 def main() -> None:
     arguments = parse_arguments()
     arguments.directory.mkdir(mode=0o700, parents=True)
+    os.environ.update(build_huge_page_environment())  # As `plas up` does.
     gateways = list_addresses(arguments.gateway_machines, arguments.gateways, FIRST_GATEWAY_PORT)
     sleep_until(arguments.start_at)
     if arguments.host == arguments.client_machine:

@@ -2,9 +2,8 @@
 
 import asyncio
 import logging
-import time
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import count
 
 from plas.scheduler.shard import Shard
@@ -33,11 +32,9 @@ def choose_commit_interval_s(messages_per_s: float) -> float:
 class CommitPipeline:
     """Starts commits in order, repeats each until its outcome is known, and ends them in order."""
 
-    def __init__(self, store: Store, on_outcome: asyncio.Event) -> None:
-        self.started_at = 0.0
-        """The `time.monotonic` at which the latest commit started."""
+    def __init__(self, store: Store, on_commit_end: Callable[[], None]) -> None:
         self._store = store
-        self._on_outcome = on_outcome
+        self._on_commit_end = on_commit_end
         self._commits: deque[tuple[list[Shard], asyncio.Task[list[Outcome]]]] = deque()
 
     def has_capacity(self) -> bool:
@@ -45,16 +42,14 @@ class CommitPipeline:
 
     def start_commit(self, shards: Iterable[Shard], now: float) -> None:
         """Commit the next batch of each of `shards` that has one."""
-        started_at = time.monotonic()
         batches = {
             shard: batch
             for shard in shards
             if (batch := shard.take_batch(now, MAX_COMMITS_IN_FLIGHT)) is not None
         }
         if batches:
-            self.started_at = started_at
             task = asyncio.create_task(self._commit_until_known(list(batches.values())))
-            task.add_done_callback(lambda _: self._on_outcome.set())
+            task.add_done_callback(self._handle_commit_end)
             self._commits.append((list(batches), task))
 
     def take_outcomes(self) -> Iterator[tuple[Shard, Outcome]]:
@@ -66,6 +61,11 @@ class CommitPipeline:
     def cancel_commits(self) -> None:
         for _, task in self._commits:
             task.cancel()
+        self._commits.clear()
+
+    def _handle_commit_end(self, task: asyncio.Task[list[Outcome]]) -> None:
+        if not task.cancelled():
+            self._on_commit_end()
 
     async def _commit_until_known(self, batches: list[Batch]) -> list[Outcome]:
         failure_counts = count()

@@ -70,7 +70,8 @@ class SchedulerServer:
         )
         self._peer_ids = count()
         self._has_events = asyncio.Event()
-        self._pipeline = CommitPipeline(store, self._has_events)
+        self._pipeline = CommitPipeline(store, self._apply_outcomes)
+        self._inbox: list[tuple[rpc.Connection, list[ToScheduler]]] = []
         self._failure: Exception | None = None
         self._message_count = 0
         self._backlog_bytes = 0
@@ -148,6 +149,7 @@ class SchedulerServer:
         connection.send(self._build_announcement())
 
     def forget_connection(self, connection: rpc.Connection) -> None:
+        self._handle_inbox()
         peer = self._peers.pop(connection)
         del self._connections[peer]
         self._roles.pop(connection, None)
@@ -166,12 +168,21 @@ class SchedulerServer:
             connection.close()
 
     def receive_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
+        """Queue `messages` until the next commit, because a large batch keeps CPU caches warm."""
+        self._message_count += len(messages)
+        self._inbox.append((connection, messages))
+        self._has_events.set()
+
+    def _handle_inbox(self) -> None:
+        inbox, self._inbox = self._inbox, []
         with self._stop_on_error():
-            self._handle_messages(connection, messages)
+            for connection, messages in inbox:
+                self._handle_messages(connection, messages)
+            for shard in self.shards.values():
+                self._send_outbox(shard)
 
     def _handle_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
         peer, now, shards = self._peers[connection], self.read_clock(), self.shards
-        self._message_count += len(messages)
         for message in messages:
             if isinstance(message, Ping):
                 self._handle_ping(connection, message)
@@ -203,10 +214,6 @@ class SchedulerServer:
                 connection.send(self._build_stats(shard, message, now))
             else:
                 shard.handle_resize_request(peer, message, now)
-        for shard in shards.values():
-            if shard.outbox:
-                self._send_outbox(shard)
-        self._has_events.set()
 
     async def run_ticks(self) -> None:
         for tick in count():
@@ -249,31 +256,24 @@ class SchedulerServer:
             while True:
                 await self._has_events.wait()
                 self._has_events.clear()
+                deadline = time.monotonic() + self._commit_interval_s
+                self._handle_inbox()
                 if self._failure is not None:
                     raise self._failure
-                with self._stop_on_error():
-                    self._advance_pipeline()
-                await self._sleep_until(self._pipeline.started_at + self._commit_interval_s)
+                if self._pipeline.has_capacity():
+                    self._backlog_bytes = 0
+                    with self._stop_on_error():
+                        self._pipeline.start_commit(self.shards.values(), self.read_clock())
+                await asyncio.sleep(deadline - time.monotonic())
         finally:
             self._pipeline.cancel_commits()
 
-    def _advance_pipeline(self) -> None:
+    def _apply_outcomes(self) -> None:
         now = self.read_clock()
-        for shard, outcome in self._pipeline.take_outcomes():
-            self._apply_outcome(shard, outcome, now)
-        if self._pipeline.has_capacity():
-            self._backlog_bytes = 0
-            self._pipeline.start_commit(self.shards.values(), now)
-
-    async def _sleep_until(self, deadline: float) -> None:
-        """Block the event loop, so that the next commit's messages are handled in one wakeup."""
-        for _ in range(2):
-            await asyncio.sleep(0)  # The commit and the replies are encoded, and then written.
-        remaining_s = deadline - time.monotonic()
-        if remaining_s > 0:
-            time.sleep(remaining_s)
-            for _ in range(3):
-                await asyncio.sleep(0)  # The transports read, and a commit returns its outcome.
+        with self._stop_on_error():
+            for shard, outcome in self._pipeline.take_outcomes():
+                self._apply_outcome(shard, outcome, now)
+        self._has_events.set()
 
     def _apply_outcome(self, shard: Shard, outcome: Outcome, now: float) -> None:
         if self.shards.get(shard.index) is not shard:
