@@ -7,8 +7,10 @@ import httpx
 import pytest
 
 from plas.client import CallRequest, Client, Simulation
+from plas.deploy.backup import back_up_store
 from plas.deploy.local import LocalCluster
 from tests.operations.helpers import run_plas
+from tests.store.upgrade.fixtures import unpack_fixture
 
 
 def run_call(client, program_id, text, parent=None):
@@ -34,11 +36,15 @@ def test_restored_cluster_has_the_results_and_no_deleted_text(
     start_cluster, tmp_path, store, cell_count
 ):
     arguments = ("--engines", 2, "--time-scale", 20)
-    cluster = start_cluster("--store", store, "--cells", cell_count, *arguments)
+    cluster = start_cluster("--store", store, *arguments)
     prompts = {name: secrets.token_hex(16) for name in ("deleted", "a", "b", "c", "d")}
     backup_dir, restored_dir = tmp_path / "backup", tmp_path / "restored"
     with Client(cluster.url) as client:
         calls = {name: run_call(client, name, text) for name, text in prompts.items()}
+        if cell_count > 1:
+            run_plas(
+                "resize", "--data-dir", cluster.data_dir, "--cells", cell_count
+            ).check_returncode()
         client.delete_program("deleted")
     run_plas("backup", "--data-dir", cluster.data_dir, backup_dir).check_returncode()
     cluster.stop()
@@ -80,3 +86,11 @@ def test_no_mistake_starts_an_empty_store_or_overwrites_data(start_cluster, tmp_
     assert "is empty" in read_error(*run_store, backup_dir / "store-0")
     assert "after the backup" in read_error("restore", backup_dir, "--data-dir", tmp_path / "new")
     assert not (tmp_path / "new").exists()
+
+
+def test_store_of_the_first_release_is_backed_up_before_its_migration(tmp_path):
+    programs = {program["name"]: program for program in unpack_fixture(tmp_path)}
+    back_up_store(None, 0, None, tmp_path / "store-0", tmp_path / "backup")
+    texts = [programs[name]["results"][0]["output"]["content"] for name in ("live-0", "deleted-0")]
+    texts += ["live-0 step 1", "deleted-0 step 1"]
+    assert find_texts(tmp_path / "backup", texts) == texts[::2]

@@ -9,11 +9,8 @@ import sqlite3
 import tempfile
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
-from functools import cache, partial
 from pathlib import Path
-from typing import Any
 
-import msgspec
 import uvloop
 
 from plas.deploy.data_directory import (
@@ -27,7 +24,7 @@ from plas.deploy.data_directory import (
 from plas.deploy.member.context import MemberContext
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ClusterConfig, ConfigError, load_config
-from plas.scheduler.redaction import redact_record
+from plas.scheduler.redaction import LogRedactor
 from plas.store.connect import POSTGRES_SCHEMES
 from plas.store.interface import ProgramStatus
 from plas.store.sqlite.database import CHUNK_BYTES, RECORD_CHUNK
@@ -51,7 +48,7 @@ def back_up_cluster(data_dir: Path, backup_dir: Path) -> None:
     if read_identity(data_dir) is None:
         raise ConfigError(f"{data_dir} is not a data directory of `plas up`")
     config = load_config(data_dir / CONFIG_FILE)
-    slot_maps = set()
+    slot_maps = []
     with _create_atomically(backup_dir) as directory:
         for cell in filter(config.get_shard_count, range(len(config.cells))):
             settings = config.cells[cell]
@@ -62,12 +59,9 @@ def back_up_cluster(data_dir: Path, backup_dir: Path) -> None:
             member = next((member.name for member in settings.store_members), None)
             name = member or f"store-{cell}"
             (directory / name).mkdir()
-            layout = _copy_store(config, cell, member, data_dir / name, directory / name)
-            slot_maps.add(layout.get("slot_map", b""))
+            slot_maps.append(_copy_store(config, cell, member, data_dir / name, directory / name))
         # The cells are copied in turn, so a program that moves between two could be in no copy.
-        if len(slot_maps) > 1 or any(
-            body and msgspec.msgpack.decode(body, type=SlotMap).resize for body in slot_maps
-        ):
+        if any(item != slot_maps[0] or (item and item.resize) for item in slot_maps):
             raise ConfigError(f"a resize of {data_dir} is in progress; back it up afterwards")
         for path in (data_dir / CONFIG_FILE, *data_dir.glob("*.json")):
             if path.name not in (PROCESSES_FILE, MANIFEST_FILE):
@@ -113,8 +107,8 @@ def _compute_digests(directory: Path) -> dict[str, str]:
 
 def _copy_store(
     config: ClusterConfig, cell: int, member: str | None, data_dir: Path, copy_dir: Path
-) -> dict[str, Any]:
-    """Return the copy's row of the table `layout`, whose columns depend on its version."""
+) -> SlotMap | None:
+    """Return the copy's slot map, or None if the fleet was never resized."""
     if member is not None:
         context = MemberContext(config, cell, member, copy_dir)
         from plas.deploy.member.backup import copy_database  # Needs the extra [postgres].
@@ -125,24 +119,23 @@ def _copy_store(
         with closing(sqlite3.connect(f"{source_path.as_uri()}?mode=ro", uri=True)) as source:
             source.execute("VACUUM INTO ?", (str(copy_path),))  # Copies no free page.
         with closing(sqlite3.connect(copy_path)) as copy, copy:
-            _redact_sqlite_log(copy)
-            copy.row_factory = sqlite3.Row
-            return dict(*copy.execute("SELECT * FROM layout"))
+            return _redact_sqlite_log(copy)
     except sqlite3.Error as error:
         raise ConfigError(f"cannot back up {source_path}: {error}") from error
 
 
-def _redact_sqlite_log(connection: sqlite3.Connection) -> None:
-    @cache
-    def is_deleted(shard: int, key: str) -> bool:
+def _redact_sqlite_log(connection: sqlite3.Connection) -> SlotMap | None:
+    def has_tombstone(shard: int, key: str) -> bool:
         query = "SELECT 1 FROM programs WHERE (shard, key, status) = (?, ?, ?)"
         return bool(connection.execute(query, (shard, key, ProgramStatus.DELETED)).fetchall())
 
+    connection.row_factory = sqlite3.Row
+    redactor = LogRedactor(dict(*connection.execute("SELECT * FROM layout")), has_tombstone)
     connection.execute("PRAGMA secure_delete = ON")
     query = f"SELECT rowid, shard, number FROM log WHERE chunk = {RECORD_CHUNK}"
     for row_id, shard, number in connection.execute(query).fetchall():
         [(record,)] = connection.execute("SELECT record FROM log WHERE rowid = ?", (row_id,))
-        redacted, prompt_ranges = redact_record(number, record, partial(is_deleted, shard))
+        redacted, prompt_ranges = redactor.redact_record(shard, number, record)
         if redacted != record:
             connection.execute("UPDATE log SET record = ? WHERE rowid = ?", (redacted, row_id))
         for offset, length in prompt_ranges:
@@ -155,3 +148,4 @@ def _redact_sqlite_log(connection: sqlite3.Connection) -> None:
                     blob.seek(start)
                     blob.write(bytes(erased_bytes))
                 offset, length = offset + erased_bytes, length - erased_bytes
+    return redactor.slot_map

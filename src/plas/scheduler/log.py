@@ -115,6 +115,7 @@ class LogWriter:
             compaction.starts if has_started else None,
             usage,
             shard_record if has_started or shard_record != self._shard_record else None,
+            transaction.moved_rows.archived_prompts if transaction.moved_rows else (),
         )
         self._shard_record = shard_record
         batch.record = encode_record(commit_record)

@@ -6,8 +6,6 @@ A copy of the files would include deleted results, in dead rows and in the WAL.
 import os
 import secrets
 import subprocess
-from functools import cache, partial
-from typing import Any
 
 import psycopg
 from psycopg.rows import dict_row
@@ -16,8 +14,9 @@ from psycopg.types.json import Jsonb
 from plas.deploy.member.context import MemberContext, wait_until
 from plas.deploy.member.database import Database
 from plas.deploy.member.processes import run_process
+from plas.protocol.slots import SlotMap
 from plas.runtime.config import ConfigError
-from plas.scheduler.redaction import redact_record
+from plas.scheduler.redaction import LogRedactor
 from plas.store.interface import ProgramStatus
 from plas.store.postgres.client import get_schema_name
 from plas.store.postgres.compression import compress_value, decompress_value
@@ -29,8 +28,8 @@ WHERE status IS DISTINCT FROM {ProgramStatus.DELETED}
 """
 
 
-async def copy_database(context: MemberContext) -> dict[str, Any]:
-    """Copy the primary into the empty directory of `context`, and return the row of `layout`."""
+async def copy_database(context: MemberContext) -> SlotMap | None:
+    """Copy the primary into the empty directory of `context`, and return its slot map."""
     context.log_directory.mkdir()
     context.prepare_directories()
     database = Database(context)
@@ -52,19 +51,18 @@ async def copy_database(context: MemberContext) -> dict[str, Any]:
             )
         )
         try:
-            layout = _copy_rows(context, source_url, copy_url)
+            slot_map = _copy_rows(context, source_url, copy_url)
         except psycopg.Error as error:
             raise ConfigError(f"cannot back up cell {context.cell}: {error}") from error
         server.terminate()
         await wait_until(lambda: server.poll() is not None)
     if server.returncode != 0:
         raise ConfigError(f"the backup's PostgreSQL server exited with code {server.returncode}")
-    return layout
+    return slot_map
 
 
-def _copy_rows(context: MemberContext, source_url: str, copy_url: str) -> dict[str, Any]:
-    @cache
-    def is_deleted(shard: int, key: str) -> bool:
+def _copy_rows(context: MemberContext, source_url: str, copy_url: str) -> SlotMap | None:
+    def has_tombstone(shard: int, key: str) -> bool:
         query = "SELECT 1 FROM programs WHERE (shard, key, status) = (%s, %s, %s)"
         return bool(source.execute(query, (shard, key, int(ProgramStatus.DELETED))).rowcount)
 
@@ -77,6 +75,8 @@ def _copy_rows(context: MemberContext, source_url: str, copy_url: str) -> dict[s
         source.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
         source.execute("LOCK log IN ACCESS SHARE MODE")  # TRUNCATE ignores snapshots.
         [(snapshot,)] = source.execute("SELECT pg_export_snapshot()")
+        [layout] = source.cursor(row_factory=dict_row).execute("SELECT * FROM layout")
+        redactor = LogRedactor(layout, has_tombstone)
         _copy_other_tables(context, source_url, copy_url, snapshot)
         with (
             source.cursor().copy(f"COPY ({_ARCHIVE_QUERY}) TO STDOUT (FORMAT binary)") as blocks,
@@ -92,14 +92,14 @@ def _copy_rows(context: MemberContext, source_url: str, copy_url: str) -> dict[s
                 "SELECT * FROM log"
             ):
                 record = decompress_value(record)
-                record, prompt_ranges = redact_record(number, record, partial(is_deleted, shard))
+                record, prompt_ranges = redactor.redact_record(shard, number, record)
                 prompts = bytearray(prompts)
                 for offset, length in prompt_ranges:
                     prompts[offset : offset + length] = bytes(length)
                 log.write_row(
                     (number, shard, segment, Jsonb(changes), compress_value(record), prompts)
                 )
-        return source.cursor(row_factory=dict_row).execute("SELECT * FROM layout").fetchall()[0]
+        return redactor.slot_map
 
 
 def _copy_other_tables(
