@@ -13,6 +13,7 @@ class Call(msgspec.Struct, eq=False):
 
     options: RequestOptions
     scheduling: batching.Request[Request]
+    arrived_at: float
     wait_started_at: float
     """When the call became runnable or was preempted. It is not updated while the call decodes."""
     prefill_tokens: int = 0
@@ -37,8 +38,10 @@ class Call(msgspec.Struct, eq=False):
 
     def has_timed_out(self, now: float) -> bool:
         """Return whether the call, which is not decoding, must return to its shard."""
-        is_promoted = self.scheduling.level == batching.PROMOTED_LEVEL
-        return not is_promoted and now - self.wait_started_at >= self.options.wait_timeout_s
+        return_at = batching.compute_return_time(
+            self.wait_started_at, self.arrived_at, self.options.wait_timeout_s
+        )
+        return now >= return_at and self.scheduling.level != batching.PROMOTED_LEVEL
 
     def update_level(self) -> None:
         """vLLM ranks by `Request.priority` and then by arrival, so the priority holds the level."""

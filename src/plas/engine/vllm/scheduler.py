@@ -166,7 +166,9 @@ class PlasScheduler(AsyncScheduler):
             cost_model=self._latest_options.cost_model,
             now=now,
         )
-        self._calls[request] = Call(options, scheduling, wait_started_at=now - options.waited_s)
+        self._calls[request] = Call(
+            options, scheduling, arrived_at=now, wait_started_at=now - options.waited_s
+        )
         request.priority, self._next_review_step = scheduling.level, 0
         super().add_request(request)
 
