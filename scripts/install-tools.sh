@@ -42,11 +42,26 @@ fi
 if [ -n "$conda" ]; then
     if [ -d "$tools/conda-meta" ]; then action=install; else action=create && rm -rf "$tools"; fi
     "$conda" "$action" --yes --quiet --prefix "$tools" --override-channels --channel conda-forge \
-        "postgresql=18" "etcd=3.4" "llama.cpp=*=cpu*" nginx prometheus
+        "postgresql=18" etcd "llama.cpp=*=cpu*" nginx prometheus
 else
     mkdir -p "$tools/bin"
     ln -sf "$(find /usr/lib/postgresql -mindepth 2 -maxdepth 2 -name bin | sort -V | tail -n 1)"/* "$tools/bin"
 fi
+
+# conda-forge and Debian 12 have etcd 3.4, which is past its end of life. Debian 13 has 3.5.
+# shellcheck disable=SC2016
+if mirror=$(apt-get indextargets --no-release-info --format '$(REPO_URI)' | grep -m 1 '/debian/$'); then (
+    mkdir -p "$tools/etcd/lists/partial"
+    cd "$tools/etcd"
+    echo "deb $mirror trixie main" >sources.list
+    set -- -qq -o Dir::Etc::sourcelist="$PWD/sources.list" -o Dir::Etc::sourceparts=/dev/null \
+        -o Dir::State::lists="$PWD/lists" -o Dir::Cache="$PWD"
+    apt-get "$@" update
+    apt-get "$@" download etcd-server/trixie
+    dpkg --extract etcd-server_*.deb .
+    mv usr/bin/etcd "$tools/bin"
+    rm -r "$tools/etcd"
+) fi
 
 # The agents pin their own versions of the SDKs, so they get their own environment.
 python3 -m venv "$tools/agents"
