@@ -209,6 +209,7 @@ def build_config(
     auth = settings.auth
     if auth.api_keys and not auth.operator_keys:
         auth = msgspec.structs.replace(auth, operator_keys=[identity.operator_key])
+    policy = build_policy_settings(arguments, settings.policy)
     return ClusterConfig(
         cells=[],
         shard_count=identity.shard_count,
@@ -216,13 +217,7 @@ def build_config(
         secret=identity.secret,
         time_scale=arguments.time_scale,
         retention_s=arguments.retention_s,
-        batch_pause_s=settings.batch_pause_s,
-        policy=build_policy_settings(arguments, settings.policy),
-        limits=settings.limits,
-        gateway=settings.gateway,
-        auth=auth,
-        tls=settings.tls,
-        postgres_parameters=settings.postgres_parameters,
+        **msgspec.structs.asdict(msgspec.structs.replace(settings, auth=auth, policy=policy)),
     )
 
 
