@@ -119,16 +119,3 @@ ENGINE_PRESETS: dict[str, int] = {
     **dict.fromkeys(HOST_TIER_PRESETS, 1_200_000),
 }
 """Device cache tokens by preset name."""
-
-# Callers that do not read `EngineSpec.cost_model` yet use these names.
-STEP_OVERHEAD_S = DEFAULT_COST_MODEL.step_overhead_s
-PREFILL_TOKEN_PS = DEFAULT_COST_MODEL.prefill_token_ps
-PREFILL_ATTENTION_PS = DEFAULT_COST_MODEL.prefill_attention_ps
-DECODE_SEQUENCE_PS = DEFAULT_COST_MODEL.decode_sequence_ps
-DECODE_CONTEXT_PS = DEFAULT_COST_MODEL.decode_context_ps
-compute_prefill_ps = DEFAULT_COST_MODEL.compute_prefill_ps
-compute_prefill_us = DEFAULT_COST_MODEL.compute_prefill_us
-compute_decode_ps = DEFAULT_COST_MODEL.compute_decode_ps
-count_decode_steps = DEFAULT_COST_MODEL.count_decode_steps
-compute_service_s = DEFAULT_COST_MODEL.compute_service_s
-compute_overhead_s = DEFAULT_COST_MODEL.compute_overhead_s

@@ -1,0 +1,45 @@
+"""The proved bound against generated attacks. scripts/search_progress_bound.py runs many more."""
+
+import pytest
+
+from plas.bench.simulator.adversary import Case, Group, run_case, search_worst_case
+from plas.policy.promotion import PromotionQueue
+
+VICTIMS = Group(10, 2000, round_count=3, return_at_s=1.0)
+MASS_RETURN = Case((Group(320, 60_000), VICTIMS))
+
+
+def test_mass_return_comes_within_a_factor_of_two_of_the_bound():
+    large, small = run_case(MASS_RETURN)
+    assert large.bound_s / 2 <= large.wait_s <= large.bound_s <= 900
+    assert small.wait_s <= small.bound_s <= 240
+
+
+def test_small_prompts_come_within_a_factor_of_two_of_their_bound():
+    small, large = run_case(
+        Case((Group(200, 2000, return_at_s=130.0), Group(130, 60_000, fan_out=8)))
+    )
+    assert small.bound_s / 2 <= small.wait_s <= small.bound_s
+    assert large.wait_s <= large.bound_s
+
+
+@pytest.mark.parametrize("preset", ["small-cache", "tiered-cache-slow"])
+def test_bound_holds_after_a_loss_of_engines(preset):
+    groups = (Group(150, 60_000), Group(5, 250_000, fan_out=8), VICTIMS)
+    waits = run_case(Case(groups, 2, preset, (1.4, 0.6), failure_times_s=(130.0,)))
+    assert waits[0].wait_s > 240
+    assert all(wait.wait_s <= wait.bound_s for wait in waits)
+
+
+@pytest.mark.parametrize(("seed", "prompt_tokens"), [(1, 2000), (2, 2000), (0, 60_000)])
+def test_search_never_exceeds_the_bound(seed, prompt_tokens):
+    def check_case(case, waits):
+        assert all(wait.wait_s <= wait.bound_s for wait in waits), case
+
+    assert search_worst_case(seed, prompt_tokens, 3, check_case)[1].wait_s > 0
+
+
+def test_policy_that_never_serves_promotions_exceeds_the_bound(monkeypatch):
+    monkeypatch.setattr(PromotionQueue, "__len__", lambda queue: 0)
+    [wait] = run_case(Case((Group(320, 60_000, output_tokens=2000),)))
+    assert wait.wait_s > wait.bound_s
