@@ -12,7 +12,6 @@ import msgspec
 from plas.protocol.calls import CallStatus, PromptKey
 from plas.protocol.engines import Sampling
 from plas.protocol.usage import UsageRecord
-from plas.store.interface import PromptReference
 
 PromptLocation = tuple[int, int, int]
 """The commit that logged a call's text, and the offset and length in that commit's prompts."""
@@ -181,8 +180,8 @@ class CommitRecord(Record, Generic[State]):
     """The totals that the commit changes or compacts."""
     shard: ShardRecord | None = None
     """Set when it changes, and in the first commit of a compaction."""
-    imported_prompts: list[PromptReference] = []
-    """The commit's prompts that came from another shard. Only backups read this."""
+    imported_prompts: list[tuple[str, int, int, int, int]] = []
+    """A `PromptReference` for each prompt that came from another shard. Only backups read it."""
 
 
 class ImportRecord(msgspec.Struct, array_like=True):
