@@ -1,0 +1,51 @@
+# Slow members, and a simulation of the election
+
+## A primary with a slow disk
+
+With the primary's disk capped at 4 MiB/s and 60 IOPS, no call completed, and nothing failed over: the primary still
+answered status queries, and a trickle of WAL counted as a sign of life.
+
+| Signal | Verdict |
+|---|---|
+| Commit latency at the schedulers | Not built: it rises in a general overload too |
+| The primary stops itself, as with a full disk | Not built: its processes are blocked in the kernel, and cannot end quickly |
+| Each member times its own flushes, and the standbys compare | Chosen |
+
+Both standbys must find the primary slow for 3 s. They are idle then, and a capped disk passes a small write at once, so
+they write 4 MiB per probe instead of 4 KiB. The ordinary election follows, whose safety does not depend on why it started.
+
+## Slow restarts
+
+The supervisor restarted Patroni after 5 s without a database, which a start on a busy core never achieved. It now counts
+only checks in which every process sleeps, and doubles the limit after each restart, as it does for etcd's quorum. With
+three members and eight busy loops on one core, the store had a primary after 101 s, and no Patroni was restarted.
+
+## The simulation
+
+`tests/store/election_simulation` runs the production `Failover`, `PeerStatuses` and `StallDetector` in virtual time, on
+models of PostgreSQL, Patroni and etcd. A model checker would have been exhaustive, but would have checked a copy of the
+rules, without the stale statuses and the timers. Faults are crashes, old and empty disks, slow disks, a paused Patroni and
+cuts of single channels, most often just after a step of the protocol. etcd's membership changes are not modelled.
+
+| Finding | Found by | Fix |
+|---|---|---|
+| **Deadlock.** After three interrupted promotions every member is unconfirmed, so none can confirm the primary, and none copies from it | 6 of about 1,000 random seeds | The lower-ranked standby copies the data |
+| **Lost commit.** A candidate acknowledges commits of the running old primary after it has recorded its position. If it crashes unconfirmed and the old primary loses its disk, it ranks below a member that lacks them | Writing the model; a directed scenario then failed in 2 of 5 seeds, and no random seed did | The rank is the fork in the timeline's history file |
+| Both standbys took the leader key within 0.1 s, and the loser blocked the next election | 5 of 60 slow-disk runs took 10 s | A member waits 0.5 s before it takes the key from a standby, and an outranked candidate yields: 4.4 s in the median, and 7.5 s at most |
+| The slow former primary won its own election | The same runs | Members with fast disks are preferred, and any quorum admits a candidate |
+
+The first remedy for the 10 s runs, yielding alone, gained nothing.
+
+To measure the simulation's power, single rules were removed:
+
+| Removed rule | First failing seed |
+|---|---|
+| A restarted member does not count | 22 |
+| A standby acknowledges only on the primary's timeline | 174 |
+| A voter must follow the candidate | 208 |
+| The lower-ranked standby copies | 395 |
+| An unconfirmed timeline does not raise the rank | None of 1,500; only `test_election.py` covers it |
+
+A member that is being rewound counts as an empty disk. If the new primary loses its disk then, before the third member has
+caught up, commits are lost. Delaying the rewind until the promotion is confirmed would close that window, but deadlocks
+when both other members have diverged. It stays an assumption in docs/promises.md.
