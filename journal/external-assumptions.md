@@ -18,9 +18,12 @@ documentation, source or behaviour. Rows marked (R) come from the
 | An interrupted `pg_rewind` leaves unusable data | Its manual | Holds, and it counts as an empty disk |
 | A finished `pg_rewind` leaves usable data | Its manual; a failed fault test | **Mismatch:** it can need further WAL from the source. Losing the source then deadlocked the election; see [store-failover.md](store-failover.md). The reading missed this, and the test found it |
 | `pg_rewind` can run | Its manual; Patroni's `rewind.py` | Holds. It needs checksums and `full_page_writes`, which we set, and a checkpoint after the promotion, which Patroni issues |
+| An asynchronous commit is durable once a later synchronous one returns | `RecordTransactionCommit`, `LogLogicalMessage` | Holds. Both waits are for an LSN, and a transactional message has the transaction ID and the WAL that the wait needs |
+| A history file names each ancestor timeline and its end | `timeline.c` | Holds. The fields are separated by tabs |
+| Inserts alone trigger a vacuum | `relation_needs_vacanalyze` | Holds, but by default only after a fifth of the table. Results now use a fixed threshold |
 | A rewound member starts with no admitted standby | Its manual | It copies the source's configuration files, list included. Harmless: the promotion hook empties the list |
 
-## etcd (3.4.16) and Patroni (4.1.6)
+## etcd (3.5.30) and Patroni (4.1.6)
 
 | Assumption | Compared with | Result |
 |---|---|---|
@@ -30,13 +33,16 @@ documentation, source or behaviour. Rows marked (R) come from the
 | Leases do not matter for safety | API guarantees | Holds. They expire by the clock; quorum commit is what fences a primary |
 | Patroni accepts a leader key that has no lease | `_update_leader` in `etcd3.py` | Holds. It attaches its own lease if the value is its name |
 | `nofailover` keeps a member out of the race but lets it promote with the key; `pre_promote` gates every promotion | Patroni's source (R) | Holds |
-| The command line is stable | Upgrade guides | The `experimental-` flag that we pass is deprecated in 3.6. The docs require 3.4; not changed |
+| The command line is stable | Upgrade guides | **Mismatch:** 3.7 removed the `experimental-` flags. The name now follows the version. 3.6 and 3.7 were not available to run |
+| 3.5 is supported | The versioning policy | **Mismatch** by its letter, which covers the two newest releases. 3.5.30 is the newest that Debian or conda-forge offered |
+| A candidate receives no WAL after `pre_promote` | `promote` in Patroni's `postgresql/__init__.py` | **Mismatch:** it streams until `pg_ctl promote`. See [store-slow-members.md](store-slow-members.md) |
 
 ## SQLite
 
 | Assumption | Compared with | Result |
 |---|---|---|
 | WAL with `synchronous=FULL` survives a power loss | Documentation of the pragma | Holds: the WAL is synced after each commit |
+| `VACUUM INTO` copies no deleted content | Its documentation | Holds |
 | `RETURNING` is available | Minimum versions (R) | **Mismatch:** it needs 3.35, which was not checked. Fixed |
 | The WAL-reset bug cannot occur | Its reports (R) | Holds. It needs a checkpoint and a commit on different connections |
 
