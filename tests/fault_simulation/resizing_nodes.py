@@ -12,6 +12,7 @@ from plas.protocol import calls
 from plas.protocol.moves import MoveNeeded, Redirect, ResizeRequest
 from plas.protocol.slots import SlotMap, SlotMapCache
 from plas.protocol.wire import Announcement
+from plas.runtime.config import ConfigError
 from plas.scheduler.slot_guard import SlotGuard
 from plas.scheduler.stats_reply import build_stats
 from tests.fault_simulation.client import TENANT, ClientNode
@@ -170,6 +171,9 @@ class Router:
 class CoordinatorNode(Router, Node):
     """Performs each resize of `cluster.sizes` that no coordinator has completed."""
 
+    interrupted_cells = None
+    """An operator runs an interrupted resize again."""
+
     def __init__(self, name, cluster):
         super().__init__(name, cluster.network)
         self.cluster = cluster
@@ -182,9 +186,15 @@ class CoordinatorNode(Router, Node):
 
     async def resize_fleet(self):
         sizes = self.cluster.sizes
-        while sizes:
-            cells, timeout_s = sizes[0], self.network.rng.choice([0.0, 120.0])
-            await Coordinator(self, cells, 4.0, attempt_timeout_s=timeout_s).run()
+        while sizes or self.interrupted_cells:
+            cells = self.interrupted_cells = sizes[0] if sizes else self.interrupted_cells
+            timeout_s = self.network.rng.choice([0.0, 120.0])
+            try:
+                await Coordinator(self, cells, 4.0, attempt_timeout_s=timeout_s).run()
+            except ConfigError:
+                await self.sleep(self.network.rng.uniform(0, 10))
+                continue
+            self.interrupted_cells = None
             if sizes and sizes[0] is cells:
                 del sizes[0]
         self.cluster.idle_coordinators[self.name] = self.boot_count

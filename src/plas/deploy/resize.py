@@ -27,6 +27,7 @@ from plas.protocol.slots import (
     plan_assignment,
 )
 from plas.protocol.wire import ShardRequest
+from plas.runtime.config import ConfigError
 
 POLL_INTERVAL_S = 0.05
 STEP_INTERVAL_S = 0.5
@@ -90,6 +91,8 @@ class Coordinator:
                 resize_id = resize.resize_id
             try:
                 if resize_id is not None and (resize is None or resize.resize_id != resize_id):
+                    if resize is not None or slot_map.cells != self._cells:
+                        raise ConfigError("another `plas resize` has given the fleet another size")
                     return await self._spread_map(slot_map)
                 if resize is None or (resize.target is None and resize_id is None):
                     await self._add_shards(slot_map)
