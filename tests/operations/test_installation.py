@@ -82,28 +82,34 @@ def run_mini_swe_agent(run_agent, url: str, directory: Path) -> None:
     assert (directory / "home" / "steps").read_text() == "step\n" * 5
 
 
-def run_codex(run_agent, url: str, directory: Path) -> None:
-    """Each turn is one call and one program, because the simulated output has no tool call."""
+def run_codex(run_agent, url: str, directory: Path) -> list[dict[str, int]]:
+    """Return the increase of the cluster's counters in each turn."""
+
+    def get_counters():
+        return get_response(f"{url}/v1/cluster", "operator-key").json()["counters"]
+
     write_codex_config(directory, url)
+    totals = [get_counters()]
     for arguments in (["List the files."], *(["resume", "--last", "Continue."],) * 2):
         run_agent("codex", "exec", "--skip-git-repo-check", *arguments, PLAS_API_KEY="tenant-key")
+        totals.append(get_counters())
+    return [
+        {name: new[name] - old[name] for name in new} for old, new in itertools.pairwise(totals)
+    ]
 
 
 def test_each_agent_run_is_one_program_with_cache_hits(installed_cluster_url, run_agent, tmp_path):
-    url, known_ids = installed_cluster_url, set()
+    url = installed_cluster_url
     assert get_response(f"{url}/dashboard/main.js", "operator-key").status_code == 200
     assert "/v1/responses" in get_response(f"{url}/openapi.json", "tenant-key").json()["paths"]
-    for run, expected_call_counts in ((run_mini_swe_agent, [5]), (run_codex, [1, 1, 1])):
-        run(run_agent, url, tmp_path)
-        programs = get_response(f"{url}/dashboard/overview", "operator-key").json()["programs"]
-        new_ids = {program["program_id"] for program in programs} - known_ids
-        known_ids |= new_ids
-        result_pages = [
-            get_response(f"{url}/v1/programs/{program_id}/results", "tenant-key").json()["results"]
-            for program_id in new_ids
-        ]
-        assert list(map(len, result_pages)) == expected_call_counts
-        usages = [call["usage"] for page in result_pages for call in page]
-        usages.sort(key=lambda usage: usage["prompt_tokens"])
+    run_mini_swe_agent(run_agent, url, tmp_path)
+    (program,) = get_response(f"{url}/dashboard/overview", "operator-key").json()["programs"]
+    results_url = f"{url}/v1/programs/{program['program_id']}/results"
+    calls = get_response(results_url, "tenant-key").json()["results"]
+    assert len(calls) == 5
+    # The simulated output has no tool call, so each turn of Codex ends its program.
+    turns = run_codex(run_agent, url, tmp_path)
+    assert [(turn["programs_admitted"], turn["calls_completed"]) for turn in turns] == [(1, 1)] * 3
+    for usages in ([call["usage"] for call in calls], turns):
         for earlier, later in itertools.pairwise(usages):
             assert later["cached_tokens"] >= earlier["prompt_tokens"] > 0
