@@ -41,7 +41,7 @@ brought it to 51 to 79 ms (five requests each, on a shared machine). `/v1/cluste
   gives an admitted program its number of rejections and the time that they took.
 - Stock clients finish no program, so the slowdown window includes live programs without an open call.
   The cumulative histogram can count a program only once, when it ends or leaves memory.
-- A call stores its elapsed time. What the measured phases leave of it is shown as lost attempts and
+- A call stores its elapsed time. What the measured phases leave of it is shown as earlier attempts and
   commits, so no new failure path can make time vanish. With parallel calls, each instant goes to the
   most advanced phase, and the phases add up to the elapsed time.
 - Cache occupancy is always 100% under LRU, so the dashboard shows the hit rate instead.

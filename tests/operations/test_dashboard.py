@@ -203,7 +203,7 @@ def test_a_timeline_accounts_for_open_calls_and_lost_attempts(start_cluster, pag
     signal_process(cluster, "engine", signal.SIGKILL)
     wait_until(lambda: read_first_call()["attempt_count"] == 2)
     assert read_first_call()["phases_s"]["recovery"] > 1
-    assert wait_until(lambda: read_phases(page).get("lost attempts and commits", 0) > 1)
+    assert wait_until(lambda: read_phases(page).get("earlier attempts and commits", 0) > 1)
 
 
 def test_failures_are_listed_and_reset_no_total(start_cluster, page):

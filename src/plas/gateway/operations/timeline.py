@@ -29,7 +29,7 @@ CALL_PHASES = ("dependencies", "shard_queue", "recovery", "engine_queue", "runni
 def split_phases(timing: Timing) -> dict[str, float]:
     """Return the duration of each of `CALL_PHASES`.
 
-    `recovery` is the remainder of the elapsed time: lost attempts, failovers and commits.
+    `recovery` is the remainder of the elapsed time: earlier attempts, failovers and commits.
     """
     measured_s = timing.dependency_wait_s + timing.shard_queue_s + timing.engine_s
     durations_s = (

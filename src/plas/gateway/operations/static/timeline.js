@@ -9,7 +9,7 @@ const PHASES = {
   earlier_calls: { label: "earlier calls", color: "blank" },
   dependencies: { label: "dependencies", color: "gray" },
   shard_queue: { label: "shard queue", color: "red" },
-  recovery: { label: "lost attempts and commits", color: "purple" },
+  recovery: { label: "earlier attempts and commits", color: "purple" },
   engine_queue: { label: "engine queue", color: "amber" },
   running: { label: "on an engine", color: "blue" },
   client: { label: "client and tools", color: "blank" },
