@@ -69,8 +69,9 @@ only nginx, and only for those who use it. nginx does not pass interim responses
 and a proxy need not announce itself in a header, so the gateway treats all clients alike: after 50 s an
 admitted call gets status 200 and one space per second. The cost is that a later failure has no status.
 Ending such a response with an error object would look like success to an SDK, so the gateway resets the
-connection. The native API is left alone: its status, 200 or 202, is not known in advance, and its client
-chooses `wait_s`.
+connection. A native long poll cannot start early, because its status, 200 or 202, is not known in advance.
+Ending every poll after 50 s would break scripts that wait longer, so only polls over HTTP/1.0 end then,
+which is what Debian's nginx speaks by default. Behind other proxies, the client must choose `wait_s`.
 
 ## CPU
 

@@ -28,6 +28,7 @@ from tests.operations.helpers import (
     read_deploy_file,
     run_chain,
     signal_process,
+    submit_call,
     write_settings,
 )
 
@@ -138,6 +139,11 @@ def test_slow_calls_do_not_time_out_behind_default_nginx(
 
     with create_openai_client(f"http://127.0.0.1:{port}") as client, ThreadPoolExecutor() as pool:
         assert list(pool.map(count_output_tokens, [900, 901])) == [900, 901]  # 7 s each.
+        if http_version == "1.0":
+            response = submit_call(
+                f"http://127.0.0.1:{port}", "p", "c?wait_s=600", 100_000, "tenant-key"
+            )
+            assert response.status_code == 202
         assert count_output_tokens(1) == 1
 
 

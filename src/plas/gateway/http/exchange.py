@@ -116,6 +116,10 @@ class Exchange(ABC):
             raise HttpError(400, "invalid_request", message)
         return int(text)
 
+    def get_max_wait_s(self) -> float:
+        """Return how long a long poll can stay silent on this exchange."""
+        return math.inf
+
     @abstractmethod
     def respond(
         self, status: int, body: bytes, content_type: bytes = JSON, headers: bytes = b""

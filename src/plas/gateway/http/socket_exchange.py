@@ -1,6 +1,7 @@
 """Responses in HTTP/1.1 format."""
 
 import asyncio
+import math
 import time
 from http import HTTPStatus
 from typing import TYPE_CHECKING
@@ -71,6 +72,12 @@ class SocketExchange(Exchange):
                 STATUS_LINES[101] + f"Connection: Upgrade\r\nUpgrade: {name}\r\n\r\n".encode()
             )
             connection.switch_protocol(protocol)
+
+    def get_max_wait_s(self) -> float:
+        """HTTP/1.0 comes from a proxy with default settings, whose timeout disables the gateway."""
+        if self.is_chunked or self.connection is None:
+            return math.inf
+        return self.connection.server.limits.response_start_timeout_s
 
     def keep_response_alive(self, start_timeout_s: float) -> None:
         """Send whitespace as `early_start_headers` describes. The server calls this each second."""
