@@ -15,8 +15,8 @@ import psutil
 
 from plas.runtime.children import spawn_child
 
-DISK_BYTES_PER_S = 4 << 20
-DISK_OPERATIONS_PER_S = 60
+DISK_BYTES_PER_S = 512 << 10
+DISK_OPERATIONS_PER_S = 10
 BUSY_PROCESS_COUNT = 8
 LINK_DELAY_S = 0.15
 LINK_LOSS_PROBABILITY = 0.1

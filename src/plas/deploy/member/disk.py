@@ -9,7 +9,8 @@ from pathlib import Path
 
 PROBE_INTERVAL_S = 0.25
 PROBE_BYTES = 4096
-THROUGHPUT_PROBE_BYTES = 4 << 20
+THROUGHPUT_CHUNK_BYTES = 512 << 10
+THROUGHPUT_CHUNK_COUNT = 8
 SLOW_FLUSH_S = 0.25
 MIN_SPEEDUP = 5
 
@@ -34,18 +35,21 @@ class DiskMonitor:
 
     async def run_probes(self, is_primary_slow: Callable[[], bool]) -> None:
         """While the primary is slow its standbys are idle, so they test their throughput too."""
-        content = os.urandom(THROUGHPUT_PROBE_BYTES)  # A file system could compress zeros.
+        chunk = os.urandom(THROUGHPUT_CHUNK_BYTES)  # A file system could compress zeros.
         while True:
-            with suppress(OSError):  # A full disk is detected separately.
-                await asyncio.to_thread(
-                    self._write_probe, content if is_primary_slow() else content[:PROBE_BYTES]
-                )
+            if is_primary_slow():
+                await asyncio.to_thread(self._write_probe, [chunk] * THROUGHPUT_CHUNK_COUNT)
+                # If every disk is slow, the probes must leave most of this one to PostgreSQL.
+                await asyncio.sleep(4 * self._duration_s)
+            else:
+                await asyncio.to_thread(self._write_probe, [chunk[:PROBE_BYTES]])
             await asyncio.sleep(PROBE_INTERVAL_S)
 
-    def _write_probe(self, content: bytes) -> None:
+    def _write_probe(self, chunks: list[bytes]) -> None:
+        """Flush `chunks` in turn, until the disk has proved slow. A full disk is not slow."""
         self._started_at = started_at = time.monotonic()
-        try:
-            with open(os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC), "wb") as file:
-                file.write(content)
-        finally:
-            self._duration_s, self._started_at = time.monotonic() - started_at, None
+        flags = os.O_WRONLY | os.O_CREAT | os.O_DSYNC
+        with suppress(OSError), open(os.open(self._path, flags), "wb", buffering=0) as file:
+            while chunks and time.monotonic() - started_at < SLOW_FLUSH_S:
+                file.write(chunks.pop())
+        self._duration_s, self._started_at = time.monotonic() - started_at, None
