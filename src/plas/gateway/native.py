@@ -142,4 +142,4 @@ def _parse_wait_s(exchange: Exchange) -> float:
         wait_s = math.nan
     if not 0 <= wait_s <= MAX_WAIT_S:
         raise build_request_error(f"`wait_s` must be a number from 0 to {MAX_WAIT_S}, not {text!r}")
-    return wait_s
+    return min(wait_s, exchange.get_max_wait_s())
