@@ -296,3 +296,14 @@ async def test_any_error_on_a_terminated_connection_means_unavailable(
     with pytest.raises(StoreUnavailableError if is_terminated else AttributeError, match="bind_"):
         await fail_operation()
     await pool.close()
+
+
+async def test_batch_waits_for_its_predecessor(
+    postgres: PostgresServer, store: PostgresStore
+) -> None:
+    async with store._pool.use_connection() as connection, connection.transaction():
+        await connection.execute("UPDATE shards SET commit_number = 1 WHERE shard = 0")
+        commit = asyncio.create_task(store.commit([build_batch(2)]))
+        query = "SELECT 1 FROM pg_stat_activity WHERE wait_event IN ('PgSleep', 'transactionid')"
+        await wait_until(lambda: postgres.execute(query))
+    assert (await commit)[0].status is CommitStatus.COMMITTED

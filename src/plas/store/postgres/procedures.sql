@@ -149,7 +149,14 @@ BEGIN
         batch_shard := batch['shard']::integer;
         batch_epoch := batch['epoch']::bigint;
         batch_number := batch['number']::bigint;
-        -- This waits for a pipelined predecessor that is still being applied.
+        -- A pipelined batch waits for its predecessor. If it were sent again instead, the next one
+        -- would overtake it in turn.
+        FOR attempt IN 1 .. 250 LOOP
+            PERFORM FROM shards WHERE shard = batch_shard
+                AND epoch = batch_epoch AND commit_number < batch_number - 1;
+            EXIT WHEN NOT FOUND;
+            PERFORM pg_sleep(0.001);
+        END LOOP;
         SELECT epoch, commit_number INTO STRICT stored FROM shards WHERE shard = batch_shard
             FOR UPDATE;
         IF stored.epoch = batch_epoch AND stored.commit_number = batch_number - 1 THEN
