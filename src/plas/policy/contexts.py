@@ -67,10 +67,10 @@ class _ReturnRate:
 class ContextTracker:
     """This is soft state: a wrong entry costs one recompute, which corrects it."""
 
-    def __init__(self, pool: EnginePool, idle_grace_s: float) -> None:
+    def __init__(self, pool: EnginePool) -> None:
         self._states: dict[tuple[str, str], ProgramState] = {}
         self._pool = pool
-        self._idle_grace_s = idle_grace_s
+        self.idle_grace_s = 0.0
         self._idle: OrderedDict[ProgramState, Binding] = OrderedDict()
         self._branch_returns = _ReturnRate()
         self._successors = _ReturnRate()
@@ -158,7 +158,7 @@ class ContextTracker:
             shared_tokens = min(shared_tokens, binding.tokens)
             binding.tokens -= shared_tokens
             load.add_tokens(-shared_tokens, binding.is_foreground)
-            binding.expires_at = now + self._idle_grace_s
+            binding.expires_at = now + self.idle_grace_s
             self._idle[state] = binding
             state.tenant.pausing_count += 1
         return load

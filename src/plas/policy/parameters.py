@@ -28,6 +28,16 @@ class PlasParameters(msgspec.Struct, frozen=True):
     """New programs are rejected once the backlog takes this share of the drain time."""
 
 
+TIERED_DEFAULTS: dict[str, float | str] = {
+    "slowdown_target": 1.85,
+    "foreground_share": 0.46,
+    "restore_watermark": 0.9,
+    "pause_watermark": 0.95,
+    "idle_grace_s": 0.0,
+    "max_queue_load": 1.0,
+}
+"""The defaults if all engines have a host tier, with which a deferred call needs no recompute."""
+
 REMOVED_PARAMETERS = {
     "young_call_count": "delete it, and set foreground_share to protect more or fewer programs",
     "young_service_ratio": "delete it, and set foreground_share to protect more or fewer programs",

@@ -7,6 +7,7 @@ from plas.policy.parameters import PlasParameters
 from plas.policy.prefix_index import PrefixIndex
 from plas.policy.views import OpenCall
 from plas.protocol.cost_model import PS_PER_S
+from plas.protocol.priority import Priority
 
 PAUSE_RANGE = 0.17
 """A context of average size is paused this far above `pause_watermark`."""
@@ -67,21 +68,20 @@ class Placement:
         return excess * mean_tokens <= PAUSE_RANGE * tokens or _follows_siblings(call, load)
 
     def select_engine(
-        self, call: OpenCall, cached: EngineLoad | None, is_foreground: bool
+        self, call: OpenCall, cached: EngineLoad | None, priority: Priority, now: float
     ) -> EngineLoad | None:
         """Return the engine with capacity on which `call` costs the least, if any has capacity."""
-        pool = self._pool
-        matches: dict[EngineLoad, int] = {}
-        if cached is not None and pool.is_eligible(call, cached):
-            if _follows_siblings(call, cached) and _has_slot(cached, is_foreground):
-                return cached
-            matches = {cached: call.parent_tokens or call.prompt_tokens}
-        elif not call.parent_tokens:
-            matches = self._prefixes.match_prompt(call.prompt)
-        holders = [load for load in matches if load.is_usable and pool.is_eligible(call, load)]
+        is_foreground = priority.slowdown_target < math.inf
+        matches = self._match_context(call, cached)
+        if (
+            cached in matches
+            and _follows_siblings(call, cached)
+            and _has_slot(cached, is_foreground)
+        ):
+            return cached
         deadline_load = DEADLINE_LOAD if is_foreground and call.parent_tokens else 0.0
         best, best_cost_s = None, math.inf
-        for load in holders + pool.sample_candidates(call):
+        for load in self._list_candidates(call, matches):
             cost_s = load.step_s
             if deadline_load:
                 cost_s += (
@@ -107,6 +107,17 @@ class Placement:
 
     def record_prompt(self, call: OpenCall, load: EngineLoad) -> None:
         self._prefixes.add_prompt(call.prompt, load, len(self._pool.loads))
+
+    def _match_context(self, call: OpenCall, cached: EngineLoad | None) -> dict[EngineLoad, int]:
+        """Return the prompt tokens of `call` that each engine probably holds."""
+        if cached is not None and self._pool.is_eligible(call, cached):
+            return {cached: call.parent_tokens or call.prompt_tokens}
+        return {} if call.parent_tokens else self._prefixes.match_prompt(call.prompt)
+
+    def _list_candidates(self, call: OpenCall, matches: dict[EngineLoad, int]) -> list[EngineLoad]:
+        pool = self._pool
+        holders = [load for load in matches if load.is_usable and pool.is_eligible(call, load)]
+        return holders + pool.sample_candidates(call)
 
     def _has_capacity(self, call: OpenCall, load: EngineLoad, is_foreground: bool) -> bool:
         """Return whether the engine can take a call whose context it has to compute."""

@@ -16,7 +16,7 @@ from plas.policy.contexts import ContextTracker, ProgramState
 from plas.policy.demand import DemandEstimator
 from plas.policy.engines import EngineLoad, EnginePool
 from plas.policy.interface import Dispatcher, Rejection
-from plas.policy.parameters import PlasParameters
+from plas.policy.parameters import TIERED_DEFAULTS, PlasParameters
 from plas.policy.placement import Placement
 from plas.policy.priority import HISTORY_S, ServiceScale, compute_priority
 from plas.policy.promotion import (
@@ -26,6 +26,7 @@ from plas.policy.promotion import (
     compute_overdue_wait_s,
 )
 from plas.policy.tenants import Tenants
+from plas.policy.tiers import TieredPlacement
 from plas.policy.views import EngineHandle, OpenCall, Program
 from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.engines import EngineSpec, EngineStatus, Finished, ReleaseContext
@@ -46,19 +47,15 @@ ASSUMED_SPEC = EngineSpec(0, "", ENGINE_PRESETS["small-cache"])
 
 class PlasPolicy:
     def __init__(self, settings: PolicySettings, limits: Limits, dispatcher: Dispatcher) -> None:
-        parameters = msgspec.convert(settings.parameters, PlasParameters, strict=False)
-        self._base_target = parameters.slowdown_target
         self._settings = settings
         self._limits = limits
         self._dispatcher = dispatcher
         self._pool = EnginePool()
-        self._contexts = ContextTracker(self._pool, parameters.idle_grace_s)
-        self._placement = Placement(parameters, self._pool)
+        self._contexts = ContextTracker(self._pool)
         self._promotions = PromotionQueue(self._build_costs(), limits.active_programs_per_engine)
         self._queue = CallQueue(self._promotions)
-        self._scale = ServiceScale(parameters.foreground_share)
         self._tenants = Tenants()
-        self._admission = Admission(parameters, settings.get_drain_time_s(), self._tenants)
+        self._configure(has_host_tier=False)
         self._demand = DemandEstimator()
         self._overdue_wait_s = compute_overdue_wait_s(settings)
         self._active_count = 0
@@ -126,7 +123,7 @@ class PlasPolicy:
             load = None
             first = self._queue.get_first(is_foreground)
             if first is None or call.prompt_tokens < BACKFILL_SHARE * first.prompt_tokens:
-                load = self._placement.select_engine(call, cached, is_foreground)
+                load = self._placement.select_engine(call, cached, priority, now)
         if load is not None:
             self._bind_call(call, load, cached, priority, now)
             return
@@ -135,7 +132,7 @@ class PlasPolicy:
             self._queue.require_promotion(call)
         elif cached is not None and not is_foreground and state.call_count == 1:
             # Its context would be evicted before it resumes, after displacing others.
-            self._release_contexts(program, [cached])
+            self._release_contexts(program, [cached], frees_host=False)
 
     def adopt_call(self, call: OpenCall, engine: EngineHandle, now: float) -> None:
         self._add_call(call)
@@ -190,11 +187,28 @@ class PlasPolicy:
         desired_speed = self._demand.compute_desired_speed(self._base_target, total_speed)
         return desired_speed / total_speed * max(len(self._pool.loads), 1)
 
+    def _configure(self, has_host_tier: bool) -> None:
+        """Create the components whose default parameters depend on `has_host_tier`."""
+        settings = self._settings
+        values = (TIERED_DEFAULTS if has_host_tier else {}) | settings.parameters
+        parameters = msgspec.convert(values, PlasParameters, strict=False)
+        self._has_host_tier = has_host_tier
+        self._base_target = parameters.slowdown_target
+        self._contexts.idle_grace_s = parameters.idle_grace_s
+        self._placement = (TieredPlacement if has_host_tier else Placement)(parameters, self._pool)
+        self._scale = ServiceScale(parameters.foreground_share)
+        self._admission = Admission(parameters, settings.get_drain_time_s(), self._tenants)
+
     def _build_costs(self) -> PromotionCosts:
         specs = [load.spec for load in self._pool.loads] or [ASSUMED_SPEC]
         return PromotionCosts(specs, self._limits.context_tokens)
 
     def _handle_engine_change(self, now: float) -> None:
+        # Real servers cannot transfer contexts.
+        specs = [load.spec for load in self._pool.loads]
+        has_host_tier = all(spec.host_tier and not spec.is_server for spec in specs)
+        if specs and has_host_tier != self._has_host_tier:
+            self._configure(has_host_tier)
         self._promotions.costs = self._build_costs()
         self._next_schedule_at = self._next_measure_at = now
 
@@ -243,12 +257,16 @@ class PlasPolicy:
             call.policy_state = WAIT_TIMEOUT_CAUSE  # `enqueue_call` follows.
 
     def _release_contexts(
-        self, program: Program, loads: list[EngineLoad], kept_prompt: bytes = b""
+        self,
+        program: Program,
+        loads: list[EngineLoad],
+        kept_prompt: bytes = b"",
+        frees_host: bool = True,
     ) -> None:
         for load in loads:
             if load.is_usable:
                 command = ReleaseContext(
-                    load.spec.engine, program.tenant, program.program_id, kept_prompt
+                    load.spec.engine, program.tenant, program.program_id, kept_prompt, frees_host
                 )
                 self._dispatcher.send_command(load.handle, command)
 
@@ -289,7 +307,7 @@ class PlasPolicy:
                 self._queue.demote_call(call)  # Its siblings have added service.
                 continue
             cached = self._contexts.find_cached_engine(call)
-            if (load := self._placement.select_engine(call, cached, is_foreground)) is None:
+            if (load := self._placement.select_engine(call, cached, priority, now)) is None:
                 return
             self._queue.remove_call(call)
             self._bind_call(call, load, cached, priority, now)

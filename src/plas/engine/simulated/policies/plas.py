@@ -81,6 +81,8 @@ class PlasEnginePolicy(FcfsPolicy):
         )
 
     def get_reserved_tokens(self, sequence: Sequence, last_running: Sequence) -> int:
+        if self._spec.host_tier is not None:
+            return 0  # An evicted context costs only a load.
         requests = self._requests
         return batching.compute_reserved_tokens(
             requests[sequence].level, requests[last_running].level, self._spec.cache_tokens
