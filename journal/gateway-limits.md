@@ -73,6 +73,8 @@ connection. A native long poll cannot start early, because its status, 200 or 20
 Ending every poll after 50 s would break scripts that wait longer, so only polls over HTTP/1.0 end then,
 which is what Debian's nginx speaks by default. Behind other proxies, the client must choose `wait_s`.
 
+The test shortens both timeouts. It also passed once with the real defaults and two calls of over 70 s.
+
 ## CPU
 
 HTTP handling alone, with 14 headers and a stub transport; the best of seven batches, three times,
