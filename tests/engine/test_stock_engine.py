@@ -99,3 +99,14 @@ def test_background_prefills_are_held_to_keep_a_foreground_call_on_target():
     model = DEFAULT_COST_MODEL
     alone_s = model.compute_service_s(1000, 0, 1000) + model.compute_overhead_s(1000, 0, 1000)
     assert results[0].engine_s / alone_s == pytest.approx(2.0, rel=0.1)
+
+
+def test_held_promoted_call_delays_no_foreground_call_and_starts_when_overdue():
+    run = Run()
+    run.dispatch_call(1000, 2000, slowdown_target=1.01)
+    run.advance_time(0.1)
+    run.dispatch_call(200_000, 10, overdue_in_s=3.0)
+    run.dispatch_call(1000, 10, slowdown_target=2.0)
+    run.advance_time(100.0)
+    results = run.get_results()
+    assert (results[1].queue_s, results[2].queue_s) == pytest.approx((3.0, 0.0), abs=0.11)

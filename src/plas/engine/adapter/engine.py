@@ -254,7 +254,7 @@ class ServerEngine:
             self.reports.append(attempt.build_progress(now))
 
     def _send_requests(self, now: float) -> None:
-        requests = self.requests
+        requests, is_holding = self.requests, False
         for attempt in sorted(self._waiting.values(), key=_get_rank):
             if attempt.conversation is None or attempt.needs_grant():
                 continue
@@ -264,10 +264,10 @@ class ServerEngine:
                 continue
             if not (requests.has_free_slot() or (is_promoted and self._preempt_request(now))):
                 return
-            if not self._pacer.admit_request(attempt, now):
-                self.next_event_at = now + PACING_INTERVAL_S
-                return
-            self._send_request(attempt, attempt.conversation, now)
+            if self._pacer.admit_request(attempt, now, is_behind_held=is_holding):
+                self._send_request(attempt, attempt.conversation, now)
+            else:
+                is_holding, self.next_event_at = True, now + PACING_INTERVAL_S
 
     def _send_request(self, attempt: Attempt, conversation: Conversation, now: float) -> None:
         dispatch = attempt.dispatch

@@ -12,6 +12,8 @@ from plas.policy import batching
 
 ADVANCE_STEPS = 16
 """A prefill can use the budget of this many future steps."""
+MAX_CACHED_HOLD_S = 1.0
+"""The server can evict the context of a held request, and a recompute costs more than it saves."""
 
 
 class Pacer:
@@ -24,25 +26,36 @@ class Pacer:
         self._credit_rate = 0.0
         self._updated_at = 0.0
 
-    def admit_request(self, attempt: Attempt, now: float) -> bool:
-        """Return whether `attempt`, which is the first in rank order, can be sent now."""
+    def admit_request(self, attempt: Attempt, now: float, *, is_behind_held: bool) -> bool:
+        """Return whether `attempt` can be sent now. Attempts must be offered in rank order.
+
+        `is_behind_held` says that an attempt of an earlier rank has just been held.
+        """
         requests, request = self._requests, attempt.scheduling
-        if not requests.by_attempt or request.token_interval_s < math.inf:
-            return True
-        if batching.is_overdue(request, now):
+        is_foreground = request.token_interval_s < math.inf
+        if is_foreground or not requests.by_attempt or batching.is_overdue(request, now):
             return True
         cached_tokens, pinned_tokens = requests.cache.match_prefix(attempt.dispatch)
-        ratio = requests.cache.token_ratio
-        if request.level != batching.PROMOTED_LEVEL:
-            reserved_tokens = batching.compute_reserved_tokens(
-                request.level, request.level, self._cache_tokens
-            )
-            new_tokens = ratio * (request.prompt_tokens - pinned_tokens)
-            if (
-                requests.cache.count_pinned_tokens() + new_tokens
-                > self._cache_tokens - reserved_tokens
-            ):
-                return False
+        is_cached = 2 * cached_tokens > request.prompt_tokens
+        if is_cached and now - attempt.arrived_at >= MAX_CACHED_HOLD_S:
+            return True
+        return (
+            not is_behind_held
+            and self._keeps_reserve(request.level, request.prompt_tokens - pinned_tokens)
+            and self._spend_credit(request, cached_tokens, now)
+        )
+
+    def _keeps_reserve(self, level: int, new_tokens: int) -> bool:
+        if level == batching.PROMOTED_LEVEL:
+            return True
+        cache = self._requests.cache
+        pinned_tokens = cache.count_pinned_tokens() + cache.token_ratio * new_tokens
+        reserved_tokens = batching.compute_reserved_tokens(level, level, self._cache_tokens)
+        return pinned_tokens + reserved_tokens <= self._cache_tokens
+
+    def _spend_credit(self, request: batching.Request[int], cached_tokens: int, now: float) -> bool:
+        """Deduct the prefill of `request` and return True, unless the credit does not cover it."""
+        requests, ratio = self._requests, self._requests.cache.token_ratio
         step_s = requests.predict_decode_step_s()
         _, budget_s = batching.plan_prefill([request], self._find_step_limit_s(now), step_s, now)
         self._credit_s += self._credit_rate * (now - self._updated_at)
