@@ -16,7 +16,7 @@ import sys
 from pathlib import Path
 
 from .load import run_load
-from .local import Cluster, inject_faults
+from .local import Cluster, inject_faults, resize_repeatedly
 from .patching import SMALL_LOG_PATCHES, use_patched_source
 from .recorder import AUTH_SETTINGS
 from .verdict import check_run
@@ -38,6 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--workers", type=int, default=200)
     parser.add_argument("--burst-size", type=int, default=1200)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--resize", action="store_true")
     parser.add_argument("--no-faults", action="store_true")
     parser.add_argument("--small-log", action="store_true", help="truncate the log after seconds")
     parser.add_argument("--retention-s", type=float)
@@ -57,6 +58,7 @@ async def run_with_faults(arguments: argparse.Namespace, cluster: Cluster) -> No
     await asyncio.gather(
         generate_load(arguments, cluster.list_gateway_urls()),
         inject_faults(cluster, arguments.directory / "faults.jsonl", duration_s, arguments.seed),
+        resize_repeatedly(cluster, arguments.duration_s if arguments.resize else 0),
     )
 
 

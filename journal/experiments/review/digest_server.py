@@ -1,53 +1,153 @@
-"""A mock inference server whose output is the digest of the prompt that it received."""
+"""Mock inference servers whose outputs prove which prompt they received, and which request.
+
+    python -m journal.experiments.review.digest_server HOST PORT COUNT [FAULT_RATE]
+
+An output starts with the digest of its prompt and a random nonce, from which every later word
+derives. The last message chooses its shape with `words=N tools=N reasoning=N`. The servers identify
+as vLLM, continue a final assistant message as a trimming template does, and allow one system
+message.
+"""
 
 import asyncio
 import hashlib
 import json
 import random
-from collections.abc import AsyncIterator, Iterable
+import re
+import secrets
+import sys
+from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager
+from typing import Any
 
 from aiohttp import web
 
-
-def compute_output(messages: Iterable[dict]) -> str:
-    """The output starts with the first message, so that a search of the store can attribute it."""
-    turns = [(message["role"], _join_text(message["content"])) for message in messages]
-    digest = hashlib.sha256(json.dumps(turns).encode()).hexdigest()[:32]
-    return f"{turns[0][1].replace('<prompt ', '<output ')} {digest}"
-
-
-def _join_text(content: str | list[dict]) -> str:
-    return content if isinstance(content, str) else "".join(part["text"] for part in content)
+Json = dict[str, Any]
+WORD_INTERVAL_S = 0.01
+FAULT_KINDS = ("status 500", "status 503", "reset", "error event", "abort", "no finish_reason")
+_SHAPE = re.compile(r"words=(\d+) tools=(\d+) reasoning=(\d+)")
+_SEPARATORS = (" ", "\n    ", " é", "):\n", ' "')
 
 
-async def _list_models(_: web.Request) -> web.Response:
-    return web.json_response({"data": [{"id": "digest"}]})
+def join_text(content: str | list[Json] | None) -> str:
+    if isinstance(content, list):
+        return "".join(part.get("text", "") for part in content)
+    return content or ""
 
 
-async def _complete_chat(request: web.Request) -> web.Response:
-    output = compute_output((await request.json())["messages"])
-    await asyncio.sleep(random.choice([0, 0.05, 0.5]))
-    chunk = {
-        "choices": [{"delta": {"content": output}, "finish_reason": "stop"}],
-        "usage": {"prompt_tokens": 10, "completion_tokens": 10},
-    }
-    text = f"data: {json.dumps(chunk)}\n\ndata: [DONE]\n\n"
-    return web.Response(text=text, content_type="text/event-stream")
+def compute_digest(messages: list[Json], tool_names: list[str]) -> str:
+    """The digest covers the tool call IDs, so the server must receive its own ones."""
+    turns = [
+        (
+            message["role"],
+            join_text(message.get("content")),
+            message.get("reasoning_content") or message.get("reasoning") or "",
+            message.get("tool_call_id"),
+            [
+                (call["id"], call["function"]["name"], json.loads(call["function"]["arguments"]))
+                for call in message.get("tool_calls") or ()
+            ],
+        )
+        for message in messages
+    ]
+    return hashlib.sha256(json.dumps([turns, tool_names]).encode()).hexdigest()[:16]
 
 
-@asynccontextmanager
-async def serve_digests(server_count: int) -> AsyncIterator[list[str]]:
-    """Yield the servers' URLs."""
-    application = web.Application(client_max_size=1 << 26)
-    application.add_routes(
-        [web.get("/v1/models", _list_models), web.post("/v1/chat/completions", _complete_chat)]
-    )
-    runner = web.AppRunner(application, handler_cancellation=True)
-    await runner.setup()
-    try:
-        for _ in range(server_count):
-            await web.TCPSite(runner, "127.0.0.1", 0).start()
-        yield [f"http://127.0.0.1:{port}" for _, port in runner.addresses]
-    finally:
-        await runner.cleanup()
+def build_words(head: str, word_count: int) -> list[str]:
+    """`head` is `DIGEST-NONCE`."""
+    words = (f"{_SEPARATORS[i % len(_SEPARATORS)]}{head[-4:]}{i}" for i in range(1, word_count))
+    return [head, *words][:word_count]
+
+
+def _iterate_deltas(body: Json) -> Iterator[Json]:
+    messages, earlier_text = list(body["messages"]), ""
+    if body.get("continue_final_message"):
+        earlier_text = messages.pop()["content"].rstrip()
+    shape = _SHAPE.search(join_text(messages[-1].get("content")))
+    word_count, tool_count, reasoning_count = map(int, shape.groups()) if shape else (1, 0, 0)
+    tool_names = [tool["function"]["name"] for tool in body.get("tools", ())]
+    digest = compute_digest(messages, tool_names)
+    head = f"{digest}-{earlier_text[17:29] or secrets.token_hex(6)}"
+    for word in build_words(head, 0 if earlier_text else reasoning_count):
+        yield {"reasoning": word}
+    length = 0
+    for word in build_words(head, word_count):
+        if (length := length + len(word)) > len(earlier_text) or not earlier_text.startswith(head):
+            yield {"content": word}
+    for index in range(tool_count):
+        start = {"index": index, "id": f"tool-{secrets.token_hex(6)}", "type": "function"}
+        yield {"tool_calls": [{**start, "function": {"name": tool_names[0], "arguments": ""}}]}
+        for part in ('{"head": "', head, f'", "index": {index}', "}"):
+            yield {"tool_calls": [{"index": index, "function": {"arguments": part}}]}
+
+
+class DigestServer:
+    def __init__(self, model: str = "digest", fault_rate: float = 0.0) -> None:
+        self.model, self.fault_rate = model, fault_rate
+        self.last_body: Json = {}
+        self.word_interval_s = WORD_INTERVAL_S
+
+    async def list_models(self, _: web.Request) -> web.Response:
+        model = {"id": self.model, "owned_by": "vllm", "max_model_len": 200_000}
+        return web.json_response({"data": [model]})
+
+    async def complete_chat(self, request: web.Request) -> web.StreamResponse:
+        body = await request.json()
+        is_probe = body.get("max_tokens") == 1
+        self.last_body = self.last_body if is_probe else body
+        try:
+            if any(message["role"] == "system" for message in body["messages"][1:]):
+                raise ValueError("System message must be at the beginning.")
+            deltas = list(_iterate_deltas(body))
+        except (ValueError, LookupError, TypeError, AttributeError) as error:
+            return web.json_response({"error": {"message": repr(error)}}, status=400)
+        has_fault = not is_probe and random.random() < self.fault_rate
+        fault = random.choice(FAULT_KINDS) if has_fault else ""
+        if fault.startswith("status"):
+            return web.json_response({"error": "injected fault"}, status=int(fault[-3:]))
+        response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
+        await response.prepare(request)
+        usage = {"prompt_tokens": len(json.dumps(body["messages"])) // 4, "completion_tokens": 0}
+
+        async def send_chunk(**fields: Any) -> None:
+            await response.write(f"data: {json.dumps({**fields, 'usage': usage})}\n\n".encode())
+
+        limit = random.randint(0, len(deltas)) if fault else body.get("max_tokens")
+        for delta in deltas[:limit]:
+            usage["completion_tokens"] += 1
+            await send_chunk(choices=[{"delta": delta}])
+            await asyncio.sleep(self.word_interval_s)
+        if fault == "reset":
+            request.transport.abort()
+        elif fault == "error event":
+            await send_chunk(error={"message": "injected fault", "code": 500})
+        elif fault != "no finish_reason":
+            reason = fault or ("length" if usage["completion_tokens"] < len(deltas) else "stop")
+            await send_chunk(choices=[{"delta": {}, "finish_reason": reason}])
+            await response.write(b"data: [DONE]\n\n")
+        return response
+
+    @asynccontextmanager
+    async def serve_ports(
+        self, count: int = 1, host: str = "127.0.0.1", first_port: int = 0
+    ) -> AsyncIterator[list[str]]:
+        """Yield the URLs of `count` servers. With a `first_port` of 0, any ports are used."""
+        application = web.Application(client_max_size=1 << 26)
+        application.router.add_get("/v1/models", self.list_models)
+        application.router.add_post("/v1/chat/completions", self.complete_chat)
+        runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=0.1)
+        await runner.setup()
+        try:
+            for index in range(count):
+                await web.TCPSite(runner, host, first_port and first_port + index).start()
+            yield [f"http://{host}:{port}" for _, port in runner.addresses]
+        finally:
+            await runner.cleanup()
+
+
+async def main(host: str, port: str, count: str, fault_rate: str = "0") -> None:
+    async with DigestServer(fault_rate=float(fault_rate)).serve_ports(int(count), host, int(port)):
+        await asyncio.Event().wait()
+
+
+if __name__ == "__main__":
+    asyncio.run(main(*sys.argv[1:]))

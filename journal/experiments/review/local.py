@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import random
 import signal
@@ -35,6 +36,8 @@ FAULTS = (
     ("restart-all",),
 )
 RECOVERY_TIMEOUT_S = 180
+RESIZE_TARGETS = ((2, 2), (2, 3), (1, 1), (1, 3), (3, 1), (1, 2))
+"""The cell count and the shard count of each."""
 
 
 class Cluster:
@@ -53,6 +56,24 @@ class Cluster:
 
     def __exit__(self, *_: object) -> None:
         self.stop()
+
+    async def __aenter__(self) -> "Cluster":
+        """Start in a thread, so that mock servers in this event loop can answer."""
+        return await asyncio.to_thread(self.__enter__)
+
+    async def __aexit__(self, *_: object) -> None:
+        await asyncio.to_thread(self.stop)
+
+    def run_command(self, *arguments: str) -> subprocess.CompletedProcess:
+        """Run `plas ARGUMENTS` on this cluster's data directory."""
+        command = [sys.executable, "-m", "plas", *arguments, f"--data-dir={self.data_directory}"]
+        with self._log_path.with_name("commands.log").open("a") as log:
+            return subprocess.run(command, stdout=log, stderr=log, timeout=RECOVERY_TIMEOUT_S)
+
+    def list_logged_exceptions(self) -> list[str]:
+        paths = self._log_path.parent.glob("*/logs/*.log")
+        lines = ((p.name, line) for p in paths for line in p.read_text("latin-1").splitlines())
+        return [f"{name}: {line[-400:]}" for name, line in lines if "Traceback" in line]
 
     def stop(self) -> None:
         self.process.terminate()
@@ -106,9 +127,23 @@ async def _wait_until_serving(urls: list[str]) -> None:
             await asyncio.sleep(0.1)
 
 
+async def resize_repeatedly(cluster: Cluster, duration_s: float) -> None:
+    """Add and remove cells and shards. An interrupted resize is run again, as its help says."""
+    deadline, sizes = time.monotonic() + duration_s, itertools.cycle(RESIZE_TARGETS)
+    while time.monotonic() < deadline - 10:
+        await asyncio.sleep(3)
+        cell_count, shard_count = next(sizes)
+        command = ("resize", f"--cells={cell_count}", f"--shards={shard_count}")
+        started_at = time.monotonic()
+        async with asyncio.timeout(RECOVERY_TIMEOUT_S):
+            while (await asyncio.to_thread(cluster.run_command, *command)).returncode:
+                await asyncio.sleep(1)
+        print(*command, f"took {time.monotonic() - started_at:.0f} s", flush=True)
+
+
 async def inject_faults(cluster: Cluster, path: Path, duration_s: float, seed: int) -> None:
     rng, deadline = random.Random(seed), time.monotonic() + duration_s
-    urls = cluster.list_gateway_urls()
+    urls = cluster.list_gateway_urls()[:2]
     faults: list[tuple[str, ...]] = []
     with path.open("w", buffering=1) as output:
         while time.monotonic() < deadline - 10:

@@ -6,7 +6,10 @@ import json
 import random
 import re
 import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any, TextIO
 
 import aiohttp
@@ -92,6 +95,13 @@ class Recorder:
             if is_known or time.monotonic() > deadline:
                 return exchange
             await asyncio.sleep(random.uniform(0.05, 0.5))
+
+
+@asynccontextmanager
+async def open_recorder(directory: Path, urls: list[str]) -> AsyncIterator[Recorder]:
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
+        with (directory / "exchanges.jsonl").open("w") as output:
+            yield Recorder(session, urls, output)
 
 
 def _digest_output(match: re.Match[str]) -> str:

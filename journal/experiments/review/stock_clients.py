@@ -1,0 +1,105 @@
+"""Runs `agents` on faulty mock servers, while the cluster's processes fail and it is resized.
+
+    python -m journal.experiments.review.stock_clients DIRECTORY [--store postgres] [--resize]
+    python -m journal.experiments.review.stock_clients DIRECTORY --url URL --url URL
+
+The first form truncates the log after seconds. It ends with a backup, which must hold no output of
+a deleted program, and reads every result again from the restored copy. The second form only runs
+the agents, on a deployment whose engines are `digest_server` processes.
+"""
+
+import argparse
+import asyncio
+import re
+import shutil
+import sys
+from pathlib import Path
+
+from .agents import AgentLoad
+from .digest_server import DigestServer
+from .local import Cluster, inject_faults, resize_repeatedly
+from .patching import SMALL_LOG_PATCHES, use_patched_source
+from .recorder import AUTH_SETTINGS, open_recorder
+
+SETTINGS = "[policy]\nidle_timeout_s = 6\n" + AUTH_SETTINGS
+TOPOLOGY = "--gateways 2 --schedulers 2 --shards 2 --engine-hosts 2"
+SERVER_COUNT = 12
+SERVER_FAULT_RATE = 0.03
+PAUSE_S = 20.0
+
+
+def check_backup(load: AgentLoad, backup_directory: Path) -> None:
+    pattern = re.compile(rb"[0-9a-f]{16}-[0-9a-f]{12}")
+    paths = filter(Path.is_file, backup_directory.rglob("*"))
+    heads = {head.decode() for path in paths for head in pattern.findall(path.read_bytes())}
+    load.counts["outputs found in the backup"] = len(heads & load.heads)
+    for agent in load.agents:
+        for reply in agent.replies:
+            if reply.headers["X-Program-Id"] in agent.deleted_ids and reply.text[:29] in heads:
+                load.violations.append(f"the backup has the deleted output {reply.text[:29]}")
+
+
+def replace_by_backup(cluster: Cluster, backup_directory: Path) -> None:
+    cluster.run_command("backup", str(backup_directory)).check_returncode()
+    cluster.stop()
+    shutil.move(cluster.data_directory, cluster.data_directory.with_name("original"))
+    cluster.run_command("restore", str(backup_directory)).check_returncode()
+    cluster.start()
+
+
+async def check_deployment(arguments: argparse.Namespace) -> bool:
+    async with open_recorder(arguments.directory, arguments.url) as recorder:
+        load = AgentLoad(recorder, arguments.url)
+        await load.run_agents(arguments.seed, arguments.duration_s, arguments.agents, PAUSE_S)
+        await load.check_stored_results()
+    return load.print_verdict()
+
+
+async def check_cluster(arguments: argparse.Namespace, cluster: Cluster) -> bool:
+    directory, duration_s, seed = arguments.directory, arguments.duration_s, arguments.seed
+    urls = cluster.list_gateway_urls()[:2]
+    async with open_recorder(directory, urls) as recorder:
+        load = AgentLoad(recorder, urls)
+        fault_duration_s = 0 if arguments.no_faults else duration_s
+        try:
+            await asyncio.gather(
+                load.run_agents(seed, duration_s, arguments.agents, PAUSE_S),
+                inject_faults(cluster, directory / "faults.jsonl", fault_duration_s, seed),
+                resize_repeatedly(cluster, duration_s if arguments.resize else 0),
+            )
+            await asyncio.to_thread(replace_by_backup, cluster, directory / "backup")
+            check_backup(load, directory / "backup")
+            await load.check_stored_results()
+        finally:
+            load.violations += cluster.list_logged_exceptions()
+            is_correct = load.print_verdict()
+    return is_correct
+
+
+async def main() -> bool:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("directory", type=lambda text: Path(text).resolve())
+    parser.add_argument("--url", action="append")
+    parser.add_argument("--store", default="sqlite")
+    parser.add_argument("--resize", action="store_true")
+    parser.add_argument("--no-faults", action="store_true")
+    parser.add_argument("--duration-s", type=float, default=150)
+    parser.add_argument("--agents", type=int, default=60)
+    parser.add_argument("--seed", type=int, default=1)
+    arguments = parser.parse_args()
+    arguments.directory.mkdir(parents=True)
+    if arguments.url:
+        return await check_deployment(arguments)
+    use_patched_source(arguments.directory, SMALL_LOG_PATCHES)
+    server = DigestServer(fault_rate=0 if arguments.no_faults else SERVER_FAULT_RATE)
+    async with server.serve_ports(SERVER_COUNT) as server_urls:
+        options = [*TOPOLOGY.split(), "--store", arguments.store]
+        options += [f"--server-url={url}" for url in server_urls]
+        async with Cluster(arguments.directory, SETTINGS, *options) as cluster:
+            return await check_cluster(arguments, cluster)
+
+
+if __name__ == "__main__":
+    sys.exit(0 if asyncio.run(main()) else 1)
