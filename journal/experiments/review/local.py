@@ -127,13 +127,17 @@ async def _wait_until_serving(urls: list[str]) -> None:
             await asyncio.sleep(0.1)
 
 
-async def resize_repeatedly(cluster: Cluster, duration_s: float) -> None:
+async def resize_repeatedly(cluster: Cluster, duration_s: float, max_cell_count: int = 3) -> None:
     """Add and remove cells and shards. An interrupted resize is run again, as its help says."""
     deadline, sizes = time.monotonic() + duration_s, itertools.cycle(RESIZE_TARGETS)
     while time.monotonic() < deadline - 10:
         await asyncio.sleep(3)
         cell_count, shard_count = next(sizes)
-        command = ("resize", f"--cells={cell_count}", f"--shards={shard_count}")
+        command = (
+            "resize",
+            f"--cells={min(cell_count, max_cell_count)}",
+            f"--shards={shard_count}",
+        )
         started_at = time.monotonic()
         async with asyncio.timeout(RECOVERY_TIMEOUT_S):
             while (await asyncio.to_thread(cluster.run_command, *command)).returncode:

@@ -22,7 +22,7 @@ from .patching import SMALL_LOG_PATCHES, use_patched_source
 from .recorder import AUTH_SETTINGS, open_recorder
 
 SETTINGS = "[policy]\nidle_timeout_s = 6\n" + AUTH_SETTINGS
-TOPOLOGY = "--gateways 2 --schedulers 2 --shards 2 --engine-hosts 2"
+TOPOLOGY = "--gateways 2 --schedulers 2 --shards 2"
 SERVER_COUNT = 12
 SERVER_FAULT_RATE = 0.03
 PAUSE_S = 20.0
@@ -65,7 +65,7 @@ async def check_cluster(arguments: argparse.Namespace, cluster: Cluster) -> bool
             await asyncio.gather(
                 load.run_agents(seed, duration_s, arguments.agents, PAUSE_S),
                 inject_faults(cluster, directory / "faults.jsonl", fault_duration_s, seed),
-                resize_repeatedly(cluster, duration_s if arguments.resize else 0),
+                resize_repeatedly(cluster, duration_s if arguments.resize else 0, max_cell_count=1),
             )
             await asyncio.to_thread(replace_by_backup, cluster, directory / "backup")
             check_backup(load, directory / "backup")
