@@ -50,6 +50,31 @@ def test_one_way_partition_and_full_disk_break_no_promise(tmp_path):
     assert any("disk is full" in path.read_text() for path in scheduler_logs)
 
 
+def count_promotions(tmp_path):
+    logs = (tmp_path / "run" / "cluster" / "logs").glob("store-*.log")
+    return sum(path.read_text().count("promoting at") for path in logs)
+
+
+@requires_root
+def test_slow_disk_causes_a_failover_only_if_the_other_disks_are_fast(tmp_path):
+    faults = "primary-slow-disk,store-slow-disk"
+    assert run_chaos(tmp_path, "--store", "postgres", "--faults", faults)["violations"] == []
+    assert count_promotions(tmp_path) == 3  # The cluster starts twice, to mount the disks.
+
+
+@requires_root
+def test_scheduler_with_a_slow_link_loses_its_shard(tmp_path):
+    assert run_chaos(tmp_path, "--faults", "scheduler-slow-link")["violations"] == []
+    scheduler_logs = (tmp_path / "run" / "cluster" / "logs").glob("scheduler-*.log")
+    assert any("lost shard" in path.read_text() for path in scheduler_logs)
+
+
+def test_store_restarts_on_a_busy_core(tmp_path):
+    verdict = run_chaos(tmp_path, "--store", "postgres", "--faults", "store-slow-restart")
+    assert verdict["violations"] == []
+    assert count_promotions(tmp_path) >= 2
+
+
 @requires_root
 def test_temporary_directory_with_a_mounted_disk_is_removed(tmp_path):
     command = [sys.executable, "-m", "plas", "chaos", "--faults", "primary-full-disk"]
@@ -113,7 +138,7 @@ def test_seed_fixes_the_plan_and_every_kind_occurs_equally_often():
         (["--workload", "missing.jsonl"], "cannot read workload file"),
     ],
 )
-def test_bad_arguments_are_refused_before_anything_starts(tmp_path, arguments, message):
+def test_bad_arguments_are_rejected_before_anything_starts(tmp_path, arguments, message):
     (tmp_path / "data").write_text("keep")
     command = [sys.executable, "-m", "plas", "chaos", "--data-dir", tmp_path, *arguments]
     result = subprocess.run(command, capture_output=True, text=True, check=False)

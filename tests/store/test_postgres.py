@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import time
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack
 
@@ -298,12 +299,7 @@ async def test_any_error_on_a_terminated_connection_means_unavailable(
     await pool.close()
 
 
-async def test_batch_waits_for_its_predecessor(
-    postgres: PostgresServer, store: PostgresStore
-) -> None:
-    async with store._pool.use_connection() as connection, connection.transaction():
-        await connection.execute("UPDATE shards SET commit_number = 1 WHERE shard = 0")
-        commit = asyncio.create_task(store.commit([build_batch(2)]))
-        query = "SELECT 1 FROM pg_stat_activity WHERE wait_event IN ('PgSleep', 'transactionid')"
-        await wait_until(lambda: postgres.execute(query))
-    assert (await commit)[0].status is CommitStatus.COMMITTED
+async def test_batch_waits_in_the_server_for_its_predecessor(store: PostgresStore) -> None:
+    started_at = time.monotonic()
+    assert (await store.commit([build_batch(2)]))[0].status is CommitStatus.COMMIT_MISSING
+    assert time.monotonic() - started_at >= 0.25
