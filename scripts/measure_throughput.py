@@ -1,4 +1,4 @@
-"""Run `plas bench` against one cell whose roles are on separate machines.
+"""Run `plas bench` against a fleet whose roles are on separate machines.
 
 Start the same command on every machine, with that machine's --host. Each one starts its role at
 --start-at, prints its measurements as one line of JSON, stops, and removes its data.
@@ -27,8 +27,14 @@ from scripts.scale_out.fleet import derive_key
 STARTUP_S = 20
 WARMUP_S = 15
 SHUTDOWN_DELAY_S = 8
-FIRST_SCHEDULER_PORT = 7100
-FIRST_GATEWAY_PORT = 8100
+FIRST_PORTS = {"scheduler": 7100, "gateway": 8100}
+FIRST_MEMBER_PORTS = {
+    "postgres_port": 5400,
+    "status_port": 7400,
+    "etcd_peer_port": 2400,
+    "etcd_client_port": 2300,
+    "patroni_port": 8000,
+}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -38,6 +44,7 @@ def parse_arguments() -> argparse.Namespace:
         parser.add_argument(f"--{role}-machines", nargs="+", required=True, metavar="HOST")
     parser.add_argument("--client-machine", required=True, metavar="HOST")
     for name, default in (
+        ("cells", 1),
         ("schedulers", 8),
         ("gateways", 6),
         ("engine-hosts", 6),
@@ -55,22 +62,32 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def list_addresses(hosts: list[str], count: int, first_port: int) -> list[str]:
-    return [f"{hosts[index % len(hosts)]}:{first_port + index}" for index in range(count)]
+def list_addresses(arguments: argparse.Namespace, role: str) -> list[str]:
+    """Return the address of each process of `role`. Process i is in cell i modulo --cells."""
+    hosts, count = getattr(arguments, f"{role}_machines"), getattr(arguments, f"{role}s")
+    return [f"{hosts[index % len(hosts)]}:{FIRST_PORTS[role] + index}" for index in range(count)]
 
 
-def write_config(arguments: argparse.Namespace, scheduler_addresses: list[str]) -> Path:
-    cell = {
+def describe_cell(arguments: argparse.Namespace, cell: int) -> dict:
+    """Each cell lists another machine's member first, which becomes the cell's first primary."""
+    hosts = arguments.store_machines
+    ports = {name: port + cell for name, port in FIRST_MEMBER_PORTS.items()}
+    gateways = list_addresses(arguments, "gateway")[cell :: arguments.cells]
+    return {
         "store": "postgres",
-        "schedulers": scheduler_addresses,
+        "schedulers": list_addresses(arguments, "scheduler")[cell :: arguments.cells],
+        "gateways": [f"http://{address}" for address in gateways],
         "store_members": [
-            {"name": f"db{index}", "host": host}
-            for index, host in enumerate(arguments.store_machines)
+            {"name": f"db{index}", "host": hosts[(cell + index) % len(hosts)], **ports}
+            for index in range(len(hosts))
         ],
     }
+
+
+def write_config(arguments: argparse.Namespace) -> Path:
     config = {
-        "cells": [cell],
-        "shard_count": arguments.schedulers,
+        "cells": [describe_cell(arguments, cell) for cell in range(arguments.cells)],
+        "shard_count": arguments.schedulers // arguments.cells,
         "secret": derive_key("secret"),
         "time_scale": TIME_SCALE,
         "auth": {"api_keys": {derive_key("tenant"): "bench"}},
@@ -80,26 +97,36 @@ def write_config(arguments: argparse.Namespace, scheduler_addresses: list[str]) 
     return path
 
 
-def list_server_commands(arguments: argparse.Namespace, gateway_addresses: list[str]) -> list[list]:
+def list_server_commands(arguments: argparse.Namespace) -> list[list]:
     """Return the arguments of `plas` for each server process of this machine."""
-    host, commands = arguments.host, []
-    scheduler_addresses = list_addresses(
-        arguments.scheduler_machines, arguments.schedulers, FIRST_SCHEDULER_PORT
-    )
-    if host in arguments.store_machines:
-        member = f"db{arguments.store_machines.index(host)}"
-        commands.append(["store", "--member", member, "--data-dir", arguments.directory / "store"])
-    for role, addresses in (("scheduler", scheduler_addresses), ("gateway", gateway_addresses)):
-        commands += [[role, "--listen", item] for item in addresses if item.startswith(f"{host}:")]
-    first_index = 0
+    config_path, commands = write_config(arguments), []
+
+    def add_command(host: str, role: str, index: int, *options: object) -> None:
+        if host == arguments.host:
+            cell = index % arguments.cells
+            commands.append([role, f"--config={config_path}", f"--cell={cell}", *options])
+
+    for cell in range(arguments.cells):
+        data_option = f"--data-dir={arguments.directory / 'store' / str(cell)}"
+        for member in describe_cell(arguments, cell)["store_members"]:
+            add_command(member["host"], "store", cell, f"--member={member['name']}", data_option)
+    for role in FIRST_PORTS:
+        for index, address in enumerate(list_addresses(arguments, role)):
+            add_command(address.rpartition(":")[0], role, index, f"--listen={address}")
+    first_indexes = [0] * arguments.cells
     for index in range(arguments.engine_hosts):
         count = split_evenly(arguments.engines, arguments.engine_hosts, index)
-        if arguments.engine_machines[index % len(arguments.engine_machines)] == host:
-            options = [f"--name=host{index}", f"--engines={count}", "--engine-preset=large-cache"]
-            commands.append(["engine", *options, f"--first-engine-index={first_index}"])
-        first_index += count
-    config_path = write_config(arguments, scheduler_addresses)
-    return [[*command, "--config", config_path] for command in commands]
+        add_command(
+            arguments.engine_machines[index % len(arguments.engine_machines)],
+            "engine",
+            index,
+            f"--name=host{index}",
+            f"--engines={count}",
+            f"--first-engine-index={first_indexes[index % arguments.cells]}",
+            "--engine-preset=large-cache",
+        )
+        first_indexes[index % arguments.cells] += count
+    return commands
 
 
 def start_process(command: list, log_path: Path) -> subprocess.Popen:
@@ -149,10 +176,10 @@ def measure_servers(arguments: argparse.Namespace, commands: list[list]) -> dict
     return {"per_offered_call": per_call, "memory_mb": memory_bytes >> 20}
 
 
-def measure_clients(arguments: argparse.Namespace, gateway_addresses: list[str]) -> dict:
+def measure_clients(arguments: argparse.Namespace) -> dict:
     report_path, log_path = arguments.directory / "report.json", arguments.directory / "bench.log"
     command = ["bench", f"--warmup-s={WARMUP_S}", f"--report={report_path}"]
-    command += [f"--url=http://{address}" for address in gateway_addresses]
+    command += [f"--url=http://{address}" for address in list_addresses(arguments, "gateway")]
     for name in ("rate", "programs", "workers", "duration_s", "seed"):
         command.append(f"--{name.replace('_', '-')}={getattr(arguments, name)}")
     os.environ["PLAS_API_KEY"] = derive_key("tenant")
@@ -168,12 +195,11 @@ def main() -> None:
     arguments = parse_arguments()
     arguments.directory.mkdir(mode=0o700, parents=True)
     os.environ.update(build_huge_page_environment())  # As `plas up` does.
-    gateways = list_addresses(arguments.gateway_machines, arguments.gateways, FIRST_GATEWAY_PORT)
     sleep_until(arguments.start_at)
     if arguments.host == arguments.client_machine:
-        result = measure_clients(arguments, gateways)
+        result = measure_clients(arguments)
     else:
-        result = measure_servers(arguments, list_server_commands(arguments, gateways))
+        result = measure_servers(arguments, list_server_commands(arguments))
     print(json.dumps(result))
 
 
