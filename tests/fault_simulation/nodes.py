@@ -47,7 +47,7 @@ class StoreNode(Node):
         if outcome.status == CommitStatus.COMMITTED and is_new:
             self._commit_numbers[batch.shard] = batch.number
             records = {
-                key: decode_snapshot(state).record if state else None
+                key: decode_snapshot(state).record if status == ProgramStatus.DORMANT else None
                 for key, status, state in batch.programs
                 if status != ProgramStatus.IMPORTING
             }

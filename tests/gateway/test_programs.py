@@ -233,6 +233,19 @@ def test_deleted_program_gets_a_successor(http, task, session_id, has_call_ids):
     assert len(program_ids) == 3
 
 
+def test_a_call_of_a_deleted_session_does_not_run_again(http, task):
+    def send_request(key):
+        body = {
+            "model": "simulated",
+            "messages": [{"role": "user", "content": task}],
+            **SHORT_OUTPUT,
+        }
+        return http.post(CHAT, json=body, headers={"X-Session-Id": task, "Idempotency-Key": key})
+
+    http.delete(f"/v1/programs/{send_request('old').headers['x-program-id']}").raise_for_status()
+    assert [send_request(key).status_code for key in ("old", "new", "old")] == [410, 200, 410]
+
+
 def test_every_call_of_a_session_can_be_resubmitted_after_its_program_has_ended(http, task):
     agent, responses = Agent(http, "chat/completions", task, {"X-Session-Id": task}), []
     for turn in range(3):

@@ -8,6 +8,7 @@ from xxhash import xxh3_64_hexdigest
 
 from plas.gateway.hashing import EncodedMessage
 from plas.gateway.http.exchange import HttpError
+from plas.protocol.calls import GENERATED_CALL_ID_PREFIX
 from plas.protocol.chat import ChatMessage
 from plas.protocol.routing import SUCCESSOR_SEPARATOR
 
@@ -59,7 +60,7 @@ def is_sdk_retry(headers: dict[bytes, bytes]) -> bool:
 
 
 def generate_call_id() -> str:
-    return os.urandom(12).hex()
+    return GENERATED_CALL_ID_PREFIX + os.urandom(10).hex()
 
 
 def build_program_tag(program_id: str) -> str:

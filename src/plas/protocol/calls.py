@@ -25,6 +25,9 @@ from plas.protocol.usage import UsageRecord
 
 PromptKey = int | bytes
 """An opaque key of a whole prompt. 0 means none."""
+GENERATED_CALL_ID_PREFIX = "plas-"
+"""Starts the ID of a call whose client has chosen none."""
+
 CallStatus = Literal["waiting", "running", "completed", "cancelled", "failed"]
 ErrorCode = Literal[
     "not_owner",  # The scheduler does not own the shard. The gateway resends to the next owner.

@@ -56,7 +56,7 @@ class ProgramPage(Message):
     """By call index."""
     results: list[bytes] = []
     snapshot: bytes = b""
-    """Set in the last page of a stored program."""
+    """The program's stored state, in the last page."""
 
 
 class ProgramKeys(Message):

@@ -109,7 +109,8 @@ class Exporter:
     def _read_page(self, peer: int, request: ExportProgram, row: ReadResult, _now: float) -> None:
         key, page = request.move.key, ProgramPage(request.request_id, request.offset, "absent")
         if not row.programs or row.programs[0].status == ProgramStatus.DELETED:
-            page.status = "deleted" if row.programs else "absent"
+            for stored in row.programs:
+                page.status, page.snapshot = "deleted", stored.state
             self._outbox.append((peer, page))
             return
         snapshot = decode_snapshot(row.programs[0].state)

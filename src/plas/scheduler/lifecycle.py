@@ -25,6 +25,7 @@ from plas.scheduler.records import CallSummary
 from plas.scheduler.state import Attempt, CallPhase, CompletedCall, EngineHandle, OpenCall, Program
 from plas.scheduler.statistics import Statistics
 from plas.scheduler.submission import find_prompt_overflow
+from plas.scheduler.tombstones import build_tombstone
 from plas.scheduler.usage import UsageTotals
 from plas.scheduler.waiters import Waiters
 
@@ -119,6 +120,7 @@ class Lifecycle:
 
     def delete_program(self, program: Program, now: float) -> None:
         program.is_finished = program.is_deleted = True
+        program.tombstone = build_tombstone(program)
         self._waiters.end_program(program)
         for call in program.open_calls.values():
             self._usage.add_call(program.tenant, describe_open_call(call, now))

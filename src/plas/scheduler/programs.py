@@ -24,7 +24,15 @@ decode_snapshot = msgspec.msgpack.Decoder(ProgramSnapshot).decode
 def restore_dormant_program(stored: StoredProgram, now: float) -> Program:
     key = stored.key
     if stored.status == ProgramStatus.DELETED:
-        return Program(key, *split_program_key(key), now, now, is_finished=True, is_deleted=True)
+        return Program(
+            key,
+            *split_program_key(key),
+            now,
+            now,
+            is_finished=True,
+            is_deleted=True,
+            tombstone=stored.state,
+        )
     return restore_program(key, decode_snapshot(stored.state), now)
 
 

@@ -27,6 +27,7 @@ from plas.scheduler.slot_guard import SlotGuard
 from plas.scheduler.state import OpenCall, Program, Waiter
 from plas.scheduler.statistics import Statistics
 from plas.scheduler.submission import RequestError
+from plas.scheduler.tombstones import had_call
 from plas.scheduler.waiters import Waiters, build_deleted_error
 from plas.store.interface import ReadProgram, ReadResult, ReadResults
 
@@ -141,6 +142,12 @@ class RequestHandler:
         request_type = type(request)
         if program.is_deleted and request_type is not calls.Unsubscribe:
             reply = build_deleted_error(request.request_id, request.program_id)
+            if (
+                type(request) is calls.Submit
+                and request.is_inferred
+                and not had_call(program, request.call_id)
+            ):
+                reply.code = "program_finished"  # The gateway starts a successor.
             self._commits.add_reply(peer, reply)
             return
         try:

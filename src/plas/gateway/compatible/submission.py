@@ -45,7 +45,6 @@ FULL_PROGRAM_RETRY_AFTER_S = 1.0
 
 _STREAM, _ADMISSION_AND_FINAL = Wait.STREAM, Wait.ADMISSION_AND_FINAL
 _SUCCESSOR_CAUSES = (
-    "program_deleted",
     "program_finished",
     "program_too_large",
     "too_many_pending_calls",
