@@ -7,6 +7,7 @@ data directory continues where this one ended.
 
 import argparse
 import itertools
+import math
 import secrets
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -257,6 +258,13 @@ def build_topology(
     if arguments.ledger:
         engine_arguments += ["--ledger-dir", str(data_dir / "ledger")]
     default_count = choose_process_count(engine_count, config.time_scale, cell_count)
+
+    def scale_count(count: int | None) -> int | None:
+        """Keep an option's processes per cell when a resize has changed the number of cells."""
+        return count and max(
+            cell_count, math.ceil(count * cell_count / (arguments.cells or identity.cell_count))
+        )
+
     return Topology(
         data_dir=data_dir,
         host=arguments.host,
@@ -266,11 +274,9 @@ def build_topology(
         scheme="https" if config.tls else "http",
         store_url=arguments.store or "",
         engine_count=engine_count,
-        gateway_count=max(cell_count, arguments.gateways or default_count),
-        scheduler_count=max(
-            cell_count, arguments.schedulers or min(default_count, total_shard_count)
-        ),
-        engine_host_count=max(cell_count, arguments.engine_hosts or default_count),
+        gateway_count=scale_count(arguments.gateways) or default_count,
+        scheduler_count=scale_count(arguments.schedulers) or min(default_count, total_shard_count),
+        engine_host_count=scale_count(arguments.engine_hosts) or default_count,
         engine_arguments=engine_arguments,
         log_level=arguments.log_level,
         first_group_id=arguments.first_group_id,

@@ -1,5 +1,6 @@
 """Resizes a running `plas up`: adds its processes, moves the data, and removes the others."""
 
+import asyncio
 import fcntl
 import shutil
 from contextlib import suppress
@@ -19,7 +20,7 @@ from plas.deploy.data_directory import (
     read_process_list,
     write_json,
 )
-from plas.deploy.reload_status import request_reload
+from plas.deploy.reload_status import read_reload_status, request_reload
 from plas.deploy.resize_connection import resize_fleet
 from plas.deploy.topology import split_evenly
 from plas.protocol.routing import choose_shard_count
@@ -82,13 +83,24 @@ def resize_local_cluster(
         sizes = plan_cell_sizes(previous, cell_count, shard_count, engine_count, store_kind)
         _apply_sizes(data_dir, sizes)
         engine_counts = {cell: size.target_engine_count for cell, size in enumerate(sizes)}
-        moved_count = uvloop.run(resize_fleet(load_config(data_dir / CONFIG_FILE), engine_counts))
+        moved_count = uvloop.run(_move_data(data_dir, engine_counts))
         sizes = [replace(size, engine_count=size.target_engine_count) for size in sizes]
         retired_cells = {cell for cell, size in enumerate(sizes) if not size.shard_count}
         stores = _find_stores(data_dir, retired_cells)
         _apply_sizes(data_dir, sizes)
         _remove_stores(data_dir, retired_cells, stores)
     return moved_count
+
+
+async def _move_data(data_dir: Path, engine_counts: dict[int, int]) -> int:
+    """Give up if `plas up` ends, because its next start can choose other addresses."""
+    supervisor = psutil.Process(read_reload_status(data_dir).pid)
+    resize = asyncio.create_task(resize_fleet(load_config(data_dir / CONFIG_FILE), engine_counts))
+    while not resize.done():
+        if not supervisor.is_running():
+            raise ConfigError("`plas up` has stopped; start it and run `plas resize` again")
+        await asyncio.wait([resize], timeout=0.5)
+    return resize.result()
 
 
 def _apply_sizes(data_dir: Path, sizes: list[CellSize]) -> None:
