@@ -49,6 +49,8 @@ class Placement:
         self._parameters = parameters
         self._pool = pool
         self._prefixes = PrefixIndex()
+        self.queued_count = 0
+        """The calls in the shard's queue at the last measurement."""
 
     def can_return(self, call: OpenCall, load: EngineLoad, is_foreground: bool) -> bool:
         """Return whether a call whose context is cached on `load` may bind to it at once."""

@@ -325,6 +325,7 @@ class PlasPolicy:
         self._tenants.update(elapsed_s, costs.total_speed, now)
         self._admission.update(elapsed_s, costs.total_speed, 1e6 * overflow_s, self._scale.mean_us)
         self._demand.update(elapsed_s, self._admission.queue_load * costs.total_speed)
+        self._placement.queued_count = self._queue.call_count
         if now >= self._next_scale_at:
             self._next_scale_at = now + SCALE_INTERVAL_S
             decay = math.exp(-SCALE_INTERVAL_S / HISTORY_S)
