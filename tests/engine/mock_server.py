@@ -46,6 +46,7 @@ class MockServer:
         self.headers: list[dict[str, str]] = []
         """The bodies and headers of all completion requests except the adapter's canaries."""
         self.models_status = self.completion_status = 200
+        self.bytes_per_token = 1
         self.token_interval_s = POLL_INTERVAL_S
         self.token_limit: int | None = None
         """While set, every response pauses before the token with this index."""
@@ -129,7 +130,10 @@ class MockServer:
     ) -> None:
         partial_text = body["messages"][-1]["content"] if body.get("continue_final_message") else ""
         first_index = len(partial_text.split())
-        usage = {"prompt_tokens": count_prompt_tokens(body), "completion_tokens": 0}
+        usage = {
+            "prompt_tokens": count_prompt_tokens(body) // self.bytes_per_token,
+            "completion_tokens": 0,
+        }
 
         async def send_event(choices: list[dict[str, Any]]) -> None:
             has_usage = not choices or body["stream_options"].get("continuous_usage_stats")

@@ -34,9 +34,9 @@ def send_event(harness, event):
     harness.engine.accept_kv_events([event], harness.now)
 
 
-def list_programs(harness, field="evicted_programs"):
+def list_programs(harness):
     statuses = harness.list_reports(EngineStatus)
-    return [program_id for status in statuses for _, program_id in getattr(status, field)]
+    return [program_id for status in statuses for _, program_id in status.evicted_programs]
 
 
 def test_without_events_the_least_recently_used_context_is_evicted(harness):
@@ -71,16 +71,15 @@ def test_blocks_of_a_sliding_window_are_ignored(harness):
     assert not list_programs(harness)
 
 
-def test_context_in_host_memory_is_reported_as_offloaded(harness):
+def test_context_in_host_memory_counts_as_cached(harness):
     send_event(harness, BlockStored([99], 16, "CPU"))
     run_call(harness, 0, [1, 2, 3])
     run_call(harness, 1, [11])
     send_event(harness, BlockStored([1, 2], 16, "CPU"))
     send_event(harness, BlockRemoved([3, 2, 1, 11], "GPU"))
-    assert list_programs(harness) == ["p0", "p1"]
-    assert list_programs(harness, "offloaded_programs") == ["p0"]
+    assert list_programs(harness) == ["p1"]
     send_event(harness, BlockRemoved([2], "CPU"))
-    assert list_programs(harness, "host_evicted_programs") == ["p0"]
+    assert list_programs(harness) == ["p1", "p0"]
 
 
 def test_shared_prompt_is_counted_once(harness):

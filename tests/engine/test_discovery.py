@@ -13,6 +13,7 @@ from plas.engine.adapter.discovery import (
     parse_vllm_cache_tokens,
     resolve_event_endpoint,
 )
+from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.server_info import ServerSettings
 from tests.engine.mock_server import CONTEXT_TOKENS, run_mock_server
 
@@ -70,6 +71,19 @@ def stream_responses(response, request_count=1):
             return [completion.text for completion in completions]
 
     return asyncio.run(send_requests())
+
+
+@pytest.mark.parametrize(
+    ("configured_name", "cell_models", "expected"),
+    [
+        (None, [("", 0), ("simulated", 0)], None),
+        (None, [("", 0), ("stored", 0)], "stored"),
+        ("named", [("stored", 0)], "named"),
+        ("named", [("stored", 0), ("served", 1), ("other", 1)], "served"),
+    ],
+)
+def test_choice_of_the_fleet_model(configured_name, cell_models, expected):
+    assert FleetModel(configured_name, lambda: cell_models).get_name() == expected
 
 
 def test_generic_server_gets_no_test_request(server):

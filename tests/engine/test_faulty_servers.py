@@ -17,6 +17,7 @@ from tests.engine.mock_server import CACHED_TOKENS, CONTEXT_TOKENS, build_text, 
 class Fleet(ExitStack):
     def __init__(self, start_cluster):
         super().__init__()
+        self.id_prefix = "p"
         self._start_cluster = start_cluster
 
     def create_servers(self, count):
@@ -36,10 +37,12 @@ class Fleet(ExitStack):
         for index in range(count):
             request = build_request(f"task {index}", max_tokens)
             request.messages[:0] = [{"role": "system", "content": prefix}] if prefix else []
-            self.client.submit_call(f"p{index}", "c0", request)
+            self.client.submit_call(f"{self.id_prefix}{index}", "c0", request)
 
     def wait_for_calls(self, count):
-        calls = [self.client.wait_for_call(f"p{index}", "c0") for index in range(count)]
+        calls = [
+            self.client.wait_for_call(f"{self.id_prefix}{index}", "c0") for index in range(count)
+        ]
         assert Counter(call.status for call in calls) == {"completed": count}
         return calls
 
@@ -85,12 +88,14 @@ def test_shared_prefix_does_not_concentrate_calls_beyond_the_slots(fleet):
 
 def test_calls_that_share_a_prompt_count_it_once_against_the_cache(fleet):
     (server,) = fleet.create_servers(1)
-    server.model["max_model_len"], server.token_limit = 200_000, 1
+    server.model["max_model_len"], server.bytes_per_token = 200_000, 4
     fleet.start("--server-cache-tokens=200000")
-    fleet.submit_calls(24, prefix="x" * 120_000)
-    wait_until(lambda: server.open_request_count == 24)
-    server.token_limit = None
-    assert not any(call.timing.was_promoted for call in fleet.wait_for_calls(24))
+    for fleet.id_prefix in ("first", "second"):  # Idle contexts count for a while too.
+        server.token_limit = 1
+        fleet.submit_calls(24, prefix="x" * 120_000)
+        wait_until(lambda: server.open_request_count == 24)
+        server.token_limit = None
+        assert not any(call.timing.was_promoted for call in fleet.wait_for_calls(24))
 
 
 def test_slow_server_gets_few_calls(fleet):

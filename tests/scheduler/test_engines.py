@@ -33,9 +33,17 @@ def test_engine_of_another_model_gets_no_call(build_harness):
     assert (harness.get_stats().model, harness.get_stats().engine_count) == ("a", 1)
 
 
-def test_model_changes_after_its_last_engine_has_left(build_harness):
+def test_discovered_model_never_replaces_the_stored_one(build_harness):
     harness = build_harness(spec_fields={"model": "a"})
     other_host = harness.add_host(model="b")
+    harness.submit("for-a")
+    harness.advance(10, other_host)
+    assert (harness.get_call("for-a").status, harness.get_stats().model) == ("waiting", "a")
+
+
+def test_model_changes_after_its_last_engine_has_left(build_harness):
+    harness = build_harness(spec_fields={"model": "a"})
+    other_host = harness.add_host(model="b", is_model_configured=True)
     harness.submit("for-a")
     harness.submit("follow-up", parent="for-a")
     harness.advance(10, other_host)

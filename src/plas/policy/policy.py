@@ -154,7 +154,9 @@ class PlasPolicy:
             return
         self._count_service(program, call.policy_state.is_foreground)
         # What a call without a parent has found in the cache belongs to other programs too.
-        shared_tokens = report.cached_tokens if report and not call.parent_tokens else 0
+        shared_tokens = 0
+        if report is not None and not call.parent_tokens:
+            shared_tokens = max(report.cached_tokens, report.shared_tokens)
         load = self._contexts.release_call(call, shared_tokens, now)
         if load.call_count + 1 >= load.spec.max_num_seqs:
             self._next_schedule_at = now

@@ -50,6 +50,8 @@ class EngineSpec(msgspec.Struct, array_like=True, gc=False):
     """The longest prompt plus output, or None if only `Limits.context_tokens` limits them."""
     is_server: bool = False
     """A real server needs the prompt's text, and a grant for the whole call before it starts."""
+    is_model_configured: bool = False
+    """The operator has named `model`, so it can replace the real model that a shard has stored."""
 
 
 class Command(Message):
@@ -233,6 +235,8 @@ class Finished(Work):
     """From the arrival at the engine to the first output token of this attempt."""
     output_tokens: int | None = None
     """Tokens of the whole output. None stands for the resumed tokens plus `decode_tokens`."""
+    shared_tokens: int = 0
+    """An estimate of `cached_tokens`, for a real server that does not report them."""
 
 
 class EngineStatus(Report):

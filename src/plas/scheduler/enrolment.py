@@ -3,6 +3,7 @@
 import logging
 
 from plas.policy.interface import Policy
+from plas.protocol.engines import SIMULATED_MODEL
 from plas.protocol.settings import HOST_TIMEOUT_S
 from plas.scheduler.hosts import HostLinks
 from plas.scheduler.lifecycle import Lifecycle
@@ -16,7 +17,10 @@ logger = logging.getLogger(__name__)
 
 
 class Enrolment:
-    """The first engine sets the model. It changes only after all of its engines have left."""
+    """The first engine sets the model.
+
+    The model changes only after all of its engines have left, and only at the operator's request.
+    """
 
     def __init__(
         self,
@@ -51,7 +55,8 @@ class Enrolment:
             self._policy.add_engine(engine, now)
         else:
             logger.error(
-                "engine %s gets no calls, because it serves the model %r and the fleet serves %r",
+                "engine %s gets no calls, because it serves the model %r and the fleet serves %r; "
+                "to change the model, stop its engines and name the new one with --server-model",
                 spec.name,
                 spec.model,
                 hosts.model,
@@ -63,7 +68,12 @@ class Enrolment:
         if any(engine.is_enrolled for engine in engines):
             self._had_engine_at = now
             return
-        candidates = [engine for engine in engines if not engine.is_draining]
+        candidates = [
+            engine
+            for engine in engines
+            if not engine.is_draining
+            and (engine.spec.is_model_configured or self._hosts.model == SIMULATED_MODEL)
+        ]
         if candidates and now - self._had_engine_at > self._timeout_s:
             model = candidates[0].spec.model
             reason = f"the fleet's model has changed from {self._hosts.model!r} to {model!r}"

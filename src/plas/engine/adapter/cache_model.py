@@ -1,11 +1,12 @@
-"""Which contexts a server has cached: by its KV events, or else by a model of LRU eviction."""
+"""Which contexts a server has cached: by its KV events, or else by a model of LRU eviction.
+
+A context in host memory counts as cached, because loading it costs far less than recomputing it.
+"""
 
 import msgspec
 from xxhash import xxh3_128_hexdigest
 
 from plas.engine.adapter.kv_events import (
-    DEVICE_MEDIA,
-    HOST_MEDIUM,
     AllBlocksCleared,
     BlockStored,
     BlockTracker,
@@ -32,13 +33,12 @@ class CacheModel:
     def __init__(self, cache_tokens: int) -> None:
         self.token_ratio = 1.0
         """The server's count of prompt tokens over that of the segments."""
-        self.blocks = BlockTracker()
+        self._blocks = BlockTracker()
         self._cache_tokens = cache_tokens
         self._cache = PrefixCache()
         self._context_tokens = 0
         self._owners_by_session: dict[str | None, Owner] = {}
         self._evicted: dict[Owner, None] = {}
-        self._host_evicted: list[Owner] = []
 
     def open_session(self, dispatch: Dispatch) -> str:
         """Return the session ID of the call's program, and expect events that name it."""
@@ -63,7 +63,8 @@ class CacheModel:
         node = self._cache.pin(dispatch.prompt, dispatch.prompt_tokens, owner)
         self._context_tokens += dispatch.prompt_tokens
         self._evicted.pop(owner, None)
-        self._evict_excess(int(self._cache_tokens / self.token_ratio))
+        capacity_tokens = max(self._cache_tokens, self._blocks.count_host_tokens())
+        self._evict_excess(int(capacity_tokens / self.token_ratio))
         return node
 
     def record_prefill(self, node: Node) -> None:
@@ -85,38 +86,37 @@ class CacheModel:
     def apply_events(self, events: list[KvEvent]) -> None:
         for event in events:
             if isinstance(event, BlockStored):
-                self.blocks.store_blocks(event, self._owners_by_session.get(event.session_id))
+                self._blocks.store_blocks(event, self._owners_by_session.get(event.session_id))
             elif isinstance(event, AllBlocksCleared):
-                self._evicted |= dict.fromkeys(self.blocks.clear_device())
+                self._record_evictions(self._blocks.clear_device())
                 self._evict_excess(0)
-            elif event.medium in DEVICE_MEDIA:
-                for owner in self.blocks.remove_device_blocks(event):
-                    self._evicted[owner] = None
-                    self._cache.set_eviction_key(owner, EVICT_FIRST)
-            elif event.medium == HOST_MEDIUM:
-                self._host_evicted += self.blocks.remove_host_blocks(event)
+            else:
+                owners = self._blocks.remove_blocks(event)
+                self._record_evictions(owners)
+                for owner in owners:
+                    if owner in self._evicted:
+                        self._cache.set_eviction_key(owner, EVICT_FIRST)
 
     def reset_events(self) -> None:
         """Handle a loss of events: the LRU model decides for a program until its next event."""
-        self._host_evicted += self.blocks.host.by_owner
-        self.blocks = BlockTracker()
+        self._blocks = BlockTracker()
 
     def has_evictions(self) -> bool:
-        return bool(self._evicted or self._host_evicted)
+        return bool(self._evicted)
 
     def fill_status(self, status: EngineStatus) -> None:
         """Set the fields of `status` that describe the cache. Each eviction is reported once."""
         status.used_cache_tokens = self.count_pinned_tokens()
         if self._context_tokens:
             status.unshared_ratio = status.used_cache_tokens / self._context_tokens
-        if self.has_evictions():
-            host_blocks = self.blocks.host.by_owner
-            status.evicted_programs = list(self._evicted)
-            status.offloaded_programs = [owner for owner in self._evicted if owner in host_blocks]
-            status.host_evicted_programs = self._host_evicted
-            self._evicted, self._host_evicted = {}, []
+        if self._evicted:
+            status.evicted_programs, self._evicted = list(self._evicted), {}
 
     def _evict_excess(self, capacity_tokens: int) -> None:
-        for owner in self._cache.evict(self._cache.used_tokens - capacity_tokens):
-            if owner not in self.blocks.device.by_owner:
+        self._record_evictions(self._cache.evict(self._cache.used_tokens - capacity_tokens))
+
+    def _record_evictions(self, owners: list[Owner]) -> None:
+        """Record those of `owners` for which no event shows a context in any medium."""
+        for owner in owners:
+            if not self._blocks.has_context(owner):
                 self._evicted[owner] = None

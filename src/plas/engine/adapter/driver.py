@@ -3,6 +3,8 @@
 import asyncio
 import logging
 
+import msgspec
+
 from plas.engine.adapter.client import ServerClient, ServerError
 from plas.engine.adapter.discovery import discover_server, send_probe
 from plas.engine.adapter.enrolment import Enrolment
@@ -32,7 +34,7 @@ class ServerDriver:
     ) -> None:
         self._host = host
         self._config = config
-        self._spec = spec
+        self._spec = msgspec.structs.replace(spec, is_model_configured=bool(model.configured_name))
         self._settings = settings
         self._model = model
         self._client = ServerClient(settings.url, settings.api_key)

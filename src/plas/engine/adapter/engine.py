@@ -168,6 +168,7 @@ class ServerEngine:
         finished = attempt.build_finished(
             "completed", reason if reason in ("length", "content_filter") else "stop", now
         )
+        finished.shared_tokens = request.shared_tokens
         self.requests.remove_request(request, finished.output_segment, now)
         if finished.prompt_tokens is not None:
             self.requests.cache.record_prompt_tokens(attempt.dispatch, finished.prompt_tokens)
@@ -390,7 +391,6 @@ class ServerEngine:
             previous is None
             or status.spec
             or status.evicted_programs
-            or status.host_evicted_programs
             or not math.isclose(status.unshared_ratio, previous.unshared_ratio, rel_tol=0.1)
         )
         if is_urgent or (status != previous and (is_due or self.reports)):

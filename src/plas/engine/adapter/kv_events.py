@@ -70,15 +70,19 @@ class BlockTracker:
     """Follows one uninterrupted sequence of events."""
 
     def __init__(self) -> None:
-        self.device = NewestBlocks()
-        self.host = NewestBlocks()
-        self.host_block_count = 0
-        self.host_cache_tokens = 0
-        """The most tokens that host memory has held."""
-        self._block_tokens = 0
+        self._device = NewestBlocks()
+        self._host = NewestBlocks()
+        self._host_block_count = self._block_tokens = 0
         self._ignored_groups: set[int | None] = set()
         self._device_owners: dict[BlockHash, Owner] | None = None
         """Events of host memory name no session, so from the first one on all blocks are kept."""
+
+    def has_context(self, owner: Owner) -> bool:
+        return owner in self._device.by_owner or owner in self._host.by_owner
+
+    def count_host_tokens(self) -> int:
+        """Return a lower bound, because one hash in host memory can stand for several blocks."""
+        return self._host_block_count * self._block_tokens
 
     def store_blocks(self, event: BlockStored, owner: Owner | None) -> None:
         """Apply `event`, whose session belongs to `owner`."""
@@ -90,36 +94,32 @@ class BlockTracker:
         newest_hash = event.block_hashes[-1]
         if event.medium in DEVICE_MEDIA and owner is not None:
             self._block_tokens = event.block_size
-            self.device.store_block(newest_hash, owner)
+            self._device.store_block(newest_hash, owner)
             if self._device_owners is not None:
                 self._device_owners.update(dict.fromkeys(event.block_hashes, owner))
         elif event.medium == HOST_MEDIUM:
-            self.host_block_count += len(event.block_hashes)
-            host_tokens = self.host_block_count * (event.block_size or self._block_tokens)
-            self.host_cache_tokens = max(self.host_cache_tokens, host_tokens)
+            self._host_block_count += len(event.block_hashes)
             if self._device_owners is None:
-                self._device_owners = {block: key for key, block in self.device.by_owner.items()}
+                self._device_owners = {block: key for key, block in self._device.by_owner.items()}
             if (owner := owner or self._device_owners.get(newest_hash)) is not None:
-                self.host.store_block(newest_hash, owner)
+                self._host.store_block(newest_hash, owner)
 
-    def remove_device_blocks(self, event: BlockRemoved) -> list[Owner]:
-        """Return the programs that `event` evicts from the device."""
+    def remove_blocks(self, event: BlockRemoved) -> list[Owner]:
+        """Return the programs that `event` evicts from its medium."""
         if event.group_idx in self._ignored_groups:
+            return []
+        if event.medium == HOST_MEDIUM:
+            self._host_block_count = max(0, self._host_block_count - len(event.block_hashes))
+            return self._host.remove_blocks(event.block_hashes)
+        if event.medium not in DEVICE_MEDIA:
             return []
         if self._device_owners is not None:
             for block_hash in event.block_hashes:
                 self._device_owners.pop(block_hash, None)
-        return self.device.remove_blocks(event.block_hashes)
-
-    def remove_host_blocks(self, event: BlockRemoved) -> list[Owner]:
-        """Return the programs that `event` evicts from host memory."""
-        if event.group_idx in self._ignored_groups:
-            return []
-        self.host_block_count = max(0, self.host_block_count - len(event.block_hashes))
-        return self.host.remove_blocks(event.block_hashes)
+        return self._device.remove_blocks(event.block_hashes)
 
     def clear_device(self) -> list[Owner]:
         """Return all programs that had a context on the device."""
-        owners, self.device = list(self.device.by_owner), NewestBlocks()
+        owners, self._device = list(self._device.by_owner), NewestBlocks()
         self._device_owners = None
         return owners

@@ -29,6 +29,8 @@ class OpenRequest(msgspec.Struct):
     prompt_tokens: int
     cached_tokens: int
     """Estimates of the server's counts."""
+    shared_tokens: int
+    """The leading part of `Dispatch.prompt_tokens` that earlier requests have brought."""
     sent_at: float
     received_at: float
     """The time of the latest token, or `sent_at`."""
@@ -68,13 +70,14 @@ class OpenRequests:
     def add_request(self, attempt: Attempt, now: float, *, is_paced: bool = False) -> None:
         """If the server paces the prefill (`is_paced`), its duration is not a sample."""
         dispatch, ratio = attempt.dispatch, self.cache.token_ratio
-        cached_tokens, _ = self.cache.match_prefix(dispatch)
+        cached_tokens, pinned_tokens = self.cache.match_prefix(dispatch)
         prompt_tokens = math.ceil(ratio * dispatch.prompt_tokens) or 1
         request = OpenRequest(
             attempt=attempt,
             node=self.cache.pin_prompt(dispatch),
             prompt_tokens=prompt_tokens,
             cached_tokens=min(int(ratio * cached_tokens), prompt_tokens - 1),
+            shared_tokens=max(cached_tokens, pinned_tokens),
             sent_at=now,
             received_at=now,
             earlier_prefill_s=self._total_prefill_s,

@@ -123,10 +123,11 @@ class EngineHost:
     def count_cell_engines(self) -> int:
         return sum(owner.engine_count for owner in self._directory.owners)
 
-    def get_cell_model(self) -> str | None:
-        """Return the model of the cell's first shard that has an engine, if one has."""
-        owners = self._directory.owners
-        return next((item.model for item in owners if item.connection and item.engine_count), None)
+    def list_cell_models(self) -> list[tuple[str, int]]:
+        """Return the stored model and the engine count of each connected shard, in order."""
+        return [
+            (item.model, item.engine_count) for item in self._directory.owners if item.connection
+        ]
 
     def update_engine(self, engine: Engine, update: Callable[[float], None]) -> None:
         """Call `update(now)`, which changes `engine`, and send the reports that result."""
