@@ -39,6 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--burst-size", type=int, default=1200)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--resize", action="store_true")
+    parser.add_argument("--upgrade-from", help="a `src` that runs until every process is killed")
     parser.add_argument("--no-faults", action="store_true")
     parser.add_argument("--small-log", action="store_true", help="truncate the log after seconds")
     parser.add_argument("--retention-s", type=float)
@@ -75,8 +76,11 @@ def main() -> int:
             options += ["--retention-s", str(arguments.retention_s)]
         if arguments.small_log:
             use_patched_source(directory, SMALL_LOG_PATCHES)
-        with Cluster(directory, SETTINGS, *options) as cluster:
+        cluster = Cluster(directory, SETTINGS, *options)
+        cluster.next_source_directory = arguments.upgrade_from
+        with cluster:
             asyncio.run(run_with_faults(arguments, cluster))
+        print("logged exceptions:", cluster.list_logged_exceptions())
     ledger_directory = arguments.ledger_directory or directory / "data" / "ledger"
     clock = (arguments.clock_skew_s, arguments.clock_jump_s)
     return 0 if check_run(directory, ledger_directory, arguments.retention_s, *clock) else 1

@@ -16,7 +16,7 @@ import re
 import secrets
 import sys
 from collections.abc import AsyncIterator, Iterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from typing import Any
 
 from aiohttp import web
@@ -91,6 +91,11 @@ class DigestServer:
         return web.json_response({"data": [model]})
 
     async def complete_chat(self, request: web.Request) -> web.StreamResponse:
+        with suppress(ConnectionError):  # The adapter has cancelled the request.
+            return await self._stream_output(request)
+        return web.Response()
+
+    async def _stream_output(self, request: web.Request) -> web.StreamResponse:
         body = await request.json()
         is_probe = body.get("max_tokens") == 1
         self.last_body = self.last_body if is_probe else body

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import os
 import random
 import signal
 import subprocess
@@ -49,6 +50,9 @@ class Cluster:
         self._command += ["--data-dir", str(self.data_directory), "--config", str(config)]
         self._command += arguments
         self._log_path = directory / "up.log"
+        self.last_command: subprocess.Popen | None = None
+        self.next_source_directory: str | None = None
+        """The `src` of another release, which only the next start runs."""
 
     def __enter__(self) -> "Cluster":
         self.start()
@@ -68,7 +72,18 @@ class Cluster:
         """Run `plas ARGUMENTS` on this cluster's data directory."""
         command = [sys.executable, "-m", "plas", *arguments, f"--data-dir={self.data_directory}"]
         with self._log_path.with_name("commands.log").open("a") as log:
-            return subprocess.run(command, stdout=log, stderr=log, timeout=RECOVERY_TIMEOUT_S)
+            self.last_command = process = subprocess.Popen(command, stdout=log, stderr=log)
+        try:
+            return subprocess.CompletedProcess(command, process.wait(RECOVERY_TIMEOUT_S))
+        finally:
+            process.kill()
+
+    def kill_processes(self) -> None:
+        """Kill every process, as a crash of the machine does."""
+        _send_signal(_list_process_tree(self.process.pid), signal.SIGKILL)
+        if self.last_command is not None:
+            self.last_command.kill()
+        self.process.communicate()
 
     def list_logged_exceptions(self) -> list[str]:
         paths = self._log_path.parent.glob("*/logs/*.log")
@@ -79,10 +94,13 @@ class Cluster:
         self.process.terminate()
         self.process.communicate()
 
-    def start(self, *added_arguments: str) -> None:
-        self._command += added_arguments
+    def start(self) -> None:
+        source_directory, self.next_source_directory = self.next_source_directory, None
+        environment = os.environ | {"PYTHONPATH": source_directory} if source_directory else None
         with self._log_path.open("a") as log:
-            self.process = subprocess.Popen(self._command, stdout=subprocess.PIPE, stderr=log)
+            self.process = subprocess.Popen(
+                self._command, stdout=subprocess.PIPE, stderr=log, env=environment
+            )
         line = self.process.stdout.readline().decode()
         if not line.startswith("ready "):
             raise RuntimeError(f"`plas up` printed {line!r}; see {self._log_path}")
@@ -159,8 +177,7 @@ async def inject_faults(cluster: Cluster, path: Path, duration_s: float, seed: i
             started_at = time.time()
             if action == "restart-all":
                 targets = cluster.list_processes("engine")
-                _send_signal(_list_process_tree(cluster.process.pid), signal.SIGKILL)
-                cluster.process.communicate()
+                cluster.kill_processes()
                 await asyncio.to_thread(cluster.start)
             elif action == "pause":
                 _send_signal(processes, signal.SIGSTOP)

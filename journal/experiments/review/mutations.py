@@ -25,14 +25,14 @@ MUTATIONS = (
         "request.parent, request.depends_on",
         "request.parent, ()",
     ),
-    ("check_streams", "gateway/compatible/delivery.py", "[len(self._sent_text) :]", "[:]"),
+    ("check_streams", "gateway/compatible/rendering.py", "(channel, text)", "(channel, text[1:])"),
     (
         "check_durability",
         "scheduler/log.py",
         "encode_record(call))",
         "encode_record(msgspec.structs.replace(call, text=call.text[::-1])))",
     ),
-    ("check_statuses", "scheduler/submission.py", "if program.is_finished:", "if False:"),
+    ("check_statuses", "scheduler/submission.py", "if program.is_finished or", "if"),
     ("check_private_cache", "gateway/prompts.py", "if self._is_private:", "if False:"),
 )
 

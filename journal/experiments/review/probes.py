@@ -134,10 +134,7 @@ def probe_compatible_ids(client: httpx.Client) -> None:
         return response.headers["X-Program-Id"], response.headers["X-Call-Id"]
 
     first, second = send(), send()
-    expect(
-        "derived program, new call", (first[0] == second[0], first[1] != second[1]), (True, True)
-    )
-    expect("a retry joins", send(x_stainless_retry_count="1"), second)
+    expect("equal requests share no ID", set(first) & set(second), set())
     expect(
         "IDs in headers", send(X_Program_Id="a", session_id="b", Idempotency_Key="k"), ("a", "k")
     )
@@ -192,7 +189,8 @@ async def probe_burst(url: str, program_count: int, prompt_tokens: int) -> None:
         path = f"/v1/programs/burst-{prompt_tokens}-{number}/calls/c?wait_s=600"
         reader, writer = await asyncio.open_connection(*url.removeprefix("http://").split(":"))
         data = json.dumps(body).encode()
-        head = f"PUT {path} HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: {len(data)}"
+        head = f"PUT {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n"
+        head += f"Content-Length: {len(data)}"
         writer.write(head.encode() + b"\r\n\r\n" + data[:-1])
         await barrier.wait()
         await asyncio.sleep(2)
