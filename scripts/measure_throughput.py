@@ -27,6 +27,7 @@ from scripts.scale_out.fleet import derive_key
 STARTUP_S = 20
 WARMUP_S = 15
 SHUTDOWN_DELAY_S = 8
+MEMBER_COUNT = 3
 FIRST_PORTS = {"scheduler": 7100, "gateway": 8100}
 FIRST_MEMBER_PORTS = {
     "postgres_port": 5400,
@@ -40,9 +41,8 @@ FIRST_MEMBER_PORTS = {
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--host", required=True, help="this machine")
-    for role in ("store", "scheduler", "gateway", "engine"):
+    for role in ("store", "scheduler", "gateway", "engine", "client"):
         parser.add_argument(f"--{role}-machines", nargs="+", required=True, metavar="HOST")
-    parser.add_argument("--client-machine", required=True, metavar="HOST")
     for name, default in (
         ("cells", 1),
         ("schedulers", 8),
@@ -71,15 +71,14 @@ def list_addresses(arguments: argparse.Namespace, role: str) -> list[str]:
 def describe_cell(arguments: argparse.Namespace, cell: int) -> dict:
     """Each cell lists another machine's member first, which becomes the cell's first primary."""
     hosts = arguments.store_machines
+    stride = len(hosts) // MEMBER_COUNT
     ports = {name: port + cell for name, port in FIRST_MEMBER_PORTS.items()}
-    gateways = list_addresses(arguments, "gateway")[cell :: arguments.cells]
     return {
         "store": "postgres",
         "schedulers": list_addresses(arguments, "scheduler")[cell :: arguments.cells],
-        "gateways": [f"http://{address}" for address in gateways],
         "store_members": [
-            {"name": f"db{index}", "host": hosts[(cell + index) % len(hosts)], **ports}
-            for index in range(len(hosts))
+            {"name": f"db{index}", "host": hosts[(cell + index * stride) % len(hosts)], **ports}
+            for index in range(MEMBER_COUNT)
         ],
     }
 
@@ -177,11 +176,16 @@ def measure_servers(arguments: argparse.Namespace, commands: list[list]) -> dict
 
 
 def measure_clients(arguments: argparse.Namespace) -> dict:
+    """Send this machine's share of the load, and return its figures."""
     report_path, log_path = arguments.directory / "report.json", arguments.directory / "bench.log"
     command = ["bench", f"--warmup-s={WARMUP_S}", f"--report={report_path}"]
     command += [f"--url=http://{address}" for address in list_addresses(arguments, "gateway")]
-    for name in ("rate", "programs", "workers", "duration_s", "seed"):
-        command.append(f"--{name.replace('_', '-')}={getattr(arguments, name)}")
+    machines = arguments.client_machines
+    index = machines.index(arguments.host)
+    for name in ("rate", "programs", "workers"):
+        command.append(f"--{name}={split_evenly(getattr(arguments, name), len(machines), index)}")
+    seed = arguments.seed * len(machines) + index
+    command += [f"--duration-s={arguments.duration_s}", f"--seed={seed}"]
     os.environ["PLAS_API_KEY"] = derive_key("tenant")
     sleep_until(arguments.start_at + STARTUP_S)
     if start_process(command, log_path).wait():
@@ -196,7 +200,7 @@ def main() -> None:
     arguments.directory.mkdir(mode=0o700, parents=True)
     os.environ.update(build_huge_page_environment())  # As `plas up` does.
     sleep_until(arguments.start_at)
-    if arguments.host == arguments.client_machine:
+    if arguments.host in arguments.client_machines:
         result = measure_clients(arguments)
     else:
         result = measure_servers(arguments, list_server_commands(arguments))
