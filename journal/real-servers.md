@@ -45,7 +45,38 @@ an adapter is cut off.
   of lowering `max_tokens`, and the adapter does not know the prompt's true size. It now repeats the
   request without `max_tokens`. Found in review.
 - **Text after reasoning was checkpointed.** A continuation would lack the reasoning. Such text is
-  now withheld until the call ends.
+  now streamed without being checkpointed.
+
+## Streams and exact continuations
+
+The first version withheld all output that a retry could not continue, so most real traffic got its
+first token at the end. That output now travels as typed deltas, which are never stored.
+
+| Fault | Options | Choice |
+|---|---|---|
+| A template trims `"):\n   "`, and the model repeats the whitespace | Skip the repeated whitespace, which fails when the model samples other whitespace; or checkpoint only up to the last other character | The second. Trailing whitespace reaches the client one token later |
+| Without running usage, deltas were counted as tokens: 7,182 tokens for a limit of 4,000 | Bound tokens by bytes, which cuts the answer short; measure the text with two extra requests; or do not continue | The last. vLLM and SGLang have `continuous_usage_stats`, and llama.cpp has `timings_per_token` |
+| Unknown options, such as `structured_outputs` or `min_tokens`, restart in a continuation | List the unsafe options, or the safe ones | The safe ones |
+
+Messages, tools and options are spliced into the body as raw JSON. That keeps unknown fields and key
+order, and saves decoding the prompt.
+
+## CPU time per call
+
+`scripts/measure_adapter.py`, 16 standalone engines at real speed, about 63 calls/s, on a busy 32-core
+VM. At that rate nearly every event wakes a cold process, so all figures are higher than under load.
+
+| Change | ms per call, against the released adapter in the same run |
+|---|---|
+| Raw JSON, a callback per chunk on httptools in place of aiohttp, reused connections, the prompt and grant in the dispatch; but also KV events and calibration | 4.43 against 7.01 |
+| Also `stream_interval`, KV events read every 0.25 s in place of 0.05 s, one zstd context, no probe while tokens arrive, no frame for a status alone | 2.95, 2.75, 2.49 against 5.74, 5.32, 5.22 |
+
+These changes were not timed singly. In profiles of the two rows, the samples of KV events fell from
+168 to 28, of decompression from 81 to 23, of chunks from 370 to 265, and of frames from 114 to 70.
+
+Reusing connections broke llama.cpp: it announces keep-alive and closes the connection after a
+stream, so a restarted server was never enrolled again. A reused connection that closes at once
+without a byte is now retried, and ends reuse for that server.
 
 ## What was checked
 
@@ -57,7 +88,18 @@ was 47 s, because the loaded CPU made 5 tokens a second: on a slow server the qu
 A stopped server left its shard after 10.1 s. The model is too small to call tools, so tool calls ran only against
 the mock.
 
-vLLM and SGLang were not run, as there was no GPU. Their fields were checked against their source:
-vLLM handles a lower `priority` first, and some versions answer 400 to a nonzero one without
-`--scheduling-policy priority`; SGLang has `priority`, `cache_salt`, `continue_final_message`,
-`continuous_usage_stats` and `max_model_len`.
+Later, each assumption was read against the source of vLLM 0.33.0 and SGLang 0.5.21. vLLM also ran,
+with a sleeping worker. llama.cpp's rows come from running it, and not from its source.
+
+| Server | Finding | Where |
+|---|---|---|
+| vLLM | `priority` is documented to fail without priority scheduling, but no such check was found. Discovery tests it, and cannot see that priorities are ignored | `chat_completion/protocol.py` |
+| vLLM | No route reports `max_num_seqs`. The cache size is a label of `vllm:cache_config_info` | `config/cache.py` |
+| vLLM | Running usage has no `cached_tokens`; only the final chunk has | `chat_completion/serving.py` |
+| vLLM | `stream_interval` is per request, and the first and last chunks are not delayed. `reasoning_content` in a history is renamed to `reasoning` | `chat_completion/protocol.py` |
+| vLLM | `X-Request-Id` gets a random suffix, so clients may repeat one | `v1/engine/input_processor.py` |
+| vLLM | Events are tagged maps in frames of topic, number and payload. The publisher binds only an endpoint with `*` or `::` | `distributed/kv_events.py` |
+| vLLM | Events of host memory have by default one hash, no session and a block size of 0. They were read, and never received from a server | `offloading/events.py` |
+| SGLang | `/server_info` has the options and `effective_max_running_requests_per_dp`. A higher priority is first unless `schedule_low_priority_values_first` is set, and a priority can get 503 if priority scheduling is off | `http_server.py`, `scheduler.py` |
+| SGLang | A continued message must be a string. It is tokenized apart and not trimmed | `serving_chat.py` |
+| llama.cpp | `owned_by` is `llamacpp`, and `/props` has `total_slots`. By default four slots share one cache, which `/props` does not show, so requests that fit alone can fail together | A test with `--kv-unified` |

@@ -1,7 +1,7 @@
 """HTTP/1.1 connections that pass each piece of a response to a callback.
 
-A server sends one chunk per token. A client that wakes a task for each of them takes about twice
-the CPU time (journal/real-servers.md).
+A server sends one chunk per token. Chunks are the adapter's largest cost (journal/real-servers.md),
+and a general HTTP client would also wake a task for each of them.
 """
 
 import asyncio
