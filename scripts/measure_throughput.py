@@ -179,9 +179,10 @@ def measure_clients(arguments: argparse.Namespace) -> dict:
     """Send this machine's share of the load, and return its figures."""
     report_path, log_path = arguments.directory / "report.json", arguments.directory / "bench.log"
     command = ["bench", f"--warmup-s={WARMUP_S}", f"--report={report_path}"]
-    command += [f"--url=http://{address}" for address in list_addresses(arguments, "gateway")]
     machines = arguments.client_machines
     index = machines.index(arguments.host)
+    addresses = list_addresses(arguments, "gateway")[index :: len(machines)]
+    command += [f"--url=http://{address}" for address in addresses]
     for name in ("rate", "programs", "workers"):
         command.append(f"--{name}={split_evenly(getattr(arguments, name), len(machines), index)}")
     seed = arguments.seed * len(machines) + index
