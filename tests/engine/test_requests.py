@@ -88,6 +88,14 @@ def test_tenant_marker_is_the_start_of_the_only_system_message(system_messages):
     assert first["content"].endswith("Be brief.") == bool(system_messages)
 
 
+def test_tenant_marker_starts_the_tools():
+    conversation = build_conversation([{"role": "tools", "content": TOOLS}, USER])
+    body = build_body(conversation, salt="a", kind="generic", needs_tenant_marker=True)
+    description, *fields = body["tools"][0]["function"].values()
+    assert description.strip() == body["messages"][0]["content"]
+    assert fields == list(TOOLS[0]["function"].values())
+
+
 @settings(derandomize=True, deadline=None)
 @given(st.lists(st.text(), min_size=1, max_size=5))
 def test_prompt_bound_covers_a_token_per_byte(texts):

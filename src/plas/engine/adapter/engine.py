@@ -8,8 +8,6 @@ and it can move to another engine at no cost.
 import math
 from typing import Protocol
 
-import msgspec
-
 from plas.engine.adapter.attempt import Attempt, WorkExtent
 from plas.engine.adapter.chunks import Chunk
 from plas.engine.adapter.conversation import Conversation
@@ -19,6 +17,7 @@ from plas.engine.adapter.pacing import Pacer
 from plas.engine.adapter.plugin import PluginClient
 from plas.engine.adapter.requests import Request
 from plas.engine.adapter.server_info import ServerInfo
+from plas.engine.adapter.status import StatusReporter
 from plas.policy import batching
 from plas.protocol.engines import (
     Abort,
@@ -26,7 +25,6 @@ from plas.protocol.engines import (
     EngineCommand,
     EngineReport,
     EngineSpec,
-    EngineStatus,
     Grant,
     Outcome,
     Progress,
@@ -96,7 +94,7 @@ class ServerEngine:
         self._waiting: dict[int, Attempt] = {}
         self._is_suspended = self._is_faulty = False
         self._next_review_at = math.inf
-        self._status: EngineStatus | None = None
+        self._status_reporter = StatusReporter(self.spec, self.requests)
 
     def handle_command(self, command: EngineCommand, now: float) -> None:
         if isinstance(command, ReleaseContext):
@@ -222,7 +220,7 @@ class ServerEngine:
         ]
 
     def snapshot_attempts(self, now: float) -> list[Progress]:
-        self._status = None  # A new owner has not seen it.
+        self._status_reporter.forget_reports()
         self._report_status()
         return [item.build_progress(now, from_start=True) for item in self._attempts.values()]
 
@@ -371,28 +369,11 @@ class ServerEngine:
 
     def _report_status(self, *, is_due: bool = False) -> None:
         """Report a change that placement needs at once. Others wait for a frame or a review."""
-        requests, spec = self.requests, self.spec
-        status = EngineStatus(spec.engine, 0, len(requests.by_attempt), len(self._waiting))
-        status.promoted_count = sum(
-            item.scheduling.level == batching.PROMOTED_LEVEL for item in self._waiting.values()
+        status = self._status_reporter.take_status(
+            self._waiting.values(),
+            1 if self._is_faulty else self.requests.slot_count,
+            only_if_urgent=not (is_due or self.reports),
         )
-        requests.cache.fill_status(status)
-        calibration = requests.calibration
-        slot_count = 1 if self._is_faulty else requests.slot_count
-        if slot_count != spec.max_num_seqs or calibration.speed != spec.speed or not self._status:
-            status.spec = self.spec = msgspec.structs.replace(
-                spec,
-                max_num_seqs=slot_count,
-                speed=calibration.speed,
-                cost_model=calibration.cost_model,
-            )
-        previous = self._status
-        is_urgent = (
-            previous is None
-            or status.spec
-            or status.evicted_programs
-            or not math.isclose(status.unshared_ratio, previous.unshared_ratio, rel_tol=0.1)
-        )
-        if is_urgent or (status != previous and (is_due or self.reports)):
-            self._status = status
+        if status is not None:
+            self.spec = status.spec or self.spec
             self.reports.append(status)

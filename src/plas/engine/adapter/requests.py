@@ -89,14 +89,23 @@ def _isolate_cache(body: dict[str, Any], info: ServerInfo, tenant_salt: str) -> 
     if info.accepts_cache_salt:
         body["cache_salt"] = salt
     if info.needs_tenant_marker:
-        marker = f"[session {salt[:16]}]"
-        first_message, *later_messages = split_messages(body["messages"][0])
-        message = msgspec.json.decode(first_message)
-        if message["role"] in ("system", "developer"):
-            message["content"] = f"{marker}\n{_join_text(message.get('content'))}"
-            body["messages"][:1] = [message, *later_messages]
-        else:
-            body["messages"].insert(0, {"role": "system", "content": marker})
+        _insert_marker(body, f"[session {salt[:16]}]")
+
+
+def _insert_marker(body: dict[str, Any], marker: str) -> None:
+    """Start the system prompt and the tools with `marker`. A template can put either first."""
+    if "tools" in body:
+        body["tools"] = tools = msgspec.json.decode(body["tools"])
+        if isinstance(tools[0], dict) and isinstance(function := tools[0].get("function"), dict):
+            description = f"{marker} {function.pop('description', None) or ''}"
+            tools[0]["function"] = {"description": description, **function}
+    first_message, *later_messages = split_messages(body["messages"][0])
+    message = msgspec.json.decode(first_message)
+    if message["role"] in ("system", "developer"):
+        message["content"] = f"{marker}\n{_join_text(message.get('content'))}"
+        body["messages"][:1] = [message, *later_messages]
+    else:
+        body["messages"].insert(0, {"role": "system", "content": marker})
 
 
 def _join_text(content: str | list[dict[str, Any]] | None) -> str:

@@ -1,0 +1,49 @@
+"""Decides when a server's load and measurements are reported to its shard."""
+
+import math
+from collections.abc import Collection
+
+import msgspec
+
+from plas.engine.adapter.attempt import Attempt
+from plas.engine.adapter.open_requests import OpenRequests
+from plas.policy.batching import PROMOTED_LEVEL
+from plas.protocol.engines import EngineSpec, EngineStatus
+
+UNSHARED_RATIO_TOLERANCE = 0.1
+
+
+class StatusReporter:
+    def __init__(self, spec: EngineSpec, requests: OpenRequests) -> None:
+        self._spec = spec
+        self._requests = requests
+        self._previous: EngineStatus | None = None
+
+    def forget_reports(self) -> None:
+        """Make the next status complete and urgent, for an owner that has seen none."""
+        self._previous = None
+
+    def take_status(
+        self, waiting: Collection[Attempt], slot_count: int, *, only_if_urgent: bool
+    ) -> EngineStatus | None:
+        """Return the status if it has changed. A change is urgent if placement depends on it."""
+        requests, spec, previous = self._requests, self._spec, self._previous
+        status = EngineStatus(spec.engine, 0, len(requests.by_attempt), len(waiting))
+        status.promoted_count = sum(item.scheduling.level == PROMOTED_LEVEL for item in waiting)
+        requests.cache.fill_status(status)
+        calibration = requests.calibration
+        if previous is None or slot_count != spec.max_num_seqs or calibration.speed != spec.speed:
+            status.spec = self._spec = msgspec.structs.replace(
+                spec,
+                max_num_seqs=slot_count,
+                speed=calibration.speed,
+                cost_model=calibration.cost_model,
+            )
+        elif not status.evicted_programs:
+            is_similar = math.isclose(
+                status.unshared_ratio, previous.unshared_ratio, rel_tol=UNSHARED_RATIO_TOLERANCE
+            )
+            if status == previous or (is_similar and only_if_urgent):
+                return None
+        self._previous = status
+        return status
