@@ -227,7 +227,7 @@ async def test_heartbeats_count_and_removal_checks_the_incarnation(store: Store)
     assert membership.schedulers == [SchedulerRow("b", 3, "h:3", False, 2)]
 
 
-async def test_another_layout_is_refused(store: Store) -> None:
+async def test_another_layout_is_rejected(store: Store) -> None:
     with pytest.raises(StorePermanentError, match="shard_count=2"):
         await store.open(Layout(0, 1, 2))
 

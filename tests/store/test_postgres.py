@@ -232,7 +232,7 @@ async def test_commits_archive_as_many_prompts_as_they_add_only_while_the_archiv
     assert [await commit_and_count_archived(number) for number in (8, 9)] == [15, 15]
 
 
-async def test_silent_server_fails_operations(
+async def test_unresponsive_server_fails_operations(
     postgres: PostgresServer, store: PostgresStore
 ) -> None:
     postmaster = psutil.Process(postgres.process.pid)

@@ -68,11 +68,13 @@ async def test_commits_survive_kills(servers: StoreServers, server: StoreProcess
         assert [path for path in paths if path.stat().st_mode & 0o077] == []
 
 
-async def test_silent_server_fails_operations(servers: StoreServers, server: StoreProcess) -> None:
+async def test_unresponsive_server_fails_operations(
+    servers: StoreServers, server: StoreProcess
+) -> None:
     store = create_store(servers.config, 0)
     await open_and_acquire(store)
     server.send_signal_to_all(signal.SIGSTOP)
-    with pytest.raises(StoreUnavailableError, match="silent"):
+    with pytest.raises(StoreUnavailableError, match="timed out"):
         await store.commit([build_batch(1)])
     server.send_signal_to_all(signal.SIGCONT)
     [outcome] = await retry_until_available(lambda: store.commit([build_batch(1)]))

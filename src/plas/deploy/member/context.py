@@ -79,7 +79,7 @@ class MemberContext:
         self.state_directory.mkdir(mode=0o700, exist_ok=True)
         shutil.rmtree(self.run_directory, ignore_errors=True)
         self.run_directory.mkdir(mode=0o700)
-        # A restored copy can have another owner and other modes, which PostgreSQL refuses.
+        # A restored copy can have another owner and other modes, which PostgreSQL rejects.
         for path in (self.state_directory, *self.state_directory.rglob("*")):
             self._transfer_ownership(path)
         if self.postgres_directory.exists():

@@ -40,7 +40,7 @@ class DiskMonitor:
             if is_primary_slow():
                 await asyncio.to_thread(self._write_probe, [chunk] * THROUGHPUT_CHUNK_COUNT)
                 # If every disk is slow, the probes must leave most of this one to PostgreSQL.
-                await asyncio.sleep(4 * self._duration_s)
+                await asyncio.sleep(4 * min(self._duration_s, SLOW_FLUSH_S))
             else:
                 await asyncio.to_thread(self._write_probe, [chunk[:PROBE_BYTES]])
             await asyncio.sleep(PROBE_INTERVAL_S)

@@ -22,7 +22,7 @@ from plas.deploy.member.peers import Peers
 from plas.deploy.member.processes import MemberError
 from plas.deploy.member.status import DatabaseStatus, MemberStatus, Position, summarize_store
 
-# Counted in ticks, so that a pause of this process does not look like the primary's silence.
+# Counted in ticks, so that a pause of this process does not look like a lost primary.
 FAILOVER_TICKS = 20
 SLOW_DISK_TICKS = 30
 CANDIDACY_TICKS = 30
@@ -50,7 +50,7 @@ class Failover:
         self._etcd = etcd
         self._etcd_client = etcd_client
         self._disk = disk
-        self._silent_ticks = FAILOVER_TICKS
+        self._primary_age_ticks = FAILOVER_TICKS
         self._slow_disk_ticks = 0
         self._primary_status_count = 0
         self._promoting_ticks = 0
@@ -146,7 +146,8 @@ class Failover:
             is_caught_up=self._is_caught_up,
             is_promoting=self._promoting_ticks > 0,
             lacks_primary=(
-                self._silent_ticks >= FAILOVER_TICKS or self._slow_disk_ticks >= SLOW_DISK_TICKS
+                self._primary_age_ticks >= FAILOVER_TICKS
+                or self._slow_disk_ticks >= SLOW_DISK_TICKS
             ),
             is_disk_full=self._context.is_disk_full(),
             flush_s=self._disk.get_flush_s(),
@@ -162,7 +163,9 @@ class Failover:
         has_new_wal = database.is_streaming and database.position != self.status.database.position
         has_new_status = self._primary_status_count != self._peers.primary_status_count
         self._primary_status_count = self._peers.primary_status_count
-        self._silent_ticks = 0 if has_new_wal or has_new_status else self._silent_ticks + 1
+        self._primary_age_ticks = (
+            0 if has_new_wal or has_new_status else self._primary_age_ticks + 1
+        )
         self._promoting_ticks = 0 if database.state != "standby" else self._promoting_ticks - 1
         if any(peer.is_promoting for peer in (self.status, *self._peers.get_statuses())):
             self._slow_disk_ticks = 0

@@ -12,7 +12,7 @@ from pathlib import Path
 from plas.deploy.member.context import IS_ROOT, UNPRIVILEGED_ID, MemberContext, wait_until
 from plas.runtime.config import ConfigError
 
-# PostgreSQL refuses to run as root. The one capability that remains lets `nobody` reach the
+# PostgreSQL does not run as root. The one capability that remains lets `nobody` reach the
 # interpreter and a data directory below one of root's private directories.
 _DROP_PRIVILEGES = (
     f"--reuid={UNPRIVILEGED_ID}",

@@ -35,12 +35,12 @@ from plas.store.sqlite.messages import (
     Success,
 )
 
-MAX_SILENT_TICKS = 8
-"""The server echoes pings on its event loop, so a slow disk does not count as silence."""
+MAX_MISSED_PINGS = 8
+"""The server echoes pings on its event loop, so a slow disk causes no timeout."""
 
 
 class SqliteClient:
-    """Connects on demand. Operations fail as soon as the connection closes or falls silent."""
+    """Connects on demand. Operations fail as soon as the connection closes or times out."""
 
     def __init__(self, address: str, credentials: rpc.Credentials) -> None:
         self._address = address
@@ -127,9 +127,9 @@ class SqliteClient:
             return self._connection
 
     def _send_ping(self, connection: rpc.Connection) -> None:
-        # Counting ticks, not elapsed time, keeps a pause of this process from looking like silence.
+        # Counting ticks, not elapsed time, keeps a pause of this process from causing a timeout.
         connection.silent_ticks += 1
-        if connection.silent_ticks > MAX_SILENT_TICKS:
+        if connection.silent_ticks > MAX_MISSED_PINGS:
             connection.close()
         elif connection.is_open:
             connection.send(Ping())
@@ -142,7 +142,7 @@ class SqliteClient:
 
     def _fail_requests(self, _connection: rpc.Connection) -> None:
         for request_id in self._replies:
-            self._deliver_reply(Failure(request_id, "the connection closed or fell silent", False))
+            self._deliver_reply(Failure(request_id, "the connection closed or timed out", False))
 
     def _deliver_reply(self, reply: Success | Failure) -> None:
         future = self._replies.get(reply.request_id)
