@@ -258,7 +258,7 @@ def list_violations_of_proved_bound(run, *later_samples):
 @pytest.mark.parametrize("add_wait", [add_wait_seen_by_client, add_wait_seen_in_ledger])
 @pytest.mark.parametrize(
     ("wait_s", "prompt_tokens", "expected"),
-    [(199, 2048, []), (201, 2048, ["P5"]), (799, 60_000, []), (801, 60_000, ["P5"])],
+    [(199, 2000, []), (201, 2000, ["P5"]), (799, 60_000, []), (801, 60_000, ["P5"])],
 )
 def test_proved_bound_depends_on_the_prompt(add_wait, wait_s, prompt_tokens, expected):
     run = Run()

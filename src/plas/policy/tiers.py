@@ -9,19 +9,25 @@ from plas.policy.views import OpenCall
 from plas.protocol.cost_model import PS_PER_S
 from plas.protocol.priority import Priority
 
-LOW_LATENCY_SLACK_S = 2.0
-"""A call with more slack than this avoids the engines on which calls without slack run."""
+LOW_LATENCY_SLACK_S = 7.0
+"""A foreground call with less slack than this runs in the low-latency pool."""
+LOW_LATENCY_FILL = 0.6
+"""A low-latency engine is full once decoding takes this share of the target's allowed delay."""
+LOW_LATENCY_BACKGROUND_CALLS = 3
+"""A low-latency engine takes this many background calls, which fill its spare step time."""
 
 
 class TieredPlacement(Placement):
     """Every foreground call compares waiting on its engine with loading its context elsewhere.
 
-    Calls with slack gather on the engines that can run long steps, so the fleet divides itself into
-    low-latency and batch engines.
+    While background calls wait, calls without slack share as few engines as keep them on target.
+    Calls with slack avoid that low-latency pool, so the other engines run long, efficient steps.
     """
 
     def can_return(self, call: OpenCall, load: EngineLoad, is_foreground: bool) -> bool:
-        return not is_foreground and super().can_return(call, load, is_foreground)
+        if is_foreground or (self.queued_count and not self._accepts_background(load)):
+            return False
+        return super().can_return(call, load, is_foreground)
 
     def select_engine(
         self, call: OpenCall, cached: EngineLoad | None, priority: Priority, now: float
@@ -32,11 +38,14 @@ class TieredPlacement(Placement):
         stored_tokens = call.parent_tokens or max(matches.values(), default=0)
         new_tokens = call.prompt_tokens - stored_tokens
         best, best_cost_s, best_load_s, best_prefill_s = None, math.inf, 0.0, 0.0
-        for load in self._list_candidates(call, matches):
+        pool = None if has_slack else self._list_low_latency_pool(call, priority.slowdown_target)
+        for load in pool or self._list_candidates(call, matches):
+            if not (is_foreground or self._accepts_background(load)):
+                continue
             spec = load.spec
             step_s = _compute_foreground_step_s(load) if is_foreground else load.step_s
             if has_slack:
-                step_s += load.deadline_weight * spec.cost_model.step_overhead_s
+                step_s += DEADLINE_LOAD * load.deadline_weight * spec.cost_model.step_overhead_s
             prefill_s = spec.cost_model.compute_prefill_ps(stored_tokens, new_tokens) / PS_PER_S
             cost_s = SLACK_HORIZON_STEPS * step_s + DEADLINE_LOAD * load.deadline_weight * prefill_s
             # A prefill or a load delays both this call and the next one, so each counts twice.
@@ -54,6 +63,26 @@ class TieredPlacement(Placement):
             best.prefills_end_at = max(best.prefills_end_at, now) + best_prefill_s / best.spec.speed
             best.loads_end_at = max(best.loads_end_at, now) + best_load_s
         return best
+
+    @staticmethod
+    def _accepts_background(load: EngineLoad) -> bool:
+        """Return whether a further background call would find step time on `load`."""
+        background_count = load.call_count - load.foreground_call_count
+        return min(background_count, load.deadline_weight) <= LOW_LATENCY_BACKGROUND_CALLS
+
+    def _list_low_latency_pool(self, call: OpenCall, target: float) -> list[EngineLoad] | None:
+        """Return the engines up to the first that is not full, or None if no pool is needed."""
+        loads = self._pool.list_eligible(call)
+        if self.queued_count < len(loads):
+            return None
+        max_slowdown = 1 + LOW_LATENCY_FILL * (target - 1)
+        for index, load in enumerate(loads):
+            max_step_s = max_slowdown * load.spec.cost_model.step_overhead_s
+            if _compute_foreground_step_s(load) < max_step_s and self._has_capacity(
+                call, load, True
+            ):
+                return loads[: index + 1]
+        return None
 
 
 def _compute_foreground_step_s(load: EngineLoad) -> float:

@@ -106,7 +106,11 @@ def check_proved_bound(evidence: Evidence, program: ProgramLog) -> Iterator[Viol
 
 
 def _get_prompt_tokens(call: CallLog) -> float:
-    return max((result.prompt_tokens for result in call.results), default=0) or math.inf
+    """Return the longest prompt of `call`. A preempted call resumes with its output appended."""
+    results = [result for result in call.results if result.prompt_tokens]
+    return max(
+        (result.prompt_tokens + result.output_tokens for result in results), default=math.inf
+    )
 
 
 def _find_proved_bound_s(

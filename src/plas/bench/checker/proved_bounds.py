@@ -12,7 +12,7 @@ from plas.bench.history import HistoryWriter, ProvedBounds
 from plas.client import ClusterInfo
 
 SAMPLE_INTERVAL_S = 5.0
-SAMPLED_PROMPT_TOKENS = (2048, 8192, 61_440, None)
+SAMPLED_PROMPT_TOKENS = (2048, 8192, 61_440, 65_536, None)
 """None stands for the context limit."""
 
 
