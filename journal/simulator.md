@@ -90,3 +90,21 @@ for a nominal 0.55.
   conversation's latest history is always cold. The import keeps it in the prefix, because a router that
   matches prefixes reuses all older history. That exposed a real gap: `plas` ignored prefix matches for
   first calls, and its p99 was 16.6 where `fcfs` had 5.3.
+
+## Searching for violations of the proved bound
+
+Handwritten attacks test what their author has thought of. `scripts/search_progress_bound.py` climbs over groups
+of programs, with their sizes, fan-outs, pauses and return times, and over fleets and engine losses.
+
+Its first 150 cases found nothing. The next 450 found waits of up to 1,350 s against a bound of 893 s. A
+60,000-token call was preempted after 1,611 output tokens, and so resumed as a prompt that no longer fitted one
+round of the round robin. The bound of a call therefore depends on its prompt plus its output so far, which is
+what the search and `plas check` now use.
+
+## Partial prefix sharing in imported traces
+
+A program had one prefix, cut to what all of its parentless calls shared, so one subagent with its own system
+prompt discarded the whole history. Truncating a parent's context would be exact, but the native API cannot
+express it. A parentless call now has its own prefix, split wherever two such calls diverge. The prefill of 180
+traces fell from 62.6 to 59.2 million tokens; their distinct blocks hold 53.7 million. The rest is each
+program's history, which the next program computes again because simulated outputs are random text.

@@ -76,7 +76,7 @@ def test_stopping_after_the_scored_programs_keeps_the_report(workload_path):
 
 
 @pytest.mark.parametrize("drops_refused", [False, True])
-def test_refused_program_retries_or_leaves(tmp_path, drops_refused):
+def test_rejected_program_retries_or_leaves(tmp_path, drops_refused):
     settings = SimulationSettings(
         engine_count=1,
         policy=PolicySettings(name="fcfs"),
@@ -84,9 +84,9 @@ def test_refused_program_retries_or_leaves(tmp_path, drops_refused):
         drops_refused=drops_refused,
     )
     result = simulate_fleet(write_chains(tmp_path / "w.jsonl", [0.0, 1.0]), settings)
-    refused = result.outcomes[1]
-    assert refused.refusal_count == result.timeline[0].refusal_count == 1
-    assert refused.finish_s == (None if drops_refused else pytest.approx(11 + refused.alone_s))
+    rejected = result.outcomes[1]
+    assert rejected.refusal_count == result.timeline[0].refusal_count == 1
+    assert rejected.finish_s == (None if drops_refused else pytest.approx(11 + rejected.alone_s))
 
 
 def test_stop_time_counts_open_waits_and_programs_that_never_started(tmp_path):

@@ -25,7 +25,7 @@ get_call_count = attrgetter("call_count")
 
 
 class BaselinePolicy(ABC):
-    """Refuses programs only at the cluster's own limit on live programs."""
+    """Rejects programs only at the cluster's own limit on live programs."""
 
     def __init__(self, settings: PolicySettings, limits: Limits, dispatcher: Dispatcher) -> None:
         self._limits = limits

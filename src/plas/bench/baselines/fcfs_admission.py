@@ -15,7 +15,7 @@ from plas.protocol.settings import Limits, PolicySettings, PositiveFloat
 
 class AdmissionParameters(msgspec.Struct, frozen=True):
     cache_share: PositiveFloat = 0.9
-    """New programs are refused while every engine's working set exceeds this share of its cache."""
+    """New programs are rejected while every engine's working set exceeds this share of its cache."""
     retry_after_s: PositiveFloat = 5.0
 
 
@@ -27,7 +27,7 @@ class StickyAdmissionPolicy(WorkingSetPolicy):
         super().__init__(settings, limits, dispatcher, self._parameters.cache_share)
 
     def check_admission(self, tenant: str, is_retry: bool, now: float) -> Rejection | None:
-        if self._working_sets and self._find_most_room().room_tokens < 0:
+        if self._working_sets and self._find_emptiest().free_tokens < 0:
             return Rejection("backlog", self._parameters.retry_after_s)
         return super().check_admission(tenant, is_retry, now)
 
@@ -38,6 +38,6 @@ class StickyAdmissionPolicy(WorkingSetPolicy):
             self._restore_assignment(context)
         working_set = context.working_set
         if working_set is None:
-            working_set = self._find_most_room()
+            working_set = self._find_emptiest()
             working_set.add_context(context)
         self._start_call(call, working_set, now)

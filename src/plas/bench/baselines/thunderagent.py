@@ -84,7 +84,7 @@ class ThunderAgentPolicy(WorkingSetPolicy):
         if self._paused:
             self._resume_programs(now)
         for working_set in self._working_sets.values():
-            if self._compute_room(working_set) < 0:
+            if self._count_free_tokens(working_set) < 0:
                 self._pause_programs(working_set)
 
     def _route_call(self, call: OpenCall, now: float) -> None:
@@ -97,8 +97,8 @@ class ThunderAgentPolicy(WorkingSetPolicy):
             return
         context.waiting_calls.append(call)
         if not self._paused:
-            emptiest = max(self._working_sets.values(), key=self._compute_room)
-            if self._compute_room(emptiest) >= context.tokens:
+            emptiest = max(self._working_sets.values(), key=self._count_free_tokens)
+            if self._count_free_tokens(emptiest) >= context.tokens:
                 self._resume_program(context, emptiest, now)
                 return
         self._paused[context] = None
@@ -119,35 +119,37 @@ class ThunderAgentPolicy(WorkingSetPolicy):
             for context in self._paused
             if context.waiting_calls and context.waiting_calls[0].wait_started_at <= overdue_before
         ]:
-            self._resume_program(context, self._find_most_room(), now)
-        rooms = {item: self._compute_resume_room(item, now) for item in self._working_sets.values()}
-        total_room = sum(room for room in rooms.values() if room > 0)
+            self._resume_program(context, self._find_emptiest(), now)
+        free_tokens = {
+            item: self._count_resumable_tokens(item, now) for item in self._working_sets.values()
+        }
+        total_free_tokens = sum(tokens for tokens in free_tokens.values() if tokens > 0)
         chosen = []
         for group in self._group_paused():
             for context in sorted(group, key=_get_tokens):
-                if context.tokens > total_room:
+                if context.tokens > total_free_tokens:
                     break
-                total_room -= context.tokens
+                total_free_tokens -= context.tokens
                 chosen.append(context)
         for context in sorted(chosen, key=_get_tokens, reverse=True):
-            working_set = max(rooms, key=rooms.__getitem__)
-            if context.tokens <= rooms[working_set]:
-                room_before = working_set.room_tokens
+            working_set = max(free_tokens, key=free_tokens.__getitem__)
+            if context.tokens <= free_tokens[working_set]:
+                earlier_free_tokens = working_set.free_tokens
                 self._resume_program(context, working_set, now)
-                rooms[working_set] -= room_before - working_set.room_tokens
+                free_tokens[working_set] -= earlier_free_tokens - working_set.free_tokens
 
-    def _compute_room(self, working_set: WorkingSet) -> float:
+    def _count_free_tokens(self, working_set: WorkingSet) -> float:
         weight = self._parameters.acting_token_weight
         if weight == 1:
-            return working_set.room_tokens
+            return working_set.free_tokens
         idle_tokens = sum(item.tokens for item in working_set.contexts if not item.running_count)
-        return working_set.room_tokens + (1 - weight) * idle_tokens
+        return working_set.free_tokens + (1 - weight) * idle_tokens
 
-    def _compute_resume_room(self, working_set: WorkingSet, now: float) -> float:
+    def _count_resumable_tokens(self, working_set: WorkingSet, now: float) -> float:
         decay = self._parameters.idle_decay
         if decay == 1:
-            return self._compute_room(working_set)
-        return working_set.room_tokens + sum(
+            return self._count_free_tokens(working_set)
+        return working_set.free_tokens + sum(
             context.tokens * (1 - math.pow(decay, now - context.idle_since))
             for context in working_set.contexts
             if not context.running_count
@@ -166,7 +168,7 @@ class ThunderAgentPolicy(WorkingSetPolicy):
         contexts.sort(key=lambda context: context.running_count > 0)
         marked_tokens = sum(context.tokens for context in contexts if context.is_marked)
         for context in contexts:
-            if self._compute_room(working_set) + marked_tokens >= 0:
+            if self._count_free_tokens(working_set) + marked_tokens >= 0:
                 return
             if not context.running_count:
                 self._pause_program(context)

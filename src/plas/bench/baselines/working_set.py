@@ -33,7 +33,7 @@ class Context(msgspec.Struct, gc=False, eq=False):
 class WorkingSet(msgspec.Struct, gc=False, eq=False):
     engine: EngineHandle
     capacity_tokens: float
-    room_tokens: float
+    free_tokens: float
     """The capacity less the contexts, with shared prefixes counted once."""
     contexts: dict[Context, None] = {}
     prefix_ref_counts: dict[bytes, int] = {}
@@ -41,30 +41,30 @@ class WorkingSet(msgspec.Struct, gc=False, eq=False):
     def add_context(self, context: Context) -> None:
         context.working_set = self
         self.contexts[context] = None
-        self.room_tokens -= context.tokens
+        self.free_tokens -= context.tokens
         for prefix, tokens in context.prefixes or ():
             ref_count = self.prefix_ref_counts.get(prefix, 0)
             self.prefix_ref_counts[prefix] = ref_count + 1
             if ref_count:
-                self.room_tokens += tokens
+                self.free_tokens += tokens
 
     def remove_context(self, context: Context) -> None:
         context.working_set, context.is_marked = None, False
         del self.contexts[context]
-        self.room_tokens += context.tokens
+        self.free_tokens += context.tokens
         for prefix, tokens in context.prefixes or ():
             if ref_count := self.prefix_ref_counts.pop(prefix) - 1:
                 self.prefix_ref_counts[prefix] = ref_count
-                self.room_tokens -= tokens
+                self.free_tokens -= tokens
 
 
-get_room_tokens = attrgetter("room_tokens")
+get_free_tokens = attrgetter("free_tokens")
 
 
 def resize_context(context: Context, call: OpenCall, output_tokens: int = 0) -> None:
     tokens = call.prompt_tokens + output_tokens + RESERVED_TOKENS_PER_PROGRAM
     if context.working_set is not None:
-        context.working_set.room_tokens -= tokens - context.tokens
+        context.working_set.free_tokens -= tokens - context.tokens
     context.tokens = tokens
     if context.prefixes is None:
         last_end = min(len(call.prompt) - SEGMENT_BYTES, MAX_SHARED_SEGMENTS * SEGMENT_BYTES)
@@ -140,8 +140,8 @@ class WorkingSetPolicy(BaselinePolicy):
         command = ReleaseContext(engine.spec.engine, program.tenant, program.program_id)
         self._dispatcher.send_command(engine, command)
 
-    def _find_most_room(self) -> WorkingSet:
-        return max(self._working_sets.values(), key=get_room_tokens)
+    def _find_emptiest(self) -> WorkingSet:
+        return max(self._working_sets.values(), key=get_free_tokens)
 
     def _start_call(self, call: OpenCall, working_set: WorkingSet, now: float) -> None:
         call.program.policy_state.running_count += 1

@@ -290,7 +290,7 @@ class BatchScheduler:
             if remaining_tokens > budget_tokens and not batch.chunks:
                 batch.chunks.append((sequence, budget_tokens))
                 if len(candidates) > 1:
-                    # The step with the last chunk has room for the next candidate.
+                    # The step with the last chunk has spare budget for the next candidate.
                     return remaining_tokens // budget_tokens
                 return -(-remaining_tokens // budget_tokens)
             chunk_tokens = remaining_tokens if remaining_tokens < budget_tokens else budget_tokens

@@ -1,0 +1,51 @@
+# The tiered cache
+
+## Problem
+
+Recorded Claude Code contexts average 109,000 tokens, so an engine holds 11 of them, and `plas` computed
+three to five times the minimum prefill at load 0.2. Real fleets keep evicted contexts in host memory.
+
+## Transfers
+
+| Option | Outcome |
+|---|---|
+| Engines read each other's caches directly | Not built: it works only within one process, and no fault could interrupt it |
+| The destination pulls through the shard | Not built: two round trips, each behind a commit |
+| The policy names the source | Not built: the baselines would get no transfers |
+| The shard asks the source when it dispatches, and relays the offer (kept) | One round trip, for every policy. No offer within 2 s, or the loss of the source, makes the call recompute |
+
+The model is optimistic in one case: a source that dies after its offer, and before the shard notices,
+still completes the load.
+
+The first directory moved only the longest matching prefix to the new engine. A conversation's next program
+then asked the engine that had given the history away. Moving every prefix lowered `claude-code` at load 0.3
+from 1.30 times the minimum prefill to 1.01, and its short p99 from 3.71 to 2.31.
+
+## Placement
+
+Figures are short programs' p99 slowdown on 16 engines, on tuning seeds. The policy around these rules
+changed between the batches, so compare within a row only.
+
+| Change, by itself | `claude-code` 0.4, seeds 1 and 2 | Kept |
+|---|---|---|
+| Free the host copies of finished programs | 5.02, 4.40 to 4.14, 3.50; prefill 1.41 to 1.16 | Yes |
+| Stop counting idle contexts as load (seed 1) | 11.6 to 6.57 | Yes |
+| Charge a prefill for each call without slack that it delays | 5.32, 5.73 to 3.76, 3.21 | Yes |
+| Raise the watermarks to 0.85 and 0.9 | 5.32, 5.73 to 5.29, 4.74 | Yes |
+| Weigh a load 1, 4 or 20 times | 3.5 to 4.2, within the noise | 2 |
+| Pace foreground prefills that have slack (seed 1) | 6.61 to 7.00 | No |
+
+| Change, by itself | `swing` 0.55, seed 1: p99; mean completion, s | Kept |
+|---|---|---|
+| None: foreground calls balance by foreground load, at a target of 1.85 | 2.12; 246 | |
+| `foreground_share` 0.46 instead of 0.38 | 2.00; 241. At 0.54 the peak's foreground work no longer fits: 2.14 | Yes |
+| A target of 1.75 | 2.23; 287 | No |
+| A pool sized from the measured work without slack | 2.02; 228 | No |
+| The same, and decoding calls migrate once their slack ends | 2.02; 228 | No |
+| A first-fit pool, which needs no state (at a share of 0.54) | 2.14; 237 to 2.16; 227 | Yes |
+| At most four background calls wait on a low-latency engine | 2.03; 218 to 1.97; 215 | Yes |
+| Promoted calls avoid low-latency engines | 2.02 to 2.03 | No |
+
+Migration was expected to matter, because it did in a step-level prototype, where it gave 2.38 against 2.51.
+With a class of at most 20 calls that prototype reaches 1.78 on this seed. With priority by service alone, the
+best of 15 settings was 1.88, so a p99 of 1.9 is at the edge of what least attained service can do.
