@@ -1,6 +1,7 @@
 """Response IDs, and the continuation of a stored response by `previous_response_id`."""
 
 import base64
+import sys
 from functools import partial
 
 import msgspec
@@ -97,6 +98,8 @@ def _decode_response_id(
             program_id, call_id, preamble_hash = data.decode().split("\n")
             is_inferred = program_id.startswith(DERIVED_ID_PREFIX)
             response_id = ResponseId(program_id, call_id, is_inferred, True, b"unknown", b"", 0)
+            if preamble_hash not in map(xxh3_64_hexdigest, (b"", call.tools_message or b"")):
+                response_id.instructions_length = sys.maxsize  # They are the whole system message.
             if preamble_hash == xxh3_64_hexdigest(
                 instructions.encode() + (call.tools_message or b"")
             ):
@@ -124,7 +127,8 @@ def _copy_prompt(
             if output.reasoning:
                 append_reasoning(messages, output.reasoning)
     if new_instructions:
-        if old_instructions_length and isinstance(system_text := messages[0].content, str):
+        system_text = messages[0].content if messages[0].role == "system" else None
+        if old_instructions_length and isinstance(system_text, str):
             # System items of the input were joined to the instructions.
             other_text = system_text[old_instructions_length + len(SYSTEM_SEPARATOR) :]
             messages[:1] = [ChatMessage("system", other_text)] if other_text else []

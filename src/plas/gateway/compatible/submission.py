@@ -179,7 +179,8 @@ class _Submission(msgspec.Struct):
         tag = find_program_tag(output) if output else ""
         if session or tag:
             submit.program_id = decode_program_tag(tag, session.root if session else None)
-            self._send_submit()
+            prompt_id = self.exchange.headers.get(b"x-claude-code-prompt-id", b"")
+            self._send_unless_admitted_to(prompt_id.decode(errors="replace"))
             return
         messages = (
             request.translate_outline()
@@ -189,13 +190,14 @@ class _Submission(msgspec.Struct):
         root = derive_root(self.tenant, messages)
         submit.program_id = self._build_successor_id(root)
         submit.alias = build_reply_alias(messages) if submit.base_key else b""
-        if self.has_generated_id:
+        cache_key = request.prompt_cache_key
+        self._send_unless_admitted_to(cache_key if cache_key and is_valid_id(cache_key) else root)
+
+    def _send_unless_admitted_to(self, program_id: str) -> None:
+        """First look for a client's call ID in `program_id`, where store schema 6 would have it."""
+        if self.has_generated_id or not is_valid_id(program_id):
             self._send_submit()
             return
-        # Store schema 6 has such a call in the program that the cache key or the root names.
-        program_id = request.prompt_cache_key or root
-        if not is_valid_id(program_id):
-            program_id = root
         self._start_lookup(
             calls.GetCall(0, 0, self.tenant, program_id, self.call_id),
             lambda _: self._resubmit(program_id=program_id),
