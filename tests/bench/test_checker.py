@@ -216,6 +216,25 @@ def test_lost_attempt_stops_before_its_retry():
     assert run.list_failed_checks() == ["rerun"]
 
 
+@pytest.mark.parametrize("earlier_decode_tokens", [None, 0, 5])
+@pytest.mark.parametrize(
+    ("wait_s", "unused_grant_us", "expected"),
+    [(121, 0, []), (110, 0, ["rerun"]), (121, 1, ["overcharge"])],
+)
+def test_wait_timeout_excuses_a_retry_but_no_charge(
+    earlier_decode_tokens, wait_s, unused_grant_us, expected
+):
+    run = Run()
+    run.add_call_c(build_result(200.0, "c", 3))
+    work_us = 5000
+    if earlier_decode_tokens is not None:
+        run.ledger.append(build_line(20.5, "c", 500, decode_tokens=earlier_decode_tokens))
+        work_us += 500
+    run.ledger.append(build_line(20.0 + wait_s, "c", 1000, attempt=2))
+    run.records.append(Total(202.0, *KEY, 201.0, work_us + unused_grant_us))
+    assert run.list_failed_checks() == expected
+
+
 def add_wait_seen_by_client(run, wait_s):
     end = 21.0 + wait_s
     run.add_call_c(

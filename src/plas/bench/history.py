@@ -13,6 +13,7 @@ import msgspec
 from xxhash import xxh3_64_hexdigest
 
 from plas.bench.files import read_json_lines
+from plas.protocol.settings import PolicySettings
 from plas.runtime.config import ConfigError
 
 
@@ -26,6 +27,7 @@ class Bounds(Record):
     time_scale: float
     progress_bound_s: float
     grant_us: int
+    promotion_threshold_s: float = PolicySettings().promotion_threshold_s
 
 
 class ProvedBounds(Record):

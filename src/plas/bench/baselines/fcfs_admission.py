@@ -15,7 +15,7 @@ from plas.protocol.settings import Limits, PolicySettings, PositiveFloat
 
 class AdmissionParameters(msgspec.Struct, frozen=True):
     cache_share: PositiveFloat = 0.9
-    """New programs are rejected while every engine's working set exceeds this share of its cache."""
+    """New programs are rejected while every engine's working set exceeds this cache share."""
     retry_after_s: PositiveFloat = 5.0
 
 

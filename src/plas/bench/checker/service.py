@@ -50,9 +50,40 @@ def find_settled_total(evidence: Evidence, program: ProgramLog) -> Total | None:
     return total
 
 
-def count_lost_attempts(call: CallLog) -> int:
+def _find_returned_attempts(evidence: Evidence, call: CallLog) -> dict[int, tuple[float, float]]:
+    """Return the attempts after which the call can have waited `promotion_threshold_s`, by number.
+
+    An engine returns such an attempt to the shard for promotion. A value is the wait's interval.
+    """
+    returned = {}
+    skew_s, bounds = evidence.max_clock_skew_s, evidence.bounds
+    waiting_since = call.submission.at - skew_s if call.submission else 0.0
+    earlier_number = 1
+    for attempt in call.attempts:
+        started_at = attempt.samples[0].at
+        wait_s = (started_at - waiting_since) * bounds.time_scale
+        # One wait explains one return. Further attempts without work need a fault.
+        is_explained = attempt.number == earlier_number + 1 or (
+            attempt.number > earlier_number and evidence.find_outages(waiting_since, started_at)
+        )
+        if is_explained and wait_s >= bounds.promotion_threshold_s:
+            returned[earlier_number] = (waiting_since, started_at + skew_s)
+        decode_tokens = attempt.samples[-1].decode_tokens
+        if decode_tokens:
+            last_token = next(
+                item for item in attempt.samples if item.decode_tokens == decode_tokens
+            )
+            waiting_since = last_token.at - 2 * LEDGER_INTERVAL_S - skew_s
+        earlier_number = attempt.number
+    return returned
+
+
+def count_lost_attempts(evidence: Evidence, call: CallLog) -> int:
     """An attempt that was lost before any work is visible only as a gap in the numbers."""
-    return call.attempts[-1].number - 1 if call.attempts else 0
+    if not call.attempts or call.attempts[-1].number == 1:
+        return 0
+    waits = _find_returned_attempts(evidence, call).values()
+    return call.attempts[-1].number - 1 - sum(not evidence.find_outages(*wait) for wait in waits)
 
 
 def measure_work_us(program: ProgramLog) -> int:
@@ -68,7 +99,7 @@ def check_service_ceiling(evidence: Evidence, program: ProgramLog) -> Iterator[V
         return
     allowance_us = 0
     for call in program.calls.values():
-        if lost_count := count_lost_attempts(call):
+        if lost_count := count_lost_attempts(evidence, call):
             context_tokens = max(
                 (result.prompt_tokens + result.output_tokens for result in call.results), default=0
             )
@@ -85,7 +116,7 @@ def check_service_ceiling(evidence: Evidence, program: ProgramLog) -> Iterator[V
 
 
 def check_reruns(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:
-    """An attempt runs once, and another follows only after a fault has stopped its engine."""
+    """An attempt runs once, and another follows only a fault of its engine or a wait timeout."""
     for call in program.calls.values():
         messages = [
             f"the totals of attempt {attempt.number} fell, so engine {attempt.engine} ran it again"
@@ -94,24 +125,27 @@ def check_reruns(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]
                 after.service_us < before.service_us for before, after in pairwise(attempt.samples)
             )
         ]
-        if call.attempts and call.attempts[0].number > 1:
+        returned = _find_returned_attempts(evidence, call)
+        if call.attempts and call.attempts[0].number > 1 and 1 not in returned:
             submitted_at = call.submission.at if call.submission else 0.0
             started_at = call.attempts[0].samples[0].at + evidence.max_clock_skew_s
             if not evidence.find_outages(submitted_at, started_at):
                 messages.append("attempt 1 was lost without a fault")
         for earlier, later in pairwise(call.attempts):
-            if message := _explain_illegal_rerun(evidence, earlier, later):
+            if message := _explain_illegal_rerun(
+                evidence, earlier, later, earlier.number in returned
+            ):
                 messages.append(message)
         for message in messages:
             yield build_violation("rerun", program, call.call_id, message)
 
 
 def _explain_illegal_rerun(
-    evidence: Evidence, earlier: AttemptLog, later: AttemptLog
+    evidence: Evidence, earlier: AttemptLog, later: AttemptLog, was_returned: bool
 ) -> str | None:
     if earlier.number == later.number:
         return f"attempt {earlier.number} ran on both {earlier.engine} and {later.engine}"
-    if not evidence.find_engine_outages(earlier, later):
+    if not was_returned and not evidence.find_engine_outages(earlier, later):
         return (
             f"attempt {later.number} started at {later.samples[0].at:.3f}, but no fault hit engine "
             f"{earlier.engine} of attempt {earlier.number}"
