@@ -156,7 +156,14 @@ async def run_replay_job(job: ReplayJob, link: WorkerLink[ReplayUpdate]) -> None
     async with contextlib.AsyncExitStack() as stack:
         history = stack.enter_context(HistoryWriter(job.history_path)) if job.history_path else None
         if history and (cluster := job.target.cluster):
-            history.write(Bounds(cluster.time_scale, cluster.progress_bound_s, cluster.grant_us))
+            history.write(
+                Bounds(
+                    cluster.time_scale,
+                    cluster.progress_bound_s,
+                    cluster.grant_us,
+                    cluster.promotion_threshold_s,
+                )
+            )
             recorder = record_proved_bounds(job.target.urls, job.target.api_key, history)
             stack.callback(asyncio.create_task(recorder).cancel)
         workload = read_workload(job.workload_path)
