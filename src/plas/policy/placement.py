@@ -28,8 +28,8 @@ def _follows_siblings(call: OpenCall, load: EngineLoad) -> bool:
 
 
 def _has_slot(load: EngineLoad, is_foreground: bool) -> bool:
-    # A real server cannot always preempt a request, so each of its calls takes a slot.
-    can_preempt = is_foreground and not load.spec.is_server
+    # A stock server cannot always preempt a request, so each of its calls takes a slot.
+    can_preempt = is_foreground and load.spec.can_preempt
     return (load.foreground_call_count if can_preempt else load.call_count) < load.spec.max_num_seqs
 
 

@@ -52,6 +52,8 @@ class EngineSpec(msgspec.Struct, array_like=True, gc=False):
     """A real server needs the prompt's text, and a grant for the whole call before it starts."""
     is_model_configured: bool = False
     """The operator has named `model`, so it can replace the real model that a shard has stored."""
+    can_preempt: bool = True
+    """A call displaces those of lower priority. A real server needs the plugin for that."""
 
 
 class Command(Message):

@@ -52,6 +52,7 @@ class ServerInfo(msgspec.Struct, kw_only=True):
             context_tokens=self.context_tokens,
             host_tier=None,
             is_server=True,
+            can_preempt=self.has_plugin,
         )
         if self.prefill_token_s and self.step_s:
             spec.speed = spec.cost_model.prefill_token_ps / PS_PER_S / self.prefill_token_s
