@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from plas.bench.checker.evidence import (
+    LEDGER_INTERVAL_S,
     AttemptLog,
     CallLog,
     Evidence,
