@@ -48,7 +48,14 @@ class Probes:
         """Keep probes on every gateway until `stop` is called."""
         async with AsyncClient(self._urls) as client:
             cluster = await client.get_cluster()
-        self._history.write(Bounds(cluster.time_scale, cluster.progress_bound_s, cluster.grant_us))
+        self._history.write(
+            Bounds(
+                cluster.time_scale,
+                cluster.progress_bound_s,
+                cluster.grant_us,
+                cluster.promotion_threshold_s,
+            )
+        )
         self._output_tokens = max(1, round(TOKENS_PER_CALL_AT_REAL_SPEED * cluster.time_scale))
         self.progressed_at = [time.time()] * PROBE_COUNT
         async with asyncio.TaskGroup() as tasks:
