@@ -56,7 +56,7 @@ def check_charge(program: ProgramEvidence, environment: Environment) -> Violatio
 
 
 def check_reruns(program: ProgramEvidence, environment: Environment) -> Violations:
-    """An attempt runs once, after its dependencies, and is repeated only if its engine failed."""
+    """An attempt runs once, after its dependencies, and is repeated only by a fault or promotion."""
     admissions, results = program.collect_admissions(), program.collect_results()
     for call_id, attempts in program.attempts.items():
         ordered = [attempts[number] for number in sorted(attempts)]
@@ -68,7 +68,8 @@ def check_reruns(program: ProgramEvidence, environment: Environment) -> Violatio
             engine, retried_at = earlier[-1]["engine"], later[0]["time_unix_s"]
             if earlier[-1]["time_unix_s"] > retried_at + environment.clock_skew_s:
                 yield f"attempt {earlier[0]['attempt']} of {call_id} overlaps its retry"
-            if not environment.has_engine_fault(engine, earlier[-1]["time_unix_s"], retried_at):
+            has_fault = environment.has_engine_fault(engine, earlier[-1]["time_unix_s"], retried_at)
+            if not (has_fault or _is_promotion(program, call_id, retried_at, environment)):
                 yield f"{call_id} was retried at {retried_at:.1f} with no fault of {engine}"
         if call_id in results and max(attempts) > results[call_id]["attempt_count"]:
             yield f"{call_id} ran again after its result"
@@ -77,6 +78,21 @@ def check_reruns(program: ProgramEvidence, environment: Environment) -> Violatio
             ended_at = _get_end_time(program, dependency_id)
             if ordered[0][0]["time_unix_s"] < ended_at - environment.clock_skew_s:
                 yield f"{call_id} ran before the end of {dependency_id}"
+
+
+def _is_promotion(
+    program: ProgramEvidence, call_id: str, retried_at: float, environment: Environment
+) -> bool:
+    """Return whether the call had had no token for the threshold. Ledger lines are 0.5 s apart."""
+    submissions = [e for e in program.exchanges if e.call_id == call_id]
+    dependencies = submissions[0].request.get("dependencies", ())
+    times = [min(e.sent_at for e in submissions), *(_get_end_time(program, d) for d in dependencies)]
+    for lines in program.attempts[call_id].values():
+        for earlier, later in itertools.pairwise([{"decode_tokens": 0}, *lines]):
+            if later["decode_tokens"] > earlier["decode_tokens"]:
+                times.append(later["time_unix_s"])
+    wait_s = retried_at - max(time for time in times if time < retried_at) + 0.6
+    return wait_s * environment.bounds["time_scale"] >= environment.bounds["promotion_threshold_s"]
 
 
 def iterate_waits(program: ProgramEvidence, statuses: tuple[str, ...] = ("completed",)) -> Waits:

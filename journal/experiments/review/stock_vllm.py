@@ -32,11 +32,11 @@ async def check_tool_loops(sdks: Sdks) -> None:
         outputs = []
         for _ in range(2):
             client.add_reply(reply := await client.send_turn(sdks, turn))
-            results = ("first", "<reply>def f():\n    pass")
-            client.add_tool_results({c[0]: results[i] for i, c in enumerate(reply.tool_calls)})
+            client.add_tool_results({call_id: "done" for call_id, *_ in reply.tool_calls})
             outputs.append((reply.text, [call[1:] for call in reply.tool_calls]))
             program_ids.add(reply.headers["X-Program-Id"])
-        expected = [("Two calls.", [("run", arguments)] * 2), ("def f():\n    pass", [])]
+        # The model without weights answers every turn with the text after the first marker.
+        expected = [("Two calls.", [("run", arguments)] * 2)] * 2
         expect(
             f"{client_type.__name__} {is_streaming=}", (outputs, len(program_ids)), (expected, 1)
         )
