@@ -120,7 +120,7 @@ def test_least_served_request_gets_the_free_slot(server):
 def test_background_prefill_waits_for_a_late_foreground_request(server):
     [late] = server.fill_slots(Priority(slowdown_target=1.0, slack_s=-1.0), count=1)
     report = server.send_request(2000, 1, wait_timeout_s=1.0).read_report()
-    assert (report["abort_cause"], report["prefill_tokens"]) == (WAIT_TIMEOUT_CAUSE, 1)
+    assert (report["abort_cause"], report["prefill_tokens"]) == (WAIT_TIMEOUT_CAUSE, 0)
     deferred = server.send_request(2000, 1)
     assert server.send_request(2000, 1, FOREGROUND).read_report()["abort_cause"] is None
     late.close()

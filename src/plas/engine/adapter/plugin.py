@@ -41,8 +41,12 @@ class PluginClient:
         """Return the `vllm_xargs` of the request that `attempt` is sending."""
         dispatch, elapsed_s = attempt.dispatch, now - attempt.arrived_at
         session_id = build_session_id(dispatch.tenant, dispatch.program_id)
-        prompts = self._prompts[session_id] = self._prompts.pop(session_id, {})
-        prompts[dispatch.attempt_id] = dispatch.prompt
+        # The attempt takes over the blocks of the contexts that it extends.
+        self._prompts[session_id] = {
+            attempt_id: prompt
+            for attempt_id, prompt in self._prompts.pop(session_id, {}).items()
+            if not dispatch.prompt.startswith(prompt)
+        } | {dispatch.attempt_id: dispatch.prompt}
         if len(self._prompts) > MAX_SESSION_COUNT:
             del self._prompts[next(iter(self._prompts))]
         overdue_in_s = dispatch.priority.overdue_in_s

@@ -1,4 +1,4 @@
-"""Which attempt added each block of vLLM's prefix cache, so that its blocks can be released."""
+"""Which attempt last used each block of vLLM's prefix cache, so that its blocks can be released."""
 
 from collections.abc import Sequence
 from typing import Any
@@ -27,20 +27,21 @@ class ContextIndex:
         """The position of each block's first token, by owner and block ID, last block first."""
 
     def record_context(self, owner: _Owner, blocks: Sequence[Any], block_tokens: int) -> None:
-        """Assign the new ones of a request's `blocks` to `owner`."""
+        """Assign a request's `blocks` to `owner`, except those that another session has used."""
         for index in reversed(range(len(blocks))):
             block = blocks[index]
             if block.block_hash is None:
                 continue
             record = self._records.get(block.block_id)
-            if record is None or record.block_hash != block.block_hash:
-                self._remove_owner(block.block_id)
+            is_shared = (
+                record is not None
+                and record.block_hash == block.block_hash
+                and (record.owner is None or record.owner[0] != owner[0])
+            )
+            self._remove_owner(block.block_id)
+            if not is_shared:
                 self._records[block.block_id] = _BlockRecord(block.block_hash, owner)
                 self._positions.setdefault(owner, {})[block.block_id] = index * block_tokens
-            elif record.owner is not None and record.owner[0] != owner[0]:
-                self._remove_owner(block.block_id)
-            else:
-                return  # An earlier request has recorded the rest of the prefix.
 
     def release_context(self, release: Release) -> None:
         """Make the released blocks that no request uses the next ones to be evicted."""

@@ -7,6 +7,17 @@ from plas.policy import batching
 from plas.protocol.cost_model import PS_PER_S, CostModel
 
 
+def _count_pinning_tokens(item: batching.Request[Request]) -> int:
+    """Return 1 for a waiting request that is mostly cached, because one token pins its prefix.
+
+    vLLM matches the prefix only once, so another request stays waiting until its prefill begins. It
+    then finds whatever a sibling has computed meanwhile.
+    """
+    request = item.handle
+    is_cached = 2 * item.prefill_tokens < request.num_tokens
+    return int(is_cached and request.status != RequestStatus.RUNNING)
+
+
 def plan_token_limits(
     prefilling: list[batching.Request[Request]],
     decoding: list[batching.Request[Request]],
@@ -18,8 +29,7 @@ def plan_token_limits(
     if not prefilling:
         return {}
     prefilling.sort(key=lambda item: (item.level, item.handle.arrival_time))
-    # One token pins the cached prefix of a starting request while its prefill is deferred.
-    limits = {item.handle: int(item.handle.status != RequestStatus.RUNNING) for item in prefilling}
+    limits = {item.handle: _count_pinning_tokens(item) for item in prefilling}
     token_budget = max(token_budget - len(decoding) - sum(limits.values()), 1)
     runs_promoted_only = any(batching.is_overdue(item, now) for item in prefilling)
     step_limit_s, context_tokens = math.inf, 0

@@ -24,7 +24,7 @@ _Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_VALUE)]
 
 
 class Release(msgspec.Struct, array_like=True, frozen=True):
-    """The blocks that an attempt has added after its first `kept_tokens` are no longer needed."""
+    """The context of an attempt is no longer needed, except for its first `kept_tokens`."""
 
     session_id: str
     attempt_id: int

@@ -51,6 +51,7 @@ class PlasScheduler(AsyncScheduler):
         self._model_time, self._wall_time = 0.0, time.monotonic()
         self._next_review_step = 0
         self._starting: set[Request] = set()
+        """The waiting requests for which there is capacity."""
         self._token_limits: dict[Request, int] = {}
         self._final_outputs: dict[Request, EngineCoreOutput] = {}
         """The responses to requests that the plugin has ended since the last step."""
@@ -77,8 +78,10 @@ class PlasScheduler(AsyncScheduler):
             self.waiting.remove_requests(())  # This restores the order of the heap.
 
     def schedule(self, *arguments: Any, **options: Any) -> Any:
-        now, self._starting = self._advance_clock(), set()
+        now = self._advance_clock()
+        self._starting.difference_update(self.running)
         if self.current_step >= self._next_review_step:
+            self._starting.clear()
             self._abort_timed_out(now)
             self._next_review_step = self.current_step + REVIEW_INTERVAL_STEPS
             if self.waiting:
@@ -112,7 +115,8 @@ class PlasScheduler(AsyncScheduler):
     def _handle_blocked_waiting_request(self, request: Request) -> bool:
         """vLLM asks this of each waiting request. One that holds blocks has already started."""
         is_ready = super()._handle_blocked_waiting_request(request)
-        return bool(is_ready and (request in self._starting or self._holds_kv_blocks(request)))
+        can_start = request in self._starting and self._token_limits.get(request) != 0
+        return bool(is_ready and (can_start or self._holds_kv_blocks(request)))
 
     def _reserve_prefill_lookahead(self, request: Request, position: int, token_count: int) -> Any:
         """This is vLLM's last adjustment of each request's token count."""
