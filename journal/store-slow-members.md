@@ -14,6 +14,19 @@ answered status queries, and a trickle of WAL counted as a sign of life.
 Both standbys must find the primary slow for 3 s. They are idle then, and a capped disk passes a small write at once, so
 they write 4 MiB per probe instead of 4 KiB. The ordinary election follows, whose safety does not depend on why it started.
 
+On seven machines at 1,200 calls/s, with that cap, and the longest call of eight small clients:
+
+| Capped disks | Version | Result |
+|---|---|---|
+| The primary's | First | Failover; 6.9 s |
+| The primary's | Standbys pause for four times a slow probe's duration | Failover; 5.1 s |
+| The primary's, 35 s after a general cap | The same | **15 s** once, and no failover within 18 s once. A probe had taken 25 s, so the standbys still counted as slow |
+| The primary's, 25 s after a general cap | The pause is at most 1 s (kept) | Failover; 5.1 s |
+| All three, for 60 s | The last two, three runs in all | No failover. In the one run whose calls were examined, they took up to 50 s |
+
+The former primary needed 2 to 3 minutes to rejoin once its cap was lifted, mostly in `pg_rewind`. `plas chaos` has a
+much lighter load, under which the same cap only stalled calls for 1 to 2 s, so its cap is lower.
+
 ## Slow restarts
 
 The supervisor restarted Patroni after 5 s without a database, which a start on a busy core never achieved. It now counts
@@ -34,7 +47,8 @@ cuts of single channels, most often just after a step of the protocol. etcd's me
 | Both standbys took the leader key within 0.1 s, and the loser blocked the next election | 5 of 60 slow-disk runs took 10 s | A member waits 0.5 s before it takes the key from a standby, and an outranked candidate yields: 4.4 s in the median, and 7.5 s at most |
 | The slow former primary won its own election | The same runs | Members with fast disks are preferred, and any quorum admits a candidate |
 
-The first remedy for the 10 s runs, yielding alone, gained nothing.
+Without the wait before taking the key, the other remedies left five runs near 10 s. The final code passed seeds 10,000 to
+12,499 and 20,000 to 22,499.
 
 To measure the simulation's power, single rules were removed:
 

@@ -368,3 +368,13 @@ async def test_space_of_dropped_prompts_is_reused(store: Store) -> None:
                 await connection.execute("VACUUM archived_prompts")  # Autovacuum would take longer.
         sizes.append((await store.read_status()).size_bytes)
     assert sizes[-1] < sizes[9] + 2 * len(text)
+
+
+async def test_longest_program_key_is_stored(store: Store) -> None:
+    key = "'\"\\\x1f" + "".join(map(chr, random.Random(0).sample(range(0x10000, 0x110000), 540)))
+    parts = {"programs": [(key, DORMANT, b"state")], "archived_prompts": [(key, 1, 1, 0, 1)]}
+    [outcome] = await store.commit(
+        [build_batch(1, prompts=b"a", reads=[ReadProgram(key)], **parts)]
+    )
+    await maintain_log(store, 0)
+    assert outcome.reads[0].programs == [StoredProgram(key, DORMANT, b"state")]

@@ -303,3 +303,20 @@ async def test_batch_waits_in_the_server_for_its_predecessor(store: PostgresStor
     started_at = time.monotonic()
     assert (await store.commit([build_batch(2)]))[0].status is CommitStatus.COMMIT_MISSING
     assert time.monotonic() - started_at >= 0.25
+
+
+async def test_database_that_cannot_hold_every_program_id_is_rejected(
+    postgres: PostgresServer,
+) -> None:
+    postgres.execute("CREATE DATABASE postgres_latin TEMPLATE template0 ENCODING 'LATIN1'")
+    assert "encoding LATIN1" in await read_rejection(f"{postgres.url}_latin")
+
+
+async def test_dropped_database_is_a_permanent_error(postgres: PostgresServer) -> None:
+    postgres.execute("CREATE DATABASE postgres_dropped")
+    store = PostgresStore(f"{postgres.url}_dropped", 0)
+    await open_and_acquire(store)
+    postgres.execute("DROP DATABASE postgres_dropped (FORCE)")
+    with pytest.raises(StorePermanentError, match="does not exist"):
+        await retry_until_available(lambda: store.commit([build_batch(1)]))
+    await store.close()

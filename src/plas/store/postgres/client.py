@@ -72,6 +72,10 @@ class PostgresStore:
         # The duration of a migration grows with the store.
         async with self._pool.use_connection(timeout_s=None) as connection:
             check_postgres_version(int(await connection.fetchval("SHOW server_version_num")))
+            # In another encoding, one client's program ID could cause a permanent error.
+            encoding = await connection.fetchval("SHOW server_encoding")
+            if encoding not in ("UTF8", "SQL_ASCII"):
+                raise StorePermanentError(f"the database has encoding {encoding}, expected UTF8")
             await migrate_schema(connection, self._schema, layout)
             if risk := await connection.fetchval("SELECT find_durability_risk()"):
                 raise StorePermanentError(f"cannot use this PostgreSQL server: {risk}")
@@ -124,10 +128,7 @@ class PostgresStore:
     async def acquire_shard(self, shard: int, epoch: int, incarnation: int) -> Acquisition | None:
         async with self._use_schema() as connection:
             reply = await connection.fetchval(
-                "CALL raise_epoch($1, $2, $3, NULL)",
-                shard,
-                epoch,
-                incarnation,
+                "CALL raise_epoch($1, $2, $3, NULL)", shard, epoch, incarnation
             )
             acquisition = msgspec.json.decode(reply, type=Acquisition) if reply else None
             if acquisition is not None:

@@ -159,10 +159,10 @@ class PrimaryPool:
                 await self._has_primary.wait()
         if self._primary_index is not None:
             return self._primary_index
-        for error in self._errors.values():
-            # Later, such an error can come from one host that is being rebuilt.
-            if isinstance(error, _CONFIGURATION_ERRORS) and not self._has_connected:
-                raise StorePermanentError(f"cannot connect to PostgreSQL: {error}") from error
+        errors = [e for e in self._errors.values() if isinstance(e, _CONFIGURATION_ERRORS)]
+        # After the start, such an error from only some hosts can mean that they are being rebuilt.
+        if len(errors) >= (len(self.host_urls) if self._has_connected else 1):
+            raise StorePermanentError(f"cannot connect to PostgreSQL: {errors[0]}") from errors[0]
         raise StoreUnavailableError(
             f"no PostgreSQL primary is reachable; errors by host index: {self._errors}"
         )
