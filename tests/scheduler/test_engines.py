@@ -82,7 +82,7 @@ def test_call_that_three_servers_answer_with_an_error_fails_without_a_charge(har
     fields = {"outcome": "errored", "service_us": 0, "reason": "HTTP 500", "error_status": 500}
     peers = [peer for _ in range(3) for peer in harness.complete_all(**fields)]
     call = harness.get_call("c0")
-    assert len(peers) == 3
+    assert len(set(peers)) == 3
     assert (call.status, call.error, call.error_status) == ("failed", "HTTP 500", 500)
     assert harness.get_service_us() == 0
 

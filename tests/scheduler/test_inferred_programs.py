@@ -29,6 +29,7 @@ def test_reply_without_tool_calls_ends_the_program(harness):
     submit(harness, "p", "c1", ends_program=True)
     harness.host.complete_next()
     assert not harness.shard.programs.by_key
+    assert harness.send(calls.GetResults, 2, 10, wait=True)[0].calls == []
     assert submit(harness, "p", "c2").code == "program_finished"
     assert submit(harness, "p", "c1").call.status == "completed"
     assert submit(harness, "p", "c2", is_inferred=False).call_id == "c2"

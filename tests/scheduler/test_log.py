@@ -103,7 +103,7 @@ def test_full_program_takes_no_new_call(harness, monkeypatch):
         harness.restart()
 
 
-def end_two_programs_with_room_for_one(harness, monkeypatch, request_type):
+def end_two_programs_with_capacity_for_one(harness, monkeypatch, request_type):
     for harness.program_id in "ab":
         harness.submit("call")
         harness.host.complete_next()
@@ -115,15 +115,15 @@ def end_two_programs_with_room_for_one(harness, monkeypatch, request_type):
 
 
 def test_one_commit_deletes_a_limited_amount_of_history(harness, monkeypatch):
-    end_two_programs_with_room_for_one(harness, monkeypatch, calls.DeleteProgram)
+    end_two_programs_with_capacity_for_one(harness, monkeypatch, calls.DeleteProgram)
     assert harness.replies[100][0].status == "deleted"
     assert harness.replies[101][0].code == "scheduler_overloaded"
     assert harness.send(calls.DeleteProgram)[0].status == "deleted"
 
 
 @pytest.mark.parametrize("has_takeover", [False, True])
-def test_a_finished_program_stays_live_until_a_commit_has_room(harness, monkeypatch, has_takeover):
-    end_two_programs_with_room_for_one(harness, monkeypatch, calls.FinishProgram)
+def test_finished_program_stays_live_until_it_fits_a_commit(harness, monkeypatch, has_takeover):
+    end_two_programs_with_capacity_for_one(harness, monkeypatch, calls.FinishProgram)
     assert harness.replies[100][0].status == harness.replies[101][0].status == "finished"
     assert len(harness.shard.programs.live) == 1
     if has_takeover:

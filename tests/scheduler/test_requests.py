@@ -195,3 +195,14 @@ def test_pending_calls_are_limited_in_bytes(harness):
     ]
     assert [type(reply) for reply in replies] == [calls.CallState, calls.CallState, calls.Error]
     assert replies[2].code == "too_many_pending_calls"
+
+
+def test_returning_program_gets_a_retryable_error_at_the_active_limit(build_harness):
+    harness = build_harness(Limits(active_programs_per_engine=2))
+    for harness.program_id in "abc":
+        harness.submit("c0")
+        harness.host.complete_next()
+    *_, reply = [harness.submit("c1")[0] for harness.program_id in "abc"]
+    assert (reply.code, reply.retry_after_s > 0) == ("shard_at_capacity", True)
+    harness.complete_all()
+    assert harness.submit("c1")[0].call.status == "waiting"

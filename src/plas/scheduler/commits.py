@@ -83,7 +83,7 @@ class CommitQueue:
         self.transaction.programs[program.key] = program
 
     def reserve_snapshot(self, program: Program) -> bool:
-        """Return whether the next commit has room for the program's history, and count it if so."""
+        """Reserve capacity for the program's history in the next commit, or return false."""
         snapshot_bytes = self.transaction.snapshot_bytes + program.history_bytes
         if snapshot_bytes > max(MAX_SNAPSHOT_BYTES_PER_COMMIT, program.history_bytes):
             return False

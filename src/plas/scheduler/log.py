@@ -22,7 +22,6 @@ from plas.scheduler.records import (
     ProgramSnapshot,
     ShardRecord,
 )
-from plas.scheduler.records import CommitRecord as CommitRecord
 from plas.scheduler.replay import Replay
 from plas.scheduler.state import OpenCall, Program
 from plas.store.interface import Acquisition, Batch, ProgramStatus, PromptReference
@@ -75,7 +74,7 @@ class LogWriter:
         return self._evicted_bytes > 0 or self._compaction.needs_commit(now)
 
     def prepare_eviction(self, program: Program) -> bool:
-        """Return whether the next commit has room for the program's row and last logged prompt."""
+        """Archive or drop the program's prompts. Return whether its row fits the next commit."""
         needs_prompts = program.retains_prompts or program.open_calls
         if needs_prompts:
             remaining_bytes = MAX_EVICTED_BYTES - self._evicted_bytes

@@ -161,7 +161,9 @@ class RequestHandler:
 
     def _submit_call(self, peer: int, request: calls.Submit, program: Program, now: float) -> None:
         if program.redirect_id:
-            redirected = msgspec.structs.replace(request, program_id=program.redirect_id, alias=b"")
+            redirected = msgspec.structs.replace(
+                request, program_id=program.redirect_id, alias=b"", is_session_alias=False
+            )
             self.handle_request(peer, redirected, now)
             return
         waiter = Waiter(peer, request.request_id, request.wait)
@@ -260,7 +262,7 @@ class RequestHandler:
                 page_bytes,
                 calls.Results,
             )
-        elif request.wait and (program.open_calls or not program.is_finished):
+        elif request.wait and (program.open_calls or program.expects_calls()):
             self._waiters.add_result_waiter(program, waiter, request.after_sequence)
         else:
             self._commits.add_reply(peer, calls.Results(request.request_id, []))
