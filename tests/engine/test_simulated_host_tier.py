@@ -8,7 +8,6 @@ from plas.protocol.engines import (
     TRANSFER_TIMEOUT_S,
     Abort,
     ContextOffered,
-    EngineStatus,
     LoadContext,
     OfferContext,
     ReleaseContext,
@@ -43,8 +42,6 @@ def test_evicted_context_loads_from_the_host_and_costs_no_service():
     assert run_call(driver, 20, PROMPT) == pytest.approx(compute_load_s(100e9) + CACHED_S)
     result = list(driver.results.values())[-1]
     assert (result.cached_tokens, result.prefill_tokens) == (40_000, 700)
-    statuses = [report for report in driver.other_reports if isinstance(report, EngineStatus)]
-    assert any(status.offloaded_programs == [("tenant", "p")] for status in statuses)
 
 
 def test_tenant_cannot_load_the_context_of_another_tenant():

@@ -349,9 +349,5 @@ class SimulatedEngine:
             scheduler.evicted_owners,
             scheduler.count_promoted_waiting() if scheduler.waiting else 0,
         )
-        if scheduler.loader is not None:
-            host_cache = scheduler.loader.host_cache
-            status.offloaded_programs = list(filter(host_cache.has_owner, scheduler.evicted_owners))
-            status.host_evicted_programs, host_cache.evicted_owners = host_cache.evicted_owners, []
         scheduler.evicted_owners = []
         self.reports.append(status)

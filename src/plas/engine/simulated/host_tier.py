@@ -18,7 +18,6 @@ class HostCache(PrefixCache):
 
     def __init__(self, capacity_tokens: int) -> None:
         super().__init__()
-        self.evicted_owners: list[Owner] = []
         self._capacity_tokens = capacity_tokens
 
     def store_context(self, device_node: Node, owner: Owner, now: float) -> None:
@@ -26,7 +25,7 @@ class HostCache(PrefixCache):
         node = self.pin(device_node.prefix, device_node.end_tokens, owner)
         self.fill(node, self.find_frontier(device_node).cached_end)
         self.unpin(node, now)
-        self.evicted_owners += self.evict(self.used_tokens - self._capacity_tokens)
+        self.evict(self.used_tokens - self._capacity_tokens)
 
 
 class _Load(msgspec.Struct, gc=False):

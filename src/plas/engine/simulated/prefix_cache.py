@@ -202,9 +202,6 @@ class PrefixCache:
                 return
             self._update_key(node := child, EVICT_FIRST)
 
-    def has_owner(self, owner: Owner) -> bool:
-        return owner in self._nodes_by_owner
-
     def _update_key(self, node: Node, eviction_key: float) -> None:
         node.eviction_key = eviction_key
         if node.heap_entry_id:
