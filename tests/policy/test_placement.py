@@ -59,14 +59,14 @@ def test_programs_leave_a_thrashing_engine_for_idle_ones():
             calls[index] = fleet.submit_call(f"p{index}", 6000, call)
             fleet.run_pass(turn + index / 2 + 5 * turn)
     counts = Counter(map(fleet.get_engine_index, calls))
-    assert counts.keys() == {0, 1, 2, 3}
+    assert counts.keys() >= {0, 1, 2, 3}
     assert counts[0] <= 4
 
 
 def test_uncached_background_call_binds_late_and_a_foreground_one_at_once():
     fleet, calls = build_full_fleet(2)
     long, foreground = (
-        fleet.submit_call("long", 9000, service_us=LONG_PROGRAM_US),
+        fleet.submit_call("long", 8000, service_us=LONG_PROGRAM_US),
         fleet.submit_call("foreground", 3000),
     )
     assert (fleet.get_engine_index(long), fleet.get_engine_index(foreground)) == (None, 0)

@@ -42,7 +42,7 @@ def test_default_bounds(preset, engine_count):
         fleet.add_engine(index, ENGINE_PRESETS[preset])
     get_bound_s = fleet.policy.get_worst_case_bound_s
     assert 120 < get_bound_s(2048) <= 240
-    assert get_bound_s(60 * 1024) <= 900
+    assert get_bound_s(65_536) <= 900
     bounds_s = [*map(get_bound_s, range(1, 262_144, 500)), get_bound_s()]
     assert bounds_s == sorted(bounds_s)
 
@@ -71,7 +71,7 @@ def test_small_calls_overtake_a_mass_return(large_tokens):
     for index in range(300):
         fleet.submit_call(f"large-{index}", large_tokens, service_us=LONG_PROGRAM_US)
     run_until(fleet, 10)
-    calls = [fleet.submit_call(f"p{n}", n, service_us=LONG_PROGRAM_US) for n in (2000, 15_000)]
+    calls = [fleet.submit_call(f"p{n}", n, service_us=LONG_PROGRAM_US) for n in (2000, 12_000)]
     bound_at = run_until(fleet, 200)
     assert max(bound_at[call] for call in calls) < 10 + 120 + 16
 

@@ -55,4 +55,4 @@ def test_overloaded_tenants_get_service_in_proportion_to_their_weights(tmp_path,
     for outcome in simulation.run().outcomes:
         if (outcome.finish_s or 0) > 600:
             service_s[outcome.tenant] += outcome.service_s
-    assert service_s["heavy"] / service_s["light"] == pytest.approx(3, rel=0.3)
+    assert service_s["heavy"] / service_s["light"] == pytest.approx(3, rel=0.1)

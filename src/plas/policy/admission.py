@@ -1,34 +1,40 @@
-"""The backlog's drain time first relaxes the slowdown target, and then rejects new programs."""
+"""The backlog's drain time first relaxes the slowdown target, and then rejects new programs.
+
+The backlog is the engine time that promoting every waiting call once would take, and the queue load
+is that as a share of the drain time. At 1, waits exceed `progress_bound_s`. Long before that, the
+recomputes displace useful work.
+"""
 
 import math
 
 from plas.policy.interface import Rejection
 from plas.policy.parameters import PlasParameters
 from plas.policy.priority import HISTORY_S
-from plas.policy.tenants import RETRY_AFTER_S, Tenant, Tenants
+from plas.policy.tenants import RECENT_S, RETRY_AFTER_S, Tenant, Tenants
 
-OVERLOAD_SHARE = 0.25
-"""While a tenant is being rejected, its limit is this share of `max_queue_load`. A burst can thus
-queue deeply, while a sustained overload wastes little time on recomputes."""
-HEAVIER_TENANT_WEIGHT = 0.8
-"""This share of a heavier tenant's backlog counts against a lighter tenant, up to a cap."""
-RELAXATION_SHARE = 0.4
-"""The slowdown target rises once the backlog reaches this share of `max_queue_load`."""
+OVERLOAD_SHARE = 0.35
+"""After a rejection, a tenant's limit is this share of `max_queue_load`. A burst can thus queue
+deeply, while a sustained overload wastes little time on recomputes."""
 FREE_SLOT_RATIO = 18
 """A tenant may have this many programs with an open call for each further one that the shard can
 take. It gets new programs up to half of that."""
+RELAXATION_RANGE = (0.47, 0.62)
+"""The slowdown target rises while the queue load is within these shares of `max_queue_load`."""
 
 
 class Admission:
     def __init__(self, parameters: PlasParameters, drain_time_s: float, tenants: Tenants) -> None:
         self.slowdown_target = parameters.slowdown_target
         self.queue_load = 0.0
-        """The time to promote every waiting call once, as a share of `drain_time_s`."""
         self._parameters = parameters
         self._drain_time_s = drain_time_s
         self._tenants = tenants
-        self._peak_load = 0.0
-        self._limit_us = math.inf
+        self._admitted_count = self._recent_load = self._relaxation = 0.0
+        self._rejected_at = -math.inf
+        self._burst_limit_us = self._overload_limit_us = self._cap_us = math.inf
+        self._small_backlogs_us = 0.0
+        """The sum of the tenants' backlogs that are at most `_cap_us`."""
+        self._large_backlogs_us: list[float] = []
         self._program_interval_s = 0.0
         self._work_ends_at = -math.inf
         """When the engines would finish the admitted programs, if each needed the mean service."""
@@ -39,61 +45,90 @@ class Admission:
         """`free_slot_count` is the number of further programs that may have an open call."""
         if 2 * tenant.active_count >= FREE_SLOT_RATIO * free_slot_count:
             return Rejection("active_programs", RETRY_AFTER_S)
-        limit_us, max_work_s = self._limit_us, math.inf
-        if now - tenant.rejected_at < self._drain_time_s:
-            limit_us *= OVERLOAD_SHARE
-            if is_retry:
-                # It is late already, so it gets only the capacity that first attempts leave.
-                max_work_s = RETRY_AFTER_S
-            elif tenant.exceeds_share:
-                max_work_s = self._drain_time_s
         work_s = max(self._work_ends_at - now, 0.0)
-        if work_s <= max_work_s and tenant.queued_us + tenant.other_backlog_us <= limit_us:
-            self._work_ends_at = now + min(
-                work_s + self._program_interval_s, 2 * self._drain_time_s
-            )
+        if self._has_capacity(tenant, is_retry, work_s, now):
+            tenant.admitted_count += 1
+            self._work_ends_at = now + min(work_s + self._program_interval_s, self._drain_time_s)
             return None
-        tenant.rejected_at = now
-        self._peak_load = self._parameters.max_queue_load
-        has_others = len(self._tenants.by_name) > 1
-        admits_others = has_others and self._tenants.shared_backlog_us <= limit_us
-        return Rejection(
-            "tenant_share" if admits_others and not is_retry else "backlog", RETRY_AFTER_S
-        )
+        tenant.rejected_at = self._rejected_at = now
+        if not is_retry:
+            tenant.contended_at = now
+        has_large_share = tenant.backlog_us > self._cap_us and len(self._tenants.by_name) > 1
+        exceeds_share = tenant.exceeds_share or has_large_share
+        return Rejection("tenant_share" if exceeds_share else "backlog", RETRY_AFTER_S)
 
     @staticmethod
     def check_return(tenant: Tenant, free_slot_count: int) -> float | None:
         return None if tenant.active_count < FREE_SLOT_RATIO * free_slot_count else RETRY_AFTER_S
 
-    def update(
-        self, elapsed_s: float, total_speed: float, overflow_us: float, program_service_us: float
-    ) -> None:
-        """Measure the backlog. `overflow_us` is the cost of bound calls that exceed the caches."""
+    def delays_others(self, tenant: Tenant) -> bool:
+        """Return whether `tenant` has a large backlog, while other tenants start most programs."""
+        return tenant.backlog_us > self._cap_us and tenant.admitted_count < self._admitted_count / 2
+
+    def measure_backlogs(self, total_speed: float, overflow_us: float) -> None:
+        """`overflow_us` is the cost of the bound calls that exceed their engines' caches."""
         tenants = self._tenants.by_name.values()
-        token_us = overflow_us and overflow_us / (sum(t.bound_tokens for t in tenants) or 1)
-        backlogs_us = {t: t.queued_us + token_us * t.bound_tokens for t in tenants}
         capacity_us = 1e6 * self._drain_time_s * total_speed
-        self.queue_load = sum(backlogs_us.values()) / capacity_us
-        self._limit_us = self._parameters.max_queue_load * capacity_us
-        utilization = 1 - 1 / self._parameters.slowdown_target
+        self._overload_limit_us = OVERLOAD_SHARE * self._parameters.max_queue_load * capacity_us
+        self._cap_us = cap_us = self._overload_limit_us / 2
+        token_us = overflow_us and overflow_us / (sum(t.bound_tokens for t in tenants) or 1)
+        small_us = admitted_count = 0.0
+        self._large_backlogs_us = []
+        for tenant in tenants:
+            admitted_count += tenant.admitted_count
+            tenant.measured_queued_us = tenant.queued_us
+            tenant.backlog_us = backlog_us = tenant.queued_us + token_us * tenant.bound_tokens
+            if backlog_us > cap_us:
+                self._large_backlogs_us.append(backlog_us)
+            else:
+                small_us += backlog_us
+        self._small_backlogs_us, self._admitted_count = small_us, admitted_count
+        self.queue_load = (small_us + sum(self._large_backlogs_us)) / capacity_us
+
+    def update_limits(
+        self, elapsed_s: float, total_speed: float, program_service_us: float, now: float
+    ) -> None:
+        """Apply the last measurement. `program_service_us` is the mean service of a program."""
+        parameters, load = self._parameters, self.queue_load
+        capacity_us = 1e6 * self._drain_time_s * total_speed
+        if self._large_backlogs_us and self._admitted_count:
+            tenants = self._tenants.by_name.values()
+            total_us = sum(t.admitted_count * self._compute_backlog_us(t) for t in tenants)
+            load = total_us / self._admitted_count / capacity_us
+        self._recent_load += (load - self._recent_load) * (1 - math.exp(-elapsed_s / RECENT_S))
+        # A new program takes minutes to reach the queue, so growth is projected by the drain time.
+        growth = max(load - self._recent_load, 0.0) * self._drain_time_s / RECENT_S
+        self._burst_limit_us = parameters.max_queue_load * capacity_us / (1 + growth / (load or 1))
+        utilization = 1 - 1 / parameters.slowdown_target
         self._program_interval_s = program_service_us / 1e6 / utilization / total_speed
-        self._attribute_backlogs(backlogs_us)
-        self._update_target(elapsed_s)
+        self._update_target(elapsed_s, now)
 
-    def _attribute_backlogs(self, backlogs_us: dict[Tenant, float]) -> None:
-        """Count against each tenant all backlog of lighter tenants, and a part of the rest."""
-        cap_us = OVERLOAD_SHARE * self._limit_us
-        parts_us = {t: HEAVIER_TENANT_WEIGHT * min(us, cap_us) for t, us in backlogs_us.items()}
-        counted_us = self._tenants.shared_backlog_us = sum(parts_us.values())
-        for tenant in sorted(backlogs_us, key=Tenant.compute_usage):
-            counted_us += backlogs_us[tenant] - parts_us[tenant]
-            tenant.other_backlog_us = counted_us - tenant.queued_us
+    def _has_capacity(self, tenant: Tenant, is_retry: bool, work_s: float, now: float) -> bool:
+        if not tenant.is_overloaded(now):
+            return self._compute_backlog_us(tenant) <= self._burst_limit_us
+        if not (is_retry or tenant.exceeds_share):
+            return self._compute_backlog_us(tenant) <= self._overload_limit_us
+        # The rest get only spare capacity, tenants within their share first. A retry is late
+        # already, and would otherwise displace a program that can still finish on time.
+        has_backlog = self._small_backlogs_us or tenant.backlog_us or tenant.queued_us
+        return not has_backlog and work_s < RETRY_AFTER_S * (1 if tenant.exceeds_share else 2)
 
-    def _update_target(self, elapsed_s: float) -> None:
-        """Follow the recent peak of the backlog, so that the target holds while it drains."""
+    def _compute_backlog_us(self, tenant: Tenant) -> float:
+        """Return the backlog that `tenant` sees: another's counts up to its own, or to the cap."""
+        backlog_us = self._small_backlogs_us + tenant.queued_us - tenant.measured_queued_us
+        for large_us in self._large_backlogs_us:
+            backlog_us += min(large_us, max(tenant.backlog_us, self._cap_us))
+        return backlog_us
+
+    def _update_target(self, elapsed_s: float, now: float) -> None:
+        """Raise the target with the backlog, and lower it slowly, so that it holds for a drain."""
         parameters = self._parameters
-        queue_load = min(self.queue_load, parameters.max_queue_load)
-        self._peak_load = max(self._peak_load * math.exp(-elapsed_s / HISTORY_S), queue_load)
-        excess = 2 * (self._peak_load / parameters.max_queue_load / RELAXATION_SHARE - 1)
+        if now - self._rejected_at < RECENT_S:
+            self._relaxation = 0.5  # The rejections now limit the backlog.
+        else:
+            low, high = RELAXATION_RANGE
+            excess = (self._recent_load / parameters.max_queue_load - low) / (high - low)
+            decayed = self._relaxation * math.exp(-elapsed_s / HISTORY_S)
+            self._relaxation = min(max(decayed, excess), 1)
         target_range = max(parameters.overload_slowdown_target - parameters.slowdown_target, 0)
-        self.slowdown_target = parameters.slowdown_target + target_range * min(max(excess, 0), 1)
+        self.slowdown_target = parameters.slowdown_target + target_range * self._relaxation

@@ -21,15 +21,17 @@ BACKGROUND_LEVEL = 64
 """Foreground requests have the levels from 0 to below this, and background requests the rest."""
 PROMOTION_QUANTUM_TOKENS = 64
 """A promoted request keeps `PROMOTED_LEVEL` for this many output tokens."""
-CONTEXT_UNIT_TOKENS = 8192
-"""A background request's service is divided by the square of its prompt in this unit, because a
-waiting request holds its context or must recompute it."""
 SLACK_HORIZON_STEPS = 80
 """Slack is spent, and lateness is amortized, over this many steps."""
-MAX_LATENESS_S = 5.0
+MAX_LATENESS_S = 1.0
 """A request makes up for at most this much delay beyond its target."""
-MIN_PREFILL_RATIO = 0.5
-"""A foreground or promoted prefill may lengthen a step by this share, even without any slack."""
+FOREGROUND_PREFILL_RATIO = 2.5
+"""A foreground prefill may add this multiple of the decode time to a step that has no spare time.
+The multiple falls with the decode time, because an idle engine can afford more steps."""
+PROMOTED_PREFILL_RATIO = 0.15
+"""The same multiple for a promoted prefill that is not overdue yet."""
+SHORT_PREFILL_TOKENS = 1500
+"""A shorter foreground prefill takes one step without longer ones, and passes the shard's queue."""
 MIN_ATTEMPT_S = 8.0
 """An engine keeps a request for at least this long before it returns the request to the shard."""
 RESERVED_CACHE_SHARE = 0.28
@@ -52,6 +54,8 @@ class Request(msgspec.Struct, Generic[HandleT], gc=False, eq=False):
     """Infinite unless the request is promoted."""
     prefill_tokens: int
     """The tokens that are still to prefill. The caller updates this before `plan_prefill`."""
+    prefill_token_s: float
+    """The time to prefill one token at the end of the prompt."""
     level: int = 0
     """A lower level runs first and preempts. Requests of one level run in order of arrival."""
 
@@ -73,6 +77,7 @@ def create_request(
         token_interval_s=priority.slowdown_target * alone_s,
         overdue_at=math.inf if priority.overdue_in_s is None else now + priority.overdue_in_s,
         prefill_tokens=prompt_tokens,
+        prefill_token_s=cost_model.compute_prefill_ps(prompt_tokens, 1) / PS_PER_S,
     )
     request.level = compute_level(request, attained_service_us, 0)
     return request
@@ -88,8 +93,9 @@ def compute_level(request: Request[HandleT], attained_service_us: int, output_to
         return PROMOTED_LEVEL
     if request.token_interval_s < math.inf:
         return attained_service_us.bit_length()
-    weight = max(request.prompt_tokens / CONTEXT_UNIT_TOKENS, 1.0) ** 2
-    return BACKGROUND_LEVEL + int(4 * math.log2(1 + attained_service_us / weight))
+    # A waiting request holds its context or must recompute it, so large contexts run first.
+    doublings = math.log2(1 + (attained_service_us << 32) / (1 + request.prompt_tokens) ** 2)
+    return BACKGROUND_LEVEL + int(4 * doublings)
 
 
 def compute_step_limit_s(request: Request[HandleT], output_tokens: int, now: float) -> float:
@@ -126,9 +132,14 @@ def plan_prefill(
     spare_s = max(step_limit_s - decode_step_s, 0.0)
     if foreground := [request for request in prefilling if request.token_interval_s < math.inf]:
         foreground.sort(key=lambda request: request.prefill_tokens)
-        return foreground, max(spare_s, MIN_PREFILL_RATIO * foreground[0].token_interval_s)
+        shortest = foreground[0]
+        if shortest.prefill_tokens < SHORT_PREFILL_TOKENS:
+            spare_s = max(spare_s, (shortest.prefill_tokens + 1) * shortest.prefill_token_s)
+            foreground = [r for r in foreground if r.prefill_tokens < SHORT_PREFILL_TOKENS]
+        ratio = FOREGROUND_PREFILL_RATIO * min(decode_step_s / shortest.token_interval_s, 1)
+        return foreground, max(spare_s, ratio * decode_step_s)
     if first.level == PROMOTED_LEVEL:
-        return prefilling, max(spare_s, MIN_PREFILL_RATIO * decode_step_s)
+        return prefilling, max(spare_s, PROMOTED_PREFILL_RATIO * decode_step_s)
     return prefilling, spare_s
 
 

@@ -1,10 +1,13 @@
 """The shard's queue of calls that are not bound to an engine yet."""
 
+from collections.abc import Callable
+
 import msgspec
 
 from plas.policy.contexts import ProgramState
 from plas.policy.heap import KeyedHeap
-from plas.policy.promotion import PromotionQueue
+from plas.policy.promotion import DISPATCH_WINDOW_S, PromotionQueue
+from plas.policy.tenants import Tenant
 from plas.policy.views import OpenCall
 
 
@@ -58,9 +61,21 @@ class CallQueue:
     def get_first(self, is_foreground: bool) -> OpenCall | None:
         return (self._foreground if is_foreground else self._background).peek()
 
-    def promote_calls(self, wait_started_before: float) -> None:
-        """Pass the calls that have waited since `wait_started_before` to the promotion queue."""
-        while (call := self._not_promoted.peek(wait_started_before)) is not None:
-            self._not_promoted.discard(call)
+    def promote_calls(
+        self, threshold_s: float, delays_others: Callable[[Tenant], bool], now: float
+    ) -> None:
+        """Pass the calls that have waited for `threshold_s` to the promotion queue.
+
+        While its tenant `delays_others`, a program gets one call per `threshold_s`, or more up to
+        the cost of one round. Its fan-outs could otherwise take the whole fleet at top priority.
+        """
+        while (call := self._not_promoted.peek(now - threshold_s)) is not None:
             state: ProgramState = call.program.policy_state
+            if state.next_promotion_at > now and delays_others(state.tenant):
+                self._not_promoted.push(call, now - threshold_s + DISPATCH_WINDOW_S)
+                continue
+            self._not_promoted.discard(call)
+            share = min(call.policy_state.cost_us / 1e6 / self._promotions.costs.round_cost_s, 1)
+            state.next_promotion_at = min(max(state.next_promotion_at, now - threshold_s), now)
+            state.next_promotion_at += share * threshold_s
             self._promotions.add_call(call, max(call.wait_started_at, state.promoted_at))

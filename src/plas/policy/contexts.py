@@ -31,6 +31,7 @@ class ProgramState(msgspec.Struct, gc=False, eq=False):
     """Its queued and bound calls."""
     bound_count: int = 0
     promoted_at: float = -math.inf
+    next_promotion_at: float = -math.inf
     abandoned_call_id: str = ""
     """The latest call whose context the program has abandoned."""
     prefix: bytes = b""
@@ -154,8 +155,9 @@ class ContextTracker:
         if state.bound_count:
             load.add_tokens(-binding.tokens, binding.is_foreground)
         else:
-            self.deactivate(state)
-            shared_tokens = min(shared_tokens, binding.tokens)
+            if state in self._idle:
+                self.deactivate(state)
+            shared_tokens = shared_tokens and min(shared_tokens, binding.tokens)
             binding.tokens -= shared_tokens
             load.add_tokens(-shared_tokens, binding.is_foreground)
             binding.expires_at = now + self.idle_grace_s

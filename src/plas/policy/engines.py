@@ -13,12 +13,21 @@ CANDIDATE_COUNT = 16
 """A placement compares this many engines, so its cost does not grow with the shard."""
 
 
+def get_context_limit(spec: EngineSpec) -> int:
+    return min(spec.cache_tokens, spec.context_tokens or spec.cache_tokens)
+
+
 class EngineLoad(msgspec.Struct, gc=False, eq=False):
     """Counts the active contexts: those of bound calls, and of calls that have just ended."""
 
     handle: EngineHandle
     spec: EngineSpec
     is_usable: bool = False
+    slot_count: int = 1
+    overhead_s: float = 0.0
+    sequence_s: float = 0.0
+    context_token_s: float = 0.0
+    """The last three are the terms of a decode step's duration at the engine's speed."""
     call_count: int = 0
     foreground_call_count: int = 0
     context_tokens: int = 0
@@ -40,15 +49,20 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
         self.context_tokens += token_count
         if is_foreground:
             self.foreground_tokens += token_count
-        spec, call_count = self.spec, self.call_count
-        model = spec.cost_model
-        work_ps = call_count * model.decode_sequence_ps
-        work_ps += self.context_tokens * model.decode_context_ps
-        overhead_s = (1 + call_count // spec.max_num_seqs) * model.step_overhead_s
-        self.step_s = (overhead_s + work_ps / PS_PER_S) / spec.speed
+        call_count = self.call_count
+        self.step_s = (
+            (1 + call_count // self.slot_count) * self.overhead_s
+            + call_count * self.sequence_s
+            + self.context_tokens * self.context_token_s
+        )
 
-    def get_context_limit(self) -> int:
-        return min(self.spec.cache_tokens, self.spec.context_tokens or self.spec.cache_tokens)
+    def apply_spec(self) -> None:
+        self.spec = spec = self.handle.spec
+        self.slot_count = spec.max_num_seqs
+        self.overhead_s = spec.cost_model.step_overhead_s / spec.speed
+        self.sequence_s = spec.cost_model.decode_sequence_ps / PS_PER_S / spec.speed
+        self.context_token_s = spec.cost_model.decode_context_ps / PS_PER_S / spec.speed
+        self.add_tokens(0, False)
 
 
 class EnginePool:
@@ -56,6 +70,8 @@ class EnginePool:
         self.loads: list[EngineLoad] = []
         self.by_name: dict[str, EngineLoad] = {}
         self.least_loaded: EngineLoad | None = None
+        self.call_count = self.prompt_tokens = 0
+        """The totals of the shard's queued and bound calls."""
         self._min_context_tokens = 0
         self._cursor = 0
 
@@ -74,8 +90,7 @@ class EnginePool:
 
     def apply_spec(self, load: EngineLoad) -> None:
         """Read the specification of a new engine, or one that a measurement has changed."""
-        load.spec = load.handle.spec
-        load.add_tokens(0, False)
+        load.apply_spec()
         self._update_min_context()
 
     def remove_engine(self, engine: EngineHandle) -> None:
@@ -98,8 +113,10 @@ class EnginePool:
 
     def _is_restricted(self, call: OpenCall) -> bool:
         """Return whether some engine cannot hold `call`, or has failed it before."""
-        return call.prompt_tokens >= self._min_context_tokens or bool(
-            call.avoided_engines or call.min_context_tokens
+        return (
+            call.prompt_tokens >= self._min_context_tokens
+            or call.min_context_tokens > 0
+            or call.avoided_engines != ()
         )
 
     def list_eligible(self, call: OpenCall) -> list[EngineLoad]:
@@ -107,7 +124,7 @@ class EnginePool:
         if not self._is_restricted(call):
             return self.loads
         tokens = max(call.prompt_tokens, call.min_context_tokens)
-        loads = [load for load in self.loads if tokens < load.get_context_limit()] or self.loads
+        loads = [load for load in self.loads if tokens < get_context_limit(load.spec)] or self.loads
         return [load for load in loads if load.spec.name not in call.avoided_engines] or loads
 
     def sample_candidates(self, call: OpenCall) -> list[EngineLoad]:
@@ -123,4 +140,6 @@ class EnginePool:
         return candidates
 
     def _update_min_context(self) -> None:
-        self._min_context_tokens = min(map(EngineLoad.get_context_limit, self.loads), default=0)
+        self._min_context_tokens = min(
+            (get_context_limit(load.spec) for load in self.loads), default=0
+        )

@@ -2,6 +2,7 @@
 
 import math
 
+from plas.policy.batching import RESERVED_CACHE_SHARE, SLACK_HORIZON_STEPS
 from plas.policy.engines import EngineLoad, EnginePool
 from plas.policy.parameters import PlasParameters
 from plas.policy.prefix_index import PrefixIndex
@@ -9,28 +10,28 @@ from plas.policy.views import OpenCall
 from plas.protocol.cost_model import PS_PER_S
 from plas.protocol.priority import Priority
 
-PAUSE_RANGE = 0.17
-"""A context of average size is paused this far above `pause_watermark`."""
+PAUSE_RANGE = 0.08
+"""A context of average size is paused this far above `pause_watermark`. A fan-out stays on one
+engine while its new tokens take at most this share of the cache."""
 DEADLINE_LOAD = 0.2
 """For a recompute, each call without slack counts as this share of a step's overhead, or of the
 cache. Recomputes thus gather on the engines that can run long steps."""
-RECOMPUTE_STEPS = 16
-"""A call recomputes its context elsewhere only if this many faster steps save as much time."""
-FAN_OUT_SHARE = 0.1
-"""A fan-out stays on one engine while its new tokens take at most this share of the cache."""
+RESTORED_CONTEXT_WEIGHT = 3
+"""An uncached background call counts its own context this many times against `restore_watermark`.
+An engine that holds only a few contexts needs that headroom for those which are between calls."""
 
 
 def _follows_siblings(call: OpenCall, load: EngineLoad) -> bool:
     """Return whether siblings pin its context on `load`, so that pausing it would free little."""
     sibling_count: int = call.program.policy_state.bound_count
     new_tokens = sibling_count * (call.prompt_tokens - call.parent_tokens)
-    return sibling_count > 0 and new_tokens <= FAN_OUT_SHARE * load.spec.cache_tokens
+    return sibling_count > 0 and new_tokens <= PAUSE_RANGE * load.spec.cache_tokens
 
 
 def _has_slot(load: EngineLoad, is_foreground: bool) -> bool:
     # A stock server cannot always preempt a request, so each of its calls takes a slot.
     can_preempt = is_foreground and load.spec.can_preempt
-    return (load.foreground_call_count if can_preempt else load.call_count) < load.spec.max_num_seqs
+    return (load.foreground_call_count if can_preempt else load.call_count) < load.slot_count
 
 
 def _compute_recompute_s(load: EngineLoad, token_count: int) -> float:
@@ -60,14 +61,17 @@ class Placement:
         if (
             best is not None
             and load.step_s > 2 * best.step_s
-            and RECOMPUTE_STEPS * (load.step_s - best.step_s) > _compute_recompute_s(best, tokens)
+            and SLACK_HORIZON_STEPS * (load.step_s - best.step_s)
+            > _compute_recompute_s(best, tokens)
         ):
             return False
         load_tokens = load.foreground_tokens if is_foreground else load.context_tokens
         excess = (load_tokens + tokens) * load.token_share - self._parameters.pause_watermark
         # A paused context is recomputed at each promotion, so the small ones are paused first.
-        mean_tokens = (load.context_tokens + tokens) / (load.call_count + 1)
-        return excess * mean_tokens <= PAUSE_RANGE * tokens or _follows_siblings(call, load)
+        if excess <= 0:
+            return True
+        relative_size = tokens * self._pool.call_count / (self._pool.prompt_tokens or 1)
+        return excess <= PAUSE_RANGE * relative_size or _follows_siblings(call, load)
 
     def select_engine(
         self, call: OpenCall, cached: EngineLoad | None, priority: Priority, now: float
@@ -86,11 +90,9 @@ class Placement:
         for load in self._list_candidates(call, matches):
             cost_s = load.step_s
             if deadline_load:
-                cost_s += (
-                    deadline_load * load.deadline_weight * load.spec.cost_model.step_overhead_s
-                )
+                cost_s += deadline_load * load.deadline_weight * load.overhead_s
             if load in matches:
-                cost_s -= _compute_recompute_s(load, matches[load]) / RECOMPUTE_STEPS
+                cost_s -= _compute_recompute_s(load, matches[load]) / SLACK_HORIZON_STEPS
             if cost_s < best_cost_s and self._has_capacity(call, load, is_foreground):
                 best, best_cost_s = load, cost_s
         return best
@@ -128,6 +130,9 @@ class Placement:
             occupancy = (load.foreground_tokens + call.prompt_tokens) * load.token_share
             has_cache = occupancy < parameters.pause_watermark or not load.foreground_call_count
         else:
-            occupancy = (load.context_tokens + call.prompt_tokens) * load.token_share
+            own_share = RESTORED_CONTEXT_WEIGHT * call.prompt_tokens * load.token_share
+            occupancy = load.context_tokens * load.token_share + min(
+                own_share, RESERVED_CACHE_SHARE
+            )
             has_cache = occupancy < parameters.restore_watermark or not load.call_count
         return has_cache and _has_slot(load, is_foreground)

@@ -11,6 +11,7 @@ from collections.abc import Mapping
 import msgspec
 
 from plas.policy.admission import Admission
+from plas.policy.batching import SHORT_PREFILL_TOKENS
 from plas.policy.call_queue import CallQueue
 from plas.policy.contexts import ContextTracker, ProgramState
 from plas.policy.demand import DemandEstimator
@@ -24,6 +25,7 @@ from plas.policy.promotion import (
     PromotionCosts,
     PromotionQueue,
     compute_overdue_wait_s,
+    estimate_promotion_us,
 )
 from plas.policy.tenants import Tenants
 from plas.policy.tiers import TieredPlacement
@@ -31,15 +33,12 @@ from plas.policy.views import EngineHandle, OpenCall, Program
 from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.engines import EngineSpec, EngineStatus, Finished, ReleaseContext
 from plas.protocol.priority import BACKGROUND_PRIORITY, WAIT_TIMEOUT_CAUSE, Priority
-from plas.protocol.segments import SEGMENT_BYTES, count_tokens
 from plas.protocol.settings import Limits, PolicySettings, TenantSettings
 
 DEADLINE_SLACK_S = 7.0
 """A call's deadline weight falls by a factor of e with this much slack."""
-BACKFILL_SHARE = 0.05
-"""A call passes the queue if its prompt is below this share of the first queued prompt."""
 SCHEDULE_INTERVAL_S = 0.4
-MEASURE_INTERVAL_S = 2.0
+MEASURE_INTERVAL_S = 4.0
 SCALE_INTERVAL_S = 10.0
 ASSUMED_SPEC = EngineSpec(0, "", ENGINE_PRESETS["small-cache"])
 """A shard without engines estimates costs and limits as if it had this one."""
@@ -58,7 +57,7 @@ class PlasPolicy:
         self._configure(has_host_tier=False)
         self._demand = DemandEstimator()
         self._overdue_wait_s = compute_overdue_wait_s(settings)
-        self._active_count = 0
+        self._active_count, self._active_limit = 0, limits.active_programs_per_engine
         self._next_schedule_at = self._next_measure_at = self._next_scale_at = -math.inf
         self._measured_at: float | None = None
 
@@ -86,7 +85,7 @@ class PlasPolicy:
         state = self._tenants.ensure_tenant(tenant)
         if (rejection := self._tenants.check_limits(state, now)) is not None:
             return rejection
-        free_slot_count = self._get_active_limit() - self._active_count
+        free_slot_count = self._active_limit - self._active_count
         rejection = self._admission.check_new_program(state, is_retry, free_slot_count, now)
         if rejection is None:
             self._demand.admitted_count += 1
@@ -95,8 +94,10 @@ class PlasPolicy:
         return rejection
 
     def check_return(self, program: Program, now: float) -> float | None:
+        if (free_slot_count := self._active_limit - self._active_count) > self._active_count:
+            return None
         tenant = self._tenants.ensure_tenant(program.tenant)
-        return self._admission.check_return(tenant, self._get_active_limit() - self._active_count)
+        return self._admission.check_return(tenant, free_slot_count)
 
     def add_program(self, program: Program, now: float) -> None:
         tenant = self._tenants.ensure_tenant(program.tenant)
@@ -121,8 +122,8 @@ class PlasPolicy:
             load = None
         elif cached is None or not self._placement.can_return(call, cached, is_foreground):
             load = None
-            first = self._queue.get_first(is_foreground)
-            if first is None or call.prompt_tokens < BACKFILL_SHARE * first.prompt_tokens:
+            is_short = is_foreground and call.prompt_tokens < SHORT_PREFILL_TOKENS
+            if is_short or self._queue.get_first(is_foreground) is None:
                 load = self._placement.select_engine(call, cached, priority, now)
         if load is not None:
             self._bind_call(call, load, cached, priority, now)
@@ -146,11 +147,14 @@ class PlasPolicy:
         state: ProgramState = program.policy_state
         tenant = state.tenant
         state.call_count -= 1
+        self._pool.call_count -= 1
+        self._pool.prompt_tokens -= call.prompt_tokens
         if not state.call_count:
             tenant.active_count -= 1
             self._active_count -= 1
         if engine is None:
             self._queue.remove_call(call)
+            state.next_promotion_at = min(state.next_promotion_at, now)
             return
         self._count_service(program, call.policy_state.is_foreground)
         # What a call without a parent has found in the cache belongs to other programs too.
@@ -158,7 +162,7 @@ class PlasPolicy:
         if report is not None and not call.parent_tokens:
             shared_tokens = max(report.cached_tokens, report.shared_tokens)
         load = self._contexts.release_call(call, shared_tokens, now)
-        if load.call_count + 1 >= load.spec.max_num_seqs:
+        if load.call_count + 1 >= load.slot_count:
             self._next_schedule_at = now
         if report is None or report.outcome != "completed":
             self._handle_incomplete_attempt(call, report, now)
@@ -186,7 +190,9 @@ class PlasPolicy:
 
     def get_desired_engine_count(self) -> float:
         total_speed = self._promotions.costs.total_speed
-        desired_speed = self._demand.compute_desired_speed(self._base_target, total_speed)
+        desired_speed = self._demand.compute_desired_speed(
+            self._parameters.slowdown_target, total_speed
+        )
         return desired_speed / total_speed * max(len(self._pool.loads), 1)
 
     def _configure(self, has_host_tier: bool) -> None:
@@ -195,7 +201,7 @@ class PlasPolicy:
         values = (TIERED_DEFAULTS if has_host_tier else {}) | settings.parameters
         parameters = msgspec.convert(values, PlasParameters, strict=False)
         self._has_host_tier = has_host_tier
-        self._base_target = parameters.slowdown_target
+        self._parameters = parameters
         self._contexts.idle_grace_s = parameters.idle_grace_s
         self._placement = (TieredPlacement if has_host_tier else Placement)(parameters, self._pool)
         self._scale = ServiceScale(parameters.foreground_share)
@@ -211,15 +217,13 @@ class PlasPolicy:
         has_host_tier = all(spec.host_tier and not spec.is_server for spec in specs)
         if specs and has_host_tier != self._has_host_tier:
             self._configure(has_host_tier)
+        self._active_limit = self._limits.active_programs_per_engine * max(len(specs), 1)
         self._promotions.costs = self._build_costs()
         self._next_schedule_at = self._next_measure_at = now
 
-    def _get_active_limit(self) -> int:
-        return self._limits.active_programs_per_engine * max(len(self._pool.loads), 1)
-
     def _count_competitors(self) -> int:
         """Return the most programs with an open call. A loss of engines can leave too many."""
-        return max(self._get_active_limit(), self._active_count)
+        return max(self._active_limit, self._active_count)
 
     def _add_call(self, call: OpenCall) -> ProgramState:
         state: ProgramState = call.program.policy_state
@@ -228,6 +232,8 @@ class PlasPolicy:
             state.tenant.active_count += 1
             self._active_count += 1
         state.call_count += 1
+        self._pool.call_count += 1
+        self._pool.prompt_tokens += call.prompt_tokens
         return state
 
     def _compute_priority(self, call: OpenCall, now: float) -> Priority:
@@ -248,13 +254,16 @@ class PlasPolicy:
     def _handle_incomplete_attempt(
         self, call: OpenCall, report: Finished | None, now: float
     ) -> None:
+        state: ProgramState = call.program.policy_state
         timed_out_from = now - self._settings.promotion_threshold_s
         if report is not None and report.finish_reason == WAIT_TIMEOUT_CAUSE:
             # The checkpoint that precedes the report has restarted the call's wait.
             call.wait_started_at = min(call.wait_started_at, timed_out_from)
         else:
             # The program keeps its position in the round robin if its promoted call is lost.
-            call.program.policy_state.promoted_at = -math.inf
+            state.promoted_at = -math.inf
+        if report is None or not report.decode_tokens:
+            state.next_promotion_at = min(state.next_promotion_at, now)
         if call.wait_started_at <= timed_out_from:
             call.policy_state = WAIT_TIMEOUT_CAUSE  # `enqueue_call` follows.
 
@@ -273,19 +282,24 @@ class PlasPolicy:
                 self._dispatcher.send_command(load.handle, command)
 
     def _queue_call(self, call: OpenCall, is_foreground: bool, key: float) -> None:
-        costs = self._promotions.costs
-        cost_s = costs.compute_cost_s(call.prompt_tokens)
-        if call.program.scheduled_count > 1:
-            # The siblings of a fan-out share one recompute of their parent's context.
-            cost_s -= costs.compute_cost_s(call.parent_tokens)
-        self._queue.add_call(call, is_foreground, int(1e6 * cost_s), key)
+        spec = (load := self._pool.least_loaded) and load.spec
+        # The siblings of a fan-out share one recompute of their parent's context.
+        shared_tokens = call.parent_tokens if call.program.scheduled_count > 1 else 0
+        cost_us = estimate_promotion_us(spec or ASSUMED_SPEC, call.prompt_tokens, shared_tokens)
+        tenant = call.program.policy_state.tenant
+        if not call.program.attained_service_us and tenant.is_overloaded(call.runnable_at):
+            # A cheap first call says nothing about the work that follows it.
+            cost_us = max(cost_us, self._scale.mean_us)
+        self._queue.add_call(call, is_foreground, int(cost_us), key)
 
     def _serve_promotions(self, now: float) -> None:
         """Give each engine promoted calls as fast as it serves them in the worst case."""
         promotions = self._promotions
         promotions.program_count = self._count_competitors()
         promotions.add_credit(now)
-        self._queue.promote_calls(now - self._settings.promotion_threshold_s)
+        self._queue.promote_calls(
+            self._settings.promotion_threshold_s, self._admission.delays_others, now
+        )
         free_before = now + DISPATCH_WINDOW_S
         while promotions and any(load.promotions_end_at < free_before for load in self._pool.loads):
             call, cost_s = promotions.select_call(now)
@@ -318,15 +332,17 @@ class PlasPolicy:
         elapsed_s = 0.0 if self._measured_at is None else now - self._measured_at
         self._measured_at = now
         self._next_measure_at = now + MEASURE_INTERVAL_S
-        costs = self._promotions.costs
-        overflow_s = 0.0
+        overflow_us = 0.0
         for load in self._pool.loads:
             if load.call_count and (occupancy := load.context_tokens * load.token_share) > 1:
-                cost_s = costs.compute_cost_s(load.context_tokens // load.call_count)
-                overflow_s += load.call_count * (1 - 1 / occupancy) * cost_s
-        self._tenants.update(elapsed_s, costs.total_speed, now)
-        self._admission.update(elapsed_s, costs.total_speed, 1e6 * overflow_s, self._scale.mean_us)
-        self._demand.update(elapsed_s, self._admission.queue_load * costs.total_speed)
+                tokens = load.context_tokens // load.call_count
+                overflow_count = load.call_count * (1 - 1 / occupancy)
+                overflow_us += overflow_count * estimate_promotion_us(load.spec, tokens, 0)
+        total_speed = self._promotions.costs.total_speed
+        self._tenants.update(elapsed_s, self._parameters.foreground_share * total_speed, now)
+        self._admission.measure_backlogs(total_speed, overflow_us)
+        self._admission.update_limits(elapsed_s, total_speed, self._scale.mean_us, now)
+        self._demand.update(elapsed_s, self._admission.queue_load * total_speed)
         self._placement.queued_count = self._queue.call_count
         if now >= self._next_scale_at:
             self._next_scale_at = now + SCALE_INTERVAL_S
@@ -350,15 +366,4 @@ class PlasPolicy:
         cached_tokens = call.parent_tokens if load is cached else 0
         new_tokens = call.prompt_tokens + call.record.output_tokens - cached_tokens
         prefill_us = load.spec.cost_model.compute_prefill_us(cached_tokens, new_tokens)
-        if is_foreground:
-            # Alone, the call would have to prefill at least its last message.
-            message_tokens = count_tokens(call.prompt[-SEGMENT_BYTES:])
-            message_us = load.spec.cost_model.compute_prefill_us(
-                call.prompt_tokens - message_tokens, message_tokens
-            )
-            priority = Priority(
-                priority.slowdown_target,
-                priority.slack_s + priority.slowdown_target * message_us / 1e6,
-                priority.overdue_in_s,
-            )
         self._dispatcher.start_attempt(call, load.handle, now, prefill_us, priority)

@@ -1,7 +1,9 @@
 """A call's priority, as a function of its program's attained service."""
 
 import math
+from bisect import bisect
 from itertools import accumulate
+from operator import mul, neg
 
 from plas.policy.views import OpenCall
 from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
@@ -14,11 +16,8 @@ equally long, deferring the most served ones would only delay them just before t
 HISTORY_S = 3600.0
 """The time constant of the long-term measurements of traffic."""
 BINS_PER_DOUBLING = 16
-BIN_COUNT = 40 * BINS_PER_DOUBLING
-
-
-def _find_bin(service_us: int) -> int:
-    return min(int(BINS_PER_DOUBLING * math.log2(1 + service_us)), BIN_COUNT - 1)
+BIN_BOUNDS_US = [2 ** (index / BINS_PER_DOUBLING) for index in range(80, 36 * BINS_PER_DOUBLING)]
+"""These span 32 microseconds to 19 hours."""
 
 
 class ServiceScale:
@@ -29,28 +28,29 @@ class ServiceScale:
         self.mean_us = 0.0
         """The mean service of recent programs."""
         self._foreground_share = foreground_share
-        self._differences = [0.0] * BIN_COUNT
-        """The sum up to an index is the number of recent programs that have passed that bin."""
+        self._differences = [0.0] * (len(BIN_BOUNDS_US) + 1)
+        """The sum up to an index is the number of recent programs that have passed that bound."""
 
     def add_service(self, earlier_us: int, attained_us: int) -> None:
         """Record that a program's attained service has risen from `earlier_us` to `attained_us`."""
-        self._differences[_find_bin(earlier_us)] += 1
-        self._differences[_find_bin(attained_us)] -= 1
+        self._differences[bisect(BIN_BOUNDS_US, float(earlier_us))] += 1
+        self._differences[bisect(BIN_BOUNDS_US, float(attained_us))] -= 1
 
     def update(self, decay: float) -> None:
         """Recompute `scale_us`, and multiply the weight of all records so far by `decay`."""
-        counts = list(accumulate(self._differences))
+        counts = list(accumulate(self._differences))[:-1]
         self._differences = [decay * difference for difference in self._differences]
         if not counts[0]:
             return
         # A bin's width is proportional to its bound. Tiny programs add little to these sums.
-        bounds = [2 ** (index / BINS_PER_DOUBLING) for index in range(BIN_COUNT)]
-        totals = list(accumulate(map(float.__mul__, counts, bounds)))
-        foreground_total = self._foreground_share * totals[-1]
-        quantile_us = next(b for b, t in zip(bounds, totals, strict=True) if t >= foreground_total)
-        median_us = next(b for b, c in zip(bounds, counts, strict=True) if c <= counts[0] / 2)
-        self.mean_us = totals[-1] * (bounds[1] - 1) / counts[0]
-        self.scale_us = max(quantile_us, MEDIAN_RATIO * median_us)
+        totals = list(accumulate(map(mul, counts, BIN_BOUNDS_US)))
+        last_index = len(counts) - 1
+        quantile_index = bisect(totals, self._foreground_share * totals[-1], hi=last_index)
+        median_index = bisect(counts, -counts[0] / 2, hi=last_index, key=neg)
+        self.mean_us = totals[-1] * (2 ** (1 / BINS_PER_DOUBLING) - 1) / counts[0]
+        self.scale_us = max(
+            BIN_BOUNDS_US[quantile_index], MEDIAN_RATIO * BIN_BOUNDS_US[median_index]
+        )
 
 
 def compute_priority(

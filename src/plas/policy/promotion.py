@@ -9,15 +9,16 @@ from collections.abc import Sequence
 import msgspec
 
 from plas.policy.batching import MIN_ATTEMPT_S, PROMOTION_QUANTUM_TOKENS
+from plas.policy.engines import get_context_limit
 from plas.policy.heap import KeyedHeap
 from plas.policy.views import OpenCall, Program
 from plas.protocol.cost_model import MAX_STEP_TOKENS, PS_PER_S
 from plas.protocol.engines import TRANSFER_TIMEOUT_S, EngineSpec
 from plas.protocol.settings import PolicySettings
 
-ROUND_PROMPT_TOKENS = 60 * 1024
+ROUND_PROMPT_TOKENS = 65_536
 """In each round of the round robin, a program gets the cost of a call with this prompt."""
-OVERTAKING_SHARE = 0.25
+OVERTAKING_SHARE = 1 / 6
 """Cheap calls that overtake the round robin use at most this share of the engines' time."""
 PACED_DRAIN_SHARE = 0.15
 """A promoted prefill is paced for this share of the drain time, and is overdue after it."""
@@ -29,11 +30,28 @@ def compute_overdue_wait_s(settings: PolicySettings) -> float:
     return settings.promotion_threshold_s + PACED_DRAIN_SHARE * settings.get_drain_time_s()
 
 
+def estimate_promotion_us(spec: EngineSpec, prompt_tokens: int, cached_tokens: int) -> float:
+    """Return the expected engine time of a prefill and one quantum of output in a full batch."""
+    model, new_tokens = spec.cost_model, prompt_tokens - cached_tokens
+    service_s = model.compute_service_s(prompt_tokens, cached_tokens, PROMOTION_QUANTUM_TOKENS)
+    step_count = PROMOTION_QUANTUM_TOKENS * (1 / spec.max_num_seqs + new_tokens / spec.cache_tokens)
+    step_count += new_tokens / MAX_STEP_TOKENS
+    return 1e6 * (service_s + step_count * model.step_overhead_s)
+
+
 class PromotionCosts:
     """The worst-case costs and waits of promoted calls on the engines with `specs`."""
 
     def __init__(self, specs: Sequence[EngineSpec], context_tokens: int) -> None:
-        self._shapes = {(s.cost_model, s.cache_tokens, s.max_num_seqs) for s in specs}
+        self._shapes = {
+            (
+                s.cost_model,
+                s.cache_tokens,
+                s.max_num_seqs,
+                min(context_tokens, get_context_limit(s)),
+            )
+            for s in specs
+        }
         self._context_tokens = context_tokens
         self._min_speed = min(spec.speed for spec in specs)
         self.total_speed = sum(spec.speed for spec in specs)
@@ -42,8 +60,7 @@ class PromotionCosts:
     def compute_cost_s(self, prompt_tokens: int) -> float:
         """Return the most engine time that a cold prefill and one quantum of output can take."""
         cost_s = 0.0
-        for cost_model, cache_tokens, slot_count in self._shapes:
-            max_tokens = min(self._context_tokens, cache_tokens)
+        for cost_model, cache_tokens, slot_count, max_tokens in self._shapes:
             tokens = min(prompt_tokens, max_tokens)
             work_ps = cost_model.compute_prefill_ps(0, tokens)
             work_ps += cost_model.compute_decode_ps(tokens, PROMOTION_QUANTUM_TOKENS)
@@ -81,8 +98,7 @@ class PromotionCosts:
         """Return the longest time of one quantum of a full batch, and of two steps in progress."""
         residual_s = 0.0
         step_count = PROMOTION_QUANTUM_TOKENS + 2
-        for cost_model, cache_tokens, slot_count in self._shapes:
-            tokens = min(self._context_tokens, cache_tokens)
+        for cost_model, _, slot_count, tokens in self._shapes:
             work_ps = step_count * slot_count * cost_model.compute_decode_ps(tokens, 1)
             work_ps += 2 * cost_model.compute_prefill_ps(tokens, MAX_STEP_TOKENS)
             overhead_s = step_count * cost_model.step_overhead_s

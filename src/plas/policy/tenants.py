@@ -10,12 +10,13 @@ from plas.protocol.settings import TenantSettings
 
 DEFAULT_SETTINGS = TenantSettings()
 RETRY_AFTER_S = 15.0
-USAGE_WINDOW_S = 90.0
-"""The time constant of a tenant's recent service."""
-MAX_FOREGROUND_LOAD = 0.41
-"""Above this share of the engines' time, foreground calls start to miss their slowdown target."""
+RECENT_S = 60.0
+"""The time constant of the measurements of the present load."""
+OVERLOAD_S = 400.0
+"""A tenant counts as overloaded for this long after a rejection. This is also the time constant of
+the service that weights divide."""
 DOMINANCE_GAIN = 40.0
-"""How steeply the service scale then falls for a tenant that dominates the foreground."""
+"""How steeply the service scale falls for a tenant that dominates an overloaded foreground."""
 
 
 class Tenant(msgspec.Struct, gc=False, eq=False):
@@ -26,32 +27,33 @@ class Tenant(msgspec.Struct, gc=False, eq=False):
     """Its programs with an open call."""
     pausing_count: int = 0
     """Its programs whose last call ended within `idle_grace_s`."""
-    service_us: float = 0.0
-    """Its recent service. Older service counts exponentially less."""
+    admitted_count: float = 0.0
     foreground_us: float = 0.0
-    """The part of `service_us` that went to foreground calls."""
+    """Its new programs and the service of its foreground calls, decaying over `RECENT_S`."""
+    service_us: float = 0.0
+    """Its service, decaying over `OVERLOAD_S`."""
     scale_ratio: float = 1.0
     """The factor by which its programs' service scale is reduced."""
     exceeds_share: bool = False
     rejected_at: float = -math.inf
-    """When the backlog last caused a rejection of one of its programs."""
+    contended_at: float = -math.inf
+    """The times of its last rejection for the backlog, and of the last that was not of a retry."""
+    bound_tokens: int = 0
     queued_us: int = 0
     """The cost of its calls in the shard's queue."""
-    bound_tokens: int = 0
-    other_backlog_us: float = 0.0
-    """The part of the other tenants' backlog that counts against its new programs."""
+    measured_queued_us: int = 0
+    backlog_us: float = 0.0
+    """`queued_us` at the last measurement, without and with the calls that wait in engines."""
     tokens_paid_at: float = -math.inf
     """When its `tokens_per_minute` will have covered all of its tokens so far."""
 
-    def compute_usage(self) -> float:
-        return (self.service_us + self.queued_us) / self.settings.weight
+    def is_overloaded(self, now: float) -> bool:
+        return now - self.rejected_at < OVERLOAD_S
 
 
 class Tenants:
     def __init__(self) -> None:
         self.by_name: dict[str, Tenant] = {}
-        self.shared_backlog_us = 0.0
-        """The backlog that counts against every tenant."""
         self._settings: Mapping[str, TenantSettings] = {}
         self._shard_share = 1.0
 
@@ -62,8 +64,7 @@ class Tenants:
 
     def ensure_tenant(self, name: str) -> Tenant:
         if (tenant := self.by_name.get(name)) is None:
-            settings = self._settings.get(name, DEFAULT_SETTINGS)
-            tenant = self.by_name[name] = Tenant(settings, other_backlog_us=self.shared_backlog_us)
+            tenant = self.by_name[name] = Tenant(self._settings.get(name, DEFAULT_SETTINGS))
         return tenant
 
     def add_tokens(self, tenant: Tenant, token_count: int, now: float) -> None:
@@ -80,34 +81,51 @@ class Tenants:
             return Rejection("tenant_token_limit", excess_s)
         return None
 
-    def update(self, elapsed_s: float, total_speed: float, now: float) -> None:
-        """Age the recent service, forget idle tenants, and compare the rest with their shares."""
-        decay = math.exp(-elapsed_s / USAGE_WINDOW_S)
-        rejected = []
-        for name, tenant in list(self.by_name.items()):
-            tenant.service_us *= decay
-            tenant.foreground_us *= decay
-            tenant.exceeds_share, tenant.scale_ratio = False, 1.0
-            if now - tenant.rejected_at < USAGE_WINDOW_S:
-                rejected.append(tenant)
-            elif not tenant.program_count and tenant.service_us < 1 and tenant.tokens_paid_at < now:
-                del self.by_name[name]
-        if len(rejected) > 1:
-            total_us = sum(tenant.service_us + tenant.queued_us for tenant in rejected)
-            fair_usage = total_us / sum(tenant.settings.weight for tenant in rejected)
-            for tenant in rejected:
-                tenant.exceeds_share = tenant.compute_usage() > fair_usage
-        self._share_foreground(total_speed)
+    def update(self, elapsed_s: float, max_foreground_rate: float, now: float) -> None:
+        """Age the measurements, forget idle tenants, and compare the rest with their shares.
 
-    def _share_foreground(self, total_speed: float) -> None:
-        """Stop a tenant from crowding out the others by splitting its work into short programs."""
-        foreground_us = sum(tenant.foreground_us for tenant in self.by_name.values())
-        overload = foreground_us / 1e6 / USAGE_WINDOW_S / total_speed / MAX_FOREGROUND_LOAD - 1
-        if overload <= 0:
-            return
+        `max_foreground_rate` is the foreground service per second that engines can hold on target.
+        """
+        decay, service_decay = math.exp(-elapsed_s / RECENT_S), math.exp(-elapsed_s / OVERLOAD_S)
+        foreground_us, overload_from = 0.0, now - OVERLOAD_S
+        contenders = []
+        for name, tenant in list(self.by_name.items()):
+            tenant.service_us *= service_decay
+            tenant.admitted_count *= decay
+            tenant.foreground_us *= decay
+            foreground_us += tenant.foreground_us
+            tenant.exceeds_share, tenant.scale_ratio = False, 1.0
+            if tenant.contended_at > overload_from:
+                contenders.append(tenant)
+            elif not (
+                tenant.program_count
+                or tenant.foreground_us > 1
+                or tenant.rejected_at > overload_from
+                or tenant.tokens_paid_at > now
+            ):
+                del self.by_name[name]
+        # With equal weights, admission's comparison of backlogs is enough to share the fleet.
+        if len({tenant.settings.weight for tenant in contenders}) > 1:
+            _mark_excess_shares(contenders)
+        if (overload := foreground_us / 1e6 / RECENT_S / max_foreground_rate - 1) > 0:
+            self._share_foreground(foreground_us, min(overload, 1))
+
+    def _share_foreground(self, foreground_us: float, overload: float) -> None:
+        """Stop a tenant from displacing the others by splitting its work into short programs."""
         tenants = [tenant for tenant in self.by_name.values() if tenant.program_count]
         total_weight = sum(tenant.settings.weight for tenant in tenants)
         for tenant in tenants:
-            excess = tenant.foreground_us / foreground_us - tenant.settings.weight / total_weight
-            # The square spares the largest of many ordinary tenants.
-            tenant.scale_ratio = math.exp(-DOMINANCE_GAIN * min(overload, 1) * max(excess, 0) ** 2)
+            share = tenant.foreground_us / foreground_us
+            excess = max(share - tenant.settings.weight / total_weight, 0)
+            # The square spares the largest of many ordinary tenants, and the last factor spares a
+            # tenant that has almost nobody to displace.
+            dominance = excess**2 * min(1, 4 * (1 - share)) ** 2
+            tenant.scale_ratio = math.exp(-DOMINANCE_GAIN * overload * dominance)
+
+
+def _mark_excess_shares(tenants: list[Tenant]) -> None:
+    """Mark the `tenants` whose service per weight is above the mean over their service."""
+    total_us = sum(tenant.service_us for tenant in tenants)
+    weighted_sum = sum(tenant.service_us**2 / tenant.settings.weight for tenant in tenants)
+    for tenant in tenants:
+        tenant.exceeds_share = tenant.service_us / tenant.settings.weight * total_us > weighted_sum

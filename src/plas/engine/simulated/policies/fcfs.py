@@ -38,6 +38,7 @@ class FcfsPolicy:
 
     def __init__(self, spec: EngineSpec, settings: PolicySettings) -> None:
         parameters = read_parameters(settings, self.parameters_type)
+        self.spec = spec
         self.max_num_seqs = min(parameters.max_num_seqs, spec.max_num_seqs)
         self.token_budget = parameters.token_budget
 

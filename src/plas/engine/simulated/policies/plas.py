@@ -20,7 +20,6 @@ PLAN_INTERVAL_STEPS = 16
 class PlasEnginePolicy(FcfsPolicy):
     def __init__(self, spec: EngineSpec, settings: PolicySettings) -> None:
         super().__init__(spec, settings)
-        self._spec = spec
         self._promotion_threshold_s = settings.promotion_threshold_s
         self._requests: dict[Sequence, batching.Request[Sequence]] = {}
         self._foreground: dict[Sequence, batching.Request[Sequence]] = {}
@@ -33,7 +32,7 @@ class PlasEnginePolicy(FcfsPolicy):
             dispatch.priority,
             attained_service_us=sequence.attained_service_us,
             prompt_tokens=dispatch.prompt_tokens,
-            cost_model=self._spec.cost_model,
+            cost_model=self.spec.cost_model,
             now=now,
         )
         if request.token_interval_s < math.inf:
@@ -81,11 +80,11 @@ class PlasEnginePolicy(FcfsPolicy):
         )
 
     def get_reserved_tokens(self, sequence: Sequence, last_running: Sequence) -> int:
-        if self._spec.host_tier is not None:
+        if self.spec.host_tier is not None:
             return 0  # An evicted context costs only a load.
         requests = self._requests
         return batching.compute_reserved_tokens(
-            requests[sequence].level, requests[last_running].level, self._spec.cache_tokens
+            requests[sequence].level, requests[last_running].level, self.spec.cache_tokens
         )
 
     def plan_prefill(
@@ -102,7 +101,7 @@ class PlasEnginePolicy(FcfsPolicy):
                     step_limit_s = limit_s
             else:
                 request.prefill_tokens = sequence.get_context_tokens() - sequence.position
-        model = self._spec.cost_model
+        model = self.spec.cost_model
         decode_ps = model.compute_decode_ps(batch.context_tokens, 1, batch.decode_count)
         decode_step_s = (model.step_overhead_s + decode_ps / PS_PER_S) / batch.speed
         selected, budget_s = batching.plan_prefill(requests, step_limit_s, decode_step_s, now)
