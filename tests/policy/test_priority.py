@@ -10,7 +10,7 @@ from plas.policy.parameters import REMOVED_PARAMETERS
 from plas.policy.priority import ServiceScale
 from plas.protocol.settings import PolicySettings
 from plas.runtime.config import ConfigError
-from tests.policy.policy_harness import LONG_PROGRAM_US, PlasFleet, build_full_fleet
+from tests.policy.policy_harness import LONG_PROGRAM_US, Fleet, PlasFleet, build_full_fleet
 
 
 def measure_scale_us(services_us):
@@ -62,6 +62,16 @@ def test_queue_serves_the_least_attained_service_first():
     fleet.add_engine(1)
     fleet.run_pass(1)
     assert list(map(fleet.get_engine_index, calls)) == [None, 1, None]
+
+
+def test_long_programs_stay_in_the_background_after_a_takeover():
+    fleet = Fleet("plas", 1)
+    for index in range(1, 101):
+        fleet.add_program(f"p{index}", age_s=10 * index, attained_service_us=10_000 * index**2)
+    fleet.run_pass(0)
+    for index in range(60, 101):
+        fleet.submit_call(f"p{index}", 20_000)
+    assert fleet.get_engine_index(fleet.submit_call("new", 5000)) == 0
 
 
 def test_scale_is_proportional_to_the_service_of_programs():

@@ -103,6 +103,8 @@ class PlasPolicy:
         tenant = self._tenants.ensure_tenant(program.tenant)
         tenant.program_count += 1
         self._contexts.add_program(program, tenant)
+        if program.attained_service_us and self._scale.scale_us == math.inf:
+            self._scale.add_restored_program(program.attained_service_us)
 
     def remove_program(self, program: Program, now: float) -> None:
         state: ProgramState = program.policy_state
@@ -117,18 +119,18 @@ class PlasPolicy:
             self._release_contexts(program, self._contexts.abandon_contexts(state), call.prompt)
         priority = self._compute_priority(call, now)
         is_foreground = priority is not BACKGROUND_PRIORITY
+        is_short = is_foreground and call.prompt_tokens < SHORT_PREFILL_TOKENS
         load = cached = self._contexts.find_cached_engine(call)
         if has_timed_out := call.policy_state == WAIT_TIMEOUT_CAUSE:
             load = None
         elif cached is None or not self._placement.can_return(call, cached, is_foreground):
             load = None
-            is_short = is_foreground and call.prompt_tokens < SHORT_PREFILL_TOKENS
             if is_short or self._queue.get_first(is_foreground) is None:
                 load = self._placement.select_engine(call, cached, priority, now)
         if load is not None:
             self._bind_call(call, load, cached, priority, now)
             return
-        self._queue_call(call, is_foreground, now + priority.slack_s)
+        self._queue_call(call, is_foreground, -math.inf if is_short else now + priority.slack_s)
         if has_timed_out:
             self._queue.require_promotion(call)
         elif cached is not None and not is_foreground and state.call_count == 1:

@@ -30,6 +30,11 @@ class ServiceScale:
         self._foreground_share = foreground_share
         self._differences = [0.0] * (len(BIN_BOUNDS_US) + 1)
         """The sum up to an index is the number of recent programs that have passed that bound."""
+        self._restored_us: list[int] = []
+
+    def add_restored_program(self, attained_us: int) -> None:
+        """Record a program that was taken over. These set the scale until it is measured."""
+        self._restored_us.append(attained_us)
 
     def add_service(self, earlier_us: int, attained_us: int) -> None:
         """Record that a program's attained service has risen from `earlier_us` to `attained_us`."""
@@ -40,7 +45,10 @@ class ServiceScale:
         """Recompute `scale_us`, and multiply the weight of all records so far by `decay`."""
         counts = list(accumulate(self._differences))[:-1]
         self._differences = [decay * difference for difference in self._differences]
+        restored_us, self._restored_us = sorted(self._restored_us), []
         if not counts[0]:
+            if restored_us:
+                self.scale_us = restored_us[int(self._foreground_share * (len(restored_us) - 1))]
             return
         # A bin's width is proportional to its bound. Tiny programs add little to these sums.
         totals = list(accumulate(map(mul, counts, BIN_BOUNDS_US)))
