@@ -14,7 +14,7 @@ from plas.engine.simulated.batch_scheduler import BatchScheduler
 from plas.engine.simulated.policies.registry import ENGINE_POLICIES
 from plas.engine.simulated.prefix_cache import EVICT_FIRST
 from plas.engine.simulated.sequence import Sequence, create_sequence
-from plas.protocol.cost_model import PS_PER_US, CostModel
+from plas.protocol.cost_model import PS_PER_S, PS_PER_US, CostModel
 from plas.protocol.engines import (
     Abort,
     ContextOffered,
@@ -36,6 +36,7 @@ from plas.protocol.segments import count_tokens
 from plas.protocol.settings import PolicySettings
 
 STATUS_INTERVAL_S = 1.0
+MIN_OVERHEAD_ERROR_S = 1e-4
 GRANT_MARGIN_DIVISOR = 4
 """A sequence asks for more service when less than `grant_us` divided by this is left."""
 
@@ -106,6 +107,8 @@ class SimulatedEngine:
         decode_events = batch.decode_events
         while (step_end := self.next_event_at) <= now:
             scheduler.run_steps(self._step_count)
+            if batch.step_index == self._step_count > 0:
+                self._measure_step_overhead(step_end)
             while decode_events and decode_events[0][0] == batch.step_index:
                 sequence = decode_events[0][2]
                 batch.remove_decoder(sequence)
@@ -158,6 +161,18 @@ class SimulatedEngine:
         if self._is_suspended:
             self._is_suspended = False
             self._plan_steps(now)
+
+    def _measure_step_overhead(self, now: float) -> None:
+        """Correct the spec from the first steps' duration, as an adapter does for a server."""
+        batch, model = self._batch, self.spec.cost_model
+        duration_s = (now - self._steps_started_at) * batch.speed / batch.step_ratio
+        service_s = sum(sequence.service_ps for sequence, _ in batch.chunks) / PS_PER_S
+        overhead_s = (duration_s - service_s) / batch.step_index
+        has_all_sequences = len(self.sequences) == self._arrival_count
+        if has_all_sequences and abs(overhead_s - model.step_overhead_s) > MIN_OVERHEAD_ERROR_S:
+            model = msgspec.structs.replace(model, step_overhead_s=overhead_s)
+            self.spec = self.policy.spec = msgspec.structs.replace(self.spec, cost_model=model)
+            self._report_status(now).spec = self.spec
 
     def _add_sequence(self, dispatch: Dispatch, now: float) -> None:
         if dispatch.attempt_id in self.sequences:
@@ -336,7 +351,7 @@ class SimulatedEngine:
                 self._batch.settle(sequence)
         return list(self.sequences.values())
 
-    def _report_status(self, now: float) -> None:
+    def _report_status(self, now: float) -> EngineStatus:
         scheduler = self.scheduler
         self._next_status_at = now + STATUS_INTERVAL_S
         running_tokens = scheduler.running_prompt_tokens
@@ -351,3 +366,4 @@ class SimulatedEngine:
         )
         scheduler.evicted_owners = []
         self.reports.append(status)
+        return status
