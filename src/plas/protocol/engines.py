@@ -255,10 +255,6 @@ class EngineStatus(Report):
     """The part of `waiting_count` that is promoted."""
     spec: EngineSpec | None = None
     """Replaces the engine's specification after a measurement of a real server has changed it."""
-    offloaded_programs: list[tuple[str, str]] = []
-    """The part of `evicted_programs` whose context is still in the engine's host memory."""
-    host_evicted_programs: list[tuple[str, str]] = []
-    """Programs that have lost their last context in host memory since the previous status."""
 
 
 class ContextOffered(Report):
