@@ -64,14 +64,17 @@ order, and saves decoding the prompt.
 ## CPU time per call
 
 `scripts/measure_adapter.py`, 16 standalone engines at real speed, about 63 calls/s, on a busy 32-core
-VM. At that rate nearly every event wakes a cold process, so all figures are higher than under load.
+VM. The workload is `steady --engines 16 --load 2.5 --duration-s 60 --seed 5`, stopped at 40 s, and both
+versions get `--server-kind=vllm --server-concurrency=128`. At that rate nearly every event wakes a cold process, so all figures are higher than under load.
 
 | Change | ms per call, against the released adapter in the same run |
 |---|---|
 | Raw JSON, a callback per chunk on httptools in place of aiohttp, reused connections, the prompt and grant in the dispatch; but also KV events and calibration | 4.43 against 7.01 |
 | Also `stream_interval`, KV events read every 0.25 s in place of 0.05 s, one zstd context, no probe while tokens arrive, no frame for a status alone | 2.95, 2.75, 2.49 against 5.74, 5.32, 5.22 |
+| Also a chunk interval that follows the measured step time | 2.41, 2.46, 2.56 against 5.13, 5.27, 5.41 |
+| The same with streaming clients, which need a chunk and a report every 0.1 s | 3.42, 3.49, 3.64 against 5.31, 5.50, 5.63 |
 
-These changes were not timed singly. In profiles of the two rows, the samples of KV events fell from
+These changes were not timed singly. In profiles of the first two rows, the samples of KV events fell from
 168 to 28, of decompression from 81 to 23, of chunks from 370 to 265, and of frames from 114 to 70.
 
 Reusing connections broke llama.cpp: it announces keep-alive and closes the connection after a

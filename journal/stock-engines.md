@@ -50,8 +50,11 @@ within the table. Cells are the short p99, and for seed 2 also the prefill over 
 
 Strict rank order was a bug that three seeds hid: promoted calls rank first and are paced, so a held one
 blocked foreground calls for a median of 9 s in the tail. Holding a cached call lets the server evict
-its context. Most of the gain over the old adapter comes from slots and eviction reports; pacing adds 3
-to 13%.
+its context. Most of the gain over the old adapter is there without pacing, which adds 3 to 13%.
+
+One live run of seed 901 on standalone engines, at time scale 6 with `--no-finish`, gave 2.85 and a
+prefill of 1.42x, against 2.74 and 1.36x simulated. It stopped at 3,100 s and rejected nothing. Every
+15th fit was inspected up to 1,935 s, and each factor was within 6% of the truth.
 
 Not built: splitting a long prefill into requests for its prefixes, and aborting background requests to
 shorten steps. The second would tokenize outputs again in ordinary operation.
