@@ -1,5 +1,7 @@
 # Forecasting the growth of admitted programs
 
+This mechanism and its experiments exist at commit 4a00eae only. [fair-promotion.md](fair-promotion.md) replaced them.
+
 Admission reserved one high moving average of follow-up prefill for every recent program. The independent
 review showed that four programs that repeat a fan-out then got most other programs refused, on a fleet at
 24% utilization. Two repairs of that average [had failed](progress-bound.md#after-the-independent-review). It

@@ -1,5 +1,7 @@
 # The progress bound when admitted programs grow
 
+This mechanism and its experiments exist at commit 4a00eae only. [fair-promotion.md](fair-promotion.md) replaced them.
+
 Three of the independent review's ten growth overloads exceeded 240 s. The programs that were admitted
 before any growth showed need more engine time than that, so no order of their calls meets the bound for
 each call. One call of each program does fit: 400 × 0.39 s.

@@ -1,5 +1,7 @@
 # The default scheduling policy
 
+This is the policy of commit 4a00eae, which also has its experiments. [attained-service.md](attained-service.md) continues from here.
+
 The goal: short programs' p99 slowdown of at most 2.8 on `swing` at load 0.55 on `small-cache`, with a
 mean completion time no worse than `thunderagent-merged`, and one set of defaults for every scenario.
 
