@@ -29,12 +29,13 @@ class PlasParameters(msgspec.Struct, frozen=True):
 
 
 TIERED_DEFAULTS: dict[str, float | str] = {
-    "slowdown_target": 1.85,
-    "foreground_share": 0.46,
+    "slowdown_target": 1.87,
+    "overload_slowdown_target": 2.8,
+    "foreground_share": 0.47,
     "restore_watermark": 0.9,
     "pause_watermark": 0.95,
     "idle_grace_s": 0.0,
-    "max_queue_load": 1.0,
+    "max_queue_load": 0.7,
 }
 """The defaults if all engines have a host tier, with which a deferred call needs no recompute."""
 
