@@ -76,3 +76,17 @@ def test_stock_engines_complete_every_program(workload_path):
     assert report["unfinished_count"] == 0
     assert 1 < report["short_p99_slowdown"] < 3
     assert report["prefill_over_minimum"] < 1.1
+
+
+@pytest.mark.parametrize("initial_count", [1, 12])
+def test_autoscaled_fleet_converges_on_the_demand(tmp_path, initial_count):
+    path = tmp_path / "steady.jsonl"
+    options = ("--engines", 2, "--duration-s", 900, "-o", path)
+    assert run_command("workload", "generate", "steady", *options) == 0
+    report = read_report("simulate", path, "--engines", initial_count, "--autoscale", 60)
+    engine_counts = [sample["engine_count"] for sample in report["timeline"]]
+    assert set(engine_counts[22:30]) <= {2, 3}
+    assert engine_counts[-1] == 1
+    assert report["engine_hours"] == pytest.approx(sum(engine_counts[:30]) / 120)
+    assert report["unfinished_count"] == 0
+    assert report["short_p99_slowdown"] < 3

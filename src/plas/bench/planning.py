@@ -60,13 +60,13 @@ def measure_demand(path: Path, settings: SimulationSettings) -> Demand:
 
 
 def _score_fleet(
-    path: Path, settings: SimulationSettings, demand: Demand, engine_count: int
+    path: Path, settings: SimulationSettings, demand: Demand, worker_count: int, engine_count: int
 ) -> FleetScore:
     shard_count = choose_shard_count(engine_count)
     settings = msgspec.structs.replace(
         settings, engine_count=engine_count, shard_count=shard_count, stops_when_scored=True
     )
-    report = build_report(simulate_fleet(path, settings).outcomes, settings.scoring)
+    report = build_report(simulate_fleet(path, settings, worker_count).outcomes, settings.scoring)
     all_p99_slowdown = report.slowdown.p99 or math.inf
     return FleetScore(
         engine_count=engine_count,
@@ -103,7 +103,8 @@ def search_fleet_sizes(
         min(worker_count, MAX_PARALLEL_SIZES), configure_garbage_collector
     ) as executor:
         while sizes:
-            for score in executor.map(partial(_score_fleet, path, settings, demand), sizes):
+            score_fleet = partial(_score_fleet, path, settings, demand, worker_count // len(sizes))
+            for score in executor.map(score_fleet, sizes):
                 results[score.engine_count] = score.meets_target(max_slowdown)
                 yield score
             sizes = choose_next_sizes(results, max_engine_count)

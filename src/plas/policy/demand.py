@@ -44,6 +44,5 @@ class DemandEstimator:
         been measured yet counts as `total_speed`, so that a takeover does not shrink the fleet.
         """
         utilization = 1 - 1 / slowdown_target
-        return (self._rate + self._backlog_rate) / utilization + (
-            1 - self._rate_weight
-        ) * total_speed
+        assumed_speed = (1 - self._rate_weight) * total_speed
+        return (self._rate + self._backlog_rate) / utilization + assumed_speed
