@@ -56,3 +56,14 @@ def test_overloaded_tenants_get_service_in_proportion_to_their_weights(tmp_path,
         if (outcome.finish_s or 0) > 600:
             service_s[outcome.tenant] += outcome.service_s
     assert service_s["heavy"] / service_s["light"] == pytest.approx(3, rel=0.1)
+
+
+def test_promotions_of_long_outputs_leave_the_engine_time_to_decode(tmp_path):
+    calls = [
+        WorkloadCall("c0", (), None, 0.0, 10, 1),
+        WorkloadCall("c1", ("c0",), "c0", 30.0, 50_000, 2000),
+    ]
+    programs = [WorkloadProgram(f"p{index}", "t", index / 20, (), calls) for index in range(150)]
+    write_workload(tmp_path / "return.jsonl", programs)
+    simulation = ShardSimulation(tmp_path / "return.jsonl", SimulationSettings(engine_count=1), 0)
+    assert sum(outcome.prefill_tokens for outcome in simulation.run().outcomes) < 6 * 150 * 50_000

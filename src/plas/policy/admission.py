@@ -35,7 +35,7 @@ class Admission:
         self._small_backlogs_us = 0.0
         """The sum of the tenants' backlogs that are at most `_cap_us`."""
         self._large_backlogs_us: list[float] = []
-        self._program_interval_s = 0.0
+        self._program_service_us = self._program_interval_s = 0.0
         self._work_ends_at = -math.inf
         """When the engines would finish the admitted programs, if each needed the mean service."""
 
@@ -100,6 +100,7 @@ class Admission:
         growth = max(load - self._recent_load, 0.0) * self._drain_time_s / RECENT_S
         self._burst_limit_us = parameters.max_queue_load * capacity_us / (1 + growth / (load or 1))
         utilization = 1 - 1 / parameters.slowdown_target
+        self._program_service_us = program_service_us
         self._program_interval_s = program_service_us / 1e6 / utilization / total_speed
         self._update_target(elapsed_s, now)
 
@@ -110,8 +111,9 @@ class Admission:
             return self._compute_backlog_us(tenant) <= self._overload_limit_us
         # The rest get only spare capacity, tenants within their share first. A retry is late
         # already, and would otherwise displace a program that can still finish on time.
-        has_backlog = self._small_backlogs_us or tenant.backlog_us or tenant.queued_us
-        return not has_backlog and work_s < RETRY_AFTER_S * (1 if tenant.exceeds_share else 2)
+        backlog_us = max(self._small_backlogs_us, tenant.backlog_us, tenant.queued_us)
+        max_work_s = RETRY_AFTER_S * (1 if tenant.exceeds_share else 2)
+        return backlog_us <= self._program_service_us and work_s < max_work_s
 
     def _compute_backlog_us(self, tenant: Tenant) -> float:
         """Return the backlog that `tenant` sees: another's counts up to its own, or to the cap."""

@@ -13,6 +13,8 @@ from plas.protocol.priority import Priority
 PAUSE_RANGE = 0.08
 """A context of average size is paused this far above `pause_watermark`. A fan-out stays on one
 engine while its new tokens take at most this share of the cache."""
+DEADLINE_SLACK_S = 7.0
+"""A call's deadline weight falls by a factor of e with this much slack."""
 DEADLINE_LOAD = 0.2
 """For a recompute, each call without slack counts as this share of a step's overhead, or of the
 cache. Recomputes thus gather on the engines that can run long steps."""

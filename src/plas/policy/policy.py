@@ -18,13 +18,14 @@ from plas.policy.demand import DemandEstimator
 from plas.policy.engines import EngineLoad, EnginePool
 from plas.policy.interface import Dispatcher, Rejection
 from plas.policy.parameters import TIERED_DEFAULTS, PlasParameters
-from plas.policy.placement import Placement
+from plas.policy.placement import DEADLINE_SLACK_S, Placement
 from plas.policy.priority import HISTORY_S, ServiceScale, compute_priority
 from plas.policy.promotion import (
     DISPATCH_WINDOW_S,
     PromotionCosts,
     PromotionQueue,
     compute_overdue_wait_s,
+    estimate_overflow_us,
     estimate_promotion_us,
 )
 from plas.policy.tenants import Tenants
@@ -35,8 +36,6 @@ from plas.protocol.engines import EngineSpec, EngineStatus, Finished, ReleaseCon
 from plas.protocol.priority import BACKGROUND_PRIORITY, WAIT_TIMEOUT_CAUSE, Priority
 from plas.protocol.settings import Limits, PolicySettings, TenantSettings
 
-DEADLINE_SLACK_S = 7.0
-"""A call's deadline weight falls by a factor of e with this much slack."""
 SCHEDULE_INTERVAL_S = 0.4
 MEASURE_INTERVAL_S = 4.0
 SCALE_INTERVAL_S = 10.0
@@ -284,10 +283,10 @@ class PlasPolicy:
                 self._dispatcher.send_command(load.handle, command)
 
     def _queue_call(self, call: OpenCall, is_foreground: bool, key: float) -> None:
-        spec = (load := self._pool.least_loaded) and load.spec
+        spec = load.spec if (load := self._pool.least_loaded) else ASSUMED_SPEC
         # The siblings of a fan-out share one recompute of their parent's context.
         shared_tokens = call.parent_tokens if call.program.scheduled_count > 1 else 0
-        cost_us = estimate_promotion_us(spec or ASSUMED_SPEC, call.prompt_tokens, shared_tokens)
+        cost_us = estimate_promotion_us(spec, call.prompt_tokens, shared_tokens)
         tenant = call.program.policy_state.tenant
         if not call.program.attained_service_us and tenant.is_overloaded(call.runnable_at):
             # A cheap first call says nothing about the work that follows it.
@@ -334,15 +333,11 @@ class PlasPolicy:
         elapsed_s = 0.0 if self._measured_at is None else now - self._measured_at
         self._measured_at = now
         self._next_measure_at = now + MEASURE_INTERVAL_S
-        overflow_us = 0.0
-        for load in self._pool.loads:
-            if load.call_count and (occupancy := load.context_tokens * load.token_share) > 1:
-                tokens = load.context_tokens // load.call_count
-                overflow_count = load.call_count * (1 - 1 / occupancy)
-                overflow_us += overflow_count * estimate_promotion_us(load.spec, tokens, 0)
         total_speed = self._promotions.costs.total_speed
         self._tenants.update(elapsed_s, self._parameters.foreground_share * total_speed, now)
-        self._admission.measure_backlogs(total_speed, overflow_us)
+        self._admission.measure_backlogs(
+            total_speed, sum(map(estimate_overflow_us, self._pool.loads))
+        )
         self._admission.update_limits(elapsed_s, total_speed, self._scale.mean_us, now)
         self._demand.update(elapsed_s, self._admission.queue_load * total_speed)
         self._placement.queued_count = self._queue.call_count

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import msgspec
 
 from plas.policy.batching import MIN_ATTEMPT_S, PROMOTION_QUANTUM_TOKENS
-from plas.policy.engines import get_context_limit
+from plas.policy.engines import EngineLoad, get_context_limit
 from plas.policy.heap import KeyedHeap
 from plas.policy.views import OpenCall, Program
 from plas.protocol.cost_model import MAX_STEP_TOKENS, PS_PER_S
@@ -37,6 +37,14 @@ def estimate_promotion_us(spec: EngineSpec, prompt_tokens: int, cached_tokens: i
     step_count = PROMOTION_QUANTUM_TOKENS * (1 / spec.max_num_seqs + new_tokens / spec.cache_tokens)
     step_count += new_tokens / MAX_STEP_TOKENS
     return 1e6 * (service_s + step_count * model.step_overhead_s)
+
+
+def estimate_overflow_us(load: EngineLoad) -> float:
+    """Return the expected cost of promoting the bound calls that exceed the engine's cache."""
+    if not load.call_count or (occupancy := load.context_tokens * load.token_share) <= 1:
+        return 0.0
+    call_us = estimate_promotion_us(load.spec, load.context_tokens // load.call_count, 0)
+    return load.call_count * (1 - 1 / occupancy) * call_us
 
 
 class PromotionCosts:
@@ -163,12 +171,17 @@ class PromotionQueue:
                 del self._flows[call.program]
 
     def select_call(self, now: float) -> tuple[OpenCall, float]:
-        """Return the next call and its cost. The caller removes it. The queue must not be empty."""
+        """Return the next call, which the caller removes, and the engine time to reserve for it."""
         while (flow := self._not_eligible.peek(now)) is not None:
             self._not_eligible.discard(flow)
             self._overtaking.push(flow, flow.deadline)
-        flow = self._overtaking.peek() or self._spend_credit() or self._advance_round(now)
-        return next(iter(flow.costs_s.items()))
+        if (flow := self._overtaking.peek() or self._spend_credit()) is not None:
+            return next(iter(flow.costs_s.items()))
+        call, cost_s = next(iter(self._advance_round(now).costs_s.items()))
+        # A call that resumes a long output takes more of its quantum, which leaves its engine time
+        # to decode. Such calls would otherwise recompute their prompts for every few tokens.
+        ratio = call.record.output_tokens / (4 * PROMOTION_QUANTUM_TOKENS)
+        return call, max(cost_s, min(ratio * cost_s, self.costs.round_cost_s))
 
     def add_credit(self, now: float) -> None:
         """Collect the overtaking share of the programs whose calls cost too much to overtake."""
