@@ -18,7 +18,7 @@ deeply, while a sustained overload wastes little time on recomputes."""
 FREE_SLOT_RATIO = 18
 """A tenant may have this many programs with an open call for each further one that the shard can
 take. It gets new programs up to half of that."""
-RELAXATION_RANGE = (0.47, 0.62)
+RELAXATION_RANGE = (0.46, 0.59)
 """The slowdown target rises while the queue load is within these shares of `max_queue_load`."""
 
 

@@ -16,7 +16,7 @@ class PlasParameters(msgspec.Struct, frozen=True):
     """The slowdown at which engines hold programs with little attained service."""
     overload_slowdown_target: Slowdown = 3.35
     """The value to which `slowdown_target` rises with the backlog."""
-    foreground_share: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.4
+    foreground_share: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.38
     """At least this share of all service goes to programs that are held at `slowdown_target`."""
     restore_watermark: PositiveFloat = 0.66
     """A background call with no cached context binds only to an engine below this."""
@@ -24,7 +24,7 @@ class PlasParameters(msgspec.Struct, frozen=True):
     """Above this, cached calls wait in the shard's queue, those with small contexts first."""
     idle_grace_s: Annotated[float, msgspec.Meta(ge=0)] = 10.0
     """A context counts towards its engine's load for this long after its call."""
-    max_queue_load: PositiveFloat = 0.31
+    max_queue_load: PositiveFloat = 0.33
     """New programs are rejected once the backlog takes this share of the drain time."""
 
 
