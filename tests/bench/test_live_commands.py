@@ -93,7 +93,7 @@ def test_an_interrupted_replay_writes_its_report(cluster, workload_path, tmp_pat
     assert json.loads((tmp_path / "report.json").read_text())["unfinished_count"] == PROGRAM_COUNT
 
 
-def test_replay_reports_a_refused_call_and_fails(cluster, programs, tmp_path):
+def test_replay_reports_a_rejected_call_and_fails(cluster, programs, tmp_path):
     path = tmp_path / "oversized.jsonl"
     call = {"call_id": "c0", "depends_on": [], "parent": None, "delay_s": 0}
     calls = [call | {"new_tokens": 300_000, "output_tokens": 1}]

@@ -31,10 +31,10 @@ PROGRAM = WorkloadProgram("p", "t", 0.0, (PrefixPart("system", 5),), FAN_OUT_CAL
 class ScriptedSession(Session):
     """Answers correctly, then applies `changes[call_id]`. It is also its own driver."""
 
-    def __init__(self, changes=None, refusal_count=0, hanging_call_id=None):
+    def __init__(self, changes=None, rejection_count=0, hanging_call_id=None):
         super().__init__(PROGRAM, "p", None)
         self.changes = changes or {}
-        self.refusal_count = refusal_count
+        self.rejection_count = rejection_count
         self.hanging_call_id = hanging_call_id
         self.events = []
 
@@ -42,8 +42,8 @@ class ScriptedSession(Session):
         return self
 
     async def send_call(self, call, messages):
-        if self.refusal_count:
-            self.refusal_count -= 1
+        if self.rejection_count:
+            self.rejection_count -= 1
             raise ProgramRejectedError(429, "program_rejected", "overloaded", 0.01)
         if call.call_id == self.hanging_call_id:
             await asyncio.Event().wait()
@@ -111,12 +111,14 @@ def test_a_wrong_answer_names_the_expected_values():
         asyncio.run(session.run_call(FAN_OUT_CALLS[0]))
 
 
-@pytest.mark.parametrize(("retries_refusals", "refusal_count"), [(True, 3), (False, 1)])
-def test_a_refused_program_retries_or_leaves(retries_refusals, refusal_count):
-    update = replay_program(ScriptedSession(refusal_count=3), retries_refusals=retries_refusals)
+@pytest.mark.parametrize(("retries_rejections", "rejection_count"), [(True, 3), (False, 1)])
+def test_a_rejected_program_retries_or_leaves(retries_rejections, rejection_count):
+    update = replay_program(
+        ScriptedSession(rejection_count=3), retries_rejections=retries_rejections
+    )
     [outcome] = update.outcomes
-    assert (outcome.refusal_count, update.errors) == (refusal_count, [])
-    assert (outcome.finish_s is not None) == retries_refusals
+    assert (outcome.refusal_count, update.errors) == (rejection_count, [])
+    assert (outcome.finish_s is not None) == retries_rejections
 
 
 def test_a_program_that_outlasts_the_run_is_unfinished():

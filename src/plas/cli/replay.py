@@ -116,7 +116,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="wall time for which a request is resubmitted in an outage (default: %(default)s)",
     )
     parser.add_argument(
-        "--drop-refused", action="store_true", help="a refused program leaves instead of retrying"
+        "--drop-refused", action="store_true", help="a rejected program leaves instead of retrying"
     )
     parser.add_argument(
         "--history", type=parse_output_path, metavar="FILE", help="write the input of `plas check`"
@@ -189,7 +189,7 @@ def run(arguments: argparse.Namespace) -> int:
         id_suffix=id_suffix,
         stop_s=scoring.stop_s,
         history_path=arguments.history,
-        retries_refusals=not arguments.drop_refused,
+        retries_rejections=not arguments.drop_refused,
     )
     call_count = summary.call_count // share_count
     result = run_replay(job, arguments.workers, call_count, arguments.start_at)

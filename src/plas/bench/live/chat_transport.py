@@ -62,7 +62,7 @@ class ChatTransport:
         build_body: Callable[[], bytes],
         read_response: Callable[[aiohttp.ClientResponse], Awaitable[Result]],
     ) -> Result:
-        """Return what `read_response` makes of a 200 response. Raises `ApiError` if refused."""
+        """Return what `read_response` makes of a 200 response. Raises `ApiError` if rejected."""
         deadline = None
         while True:
             index, delay_s = self._url_index, RETRY_DELAY_S

@@ -33,7 +33,7 @@ class ReplayJob(msgspec.Struct, frozen=True):
     id_suffix: str
     stop_s: float | None
     history_path: Path | None
-    retries_refusals: bool = True
+    retries_rejections: bool = True
 
 
 class ReplayUpdate(msgspec.Struct):
@@ -43,7 +43,7 @@ class ReplayUpdate(msgspec.Struct):
     errors: list[str] = []
     call_count: int = 0
     live_program_count: int = 0
-    """Programs that have arrived and have not ended, less those that wait after a refusal."""
+    """Programs that have arrived and have not ended, less those that wait after a rejection."""
     max_lag_s: float = 0.0
     """The most wall time by which the worker started a program late."""
 
@@ -137,7 +137,7 @@ class ReplayWorker:
                 break
             except ProgramRejectedError as error:
                 outcome.refusal_count += 1
-                if not self._job.retries_refusals:
+                if not self._job.retries_rejections:
                     raise
                 retry_after_s = error.retry_after_s
             self._live_program_count -= 1
