@@ -63,3 +63,10 @@ To measure the simulation's power, single rules were removed:
 A member that is being rewound counts as an empty disk. If the new primary loses its disk then, before the third member has
 caught up, commits are lost. Delaying the rewind until the promotion is confirmed would close that window, but deadlocks
 when both other members have diverged. It stays an assumption in docs/promises.md.
+
+## A run with every fault
+
+`plas chaos --store postgres --seed 211` injected all 50 faults into 218,684 calls, and broke none of P1 to P5. It failed
+nevertheless, with 4,952 reruns: engines had begun to return calls that waited too long, which the checker did not know yet.
+Above 100 programs per engine, takeovers also stalled the probes for up to 34 s. The policy then forgot its service scale at
+a takeover, and queued short calls behind long ones. Both were changed before the run with seed 213 in docs/promises.md.
