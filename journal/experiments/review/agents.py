@@ -51,6 +51,7 @@ class AgentLoad:
             while time.monotonic() < deadline:
                 self.agents.append(agent := Agent(self, seed, next(numbers)))
                 await agent.run_turns(deadline, pause_s)
+                agent.ended_at = time.monotonic()
 
         async def poll_usage(tenant: str) -> None:
             previous: Counter[str] = Counter()
@@ -86,7 +87,7 @@ class AgentLoad:
 
     def print_verdict(self) -> bool:
         print(dict(sorted(self.counts.items())))
-        print(f"agents: {len(self.violations)} violations", *self.violations[:15], sep="\n    ")
+        print(*self.violations, f"agents: {len(self.violations)} violations", sep="\n")
         return not self.violations
 
 
@@ -99,6 +100,7 @@ class Agent:
         self.client = rng.choice(CLIENT_TYPES)()
         self.replies: list[Reply] = []
         self.deleted_ids: set[str] = set()
+        self.ended_at = 0.0
         self._load = load
         self._sends_keys = rng.random() < 0.25
         headers = {"session-id": self.name} if rng.random() < 0.4 else {}
@@ -135,6 +137,7 @@ class Agent:
         if (reply := await self._send_until_answered(turn)) is None:
             return False
         self._check_reply(reply, *shape)
+        await self._check_program(reply)
         if self._sends_keys and rng.random() < 0.5:
             await asyncio.sleep(rng.choice([0, 0, 3]))
             repeated = await self._send_until_answered(replace(turn, is_streaming=False))
@@ -201,7 +204,7 @@ class Agent:
 
     def _check_reply(self, reply: Reply, words: int, tools: int, reasoning: int) -> None:
         turn, load = self._turn, self._load
-        head, program_id = reply.text[:29], reply.headers["X-Program-Id"]
+        head = reply.text[:29]
         prompt = [{"role": "system", "content": turn.instructions}, *self._messages]
         if head[:16] != compute_digest(prompt, turn.tool_names):
             self._report(f"the server got another prompt for {reply.headers}")
@@ -217,6 +220,9 @@ class Agent:
         if head in load.heads:
             self._report(f"the output {head} was delivered to two requests")
         load.heads.add(head)
+
+    async def _check_program(self, reply: Reply) -> None:
+        turn, load, program_id = self._turn, self._load, reply.headers["X-Program-Id"]
         if load.owners.setdefault((self.tenant, program_id), self) is not self:
             self._report(f"program {program_id} also belongs to another conversation")
         if self.replies:
@@ -228,8 +234,16 @@ class Agent:
                     self._report(f"program {program_id} continued after its end")
             elif program_id != previous_id:
                 load.counts["programs split"] += 1  # Aliases are soft state, but tags are not.
-                if previous.tool_calls:
+                if previous.tool_calls and not await self._has_lost_last_reply(previous, reply):
                     self._report(f"a tool result moved from {previous_id} to {program_id}")
+
+    async def _has_lost_last_reply(self, previous: Reply, reply: Reply) -> bool:
+        """Return whether an undelivered answer to this turn has ended the previous program."""
+        results = await self._get_program(previous).read_results(1000, wait_s=0, limit=1000)
+        outputs = [call["output"] for call in results if call["status"] == "completed"]
+        return any(
+            o["content"][:16] == reply.text[:16] and not o.get("tool_calls") for o in outputs
+        )
 
     async def _delete_program(self) -> None:
         program = self._get_program(self.replies[-1])

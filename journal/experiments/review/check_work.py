@@ -86,7 +86,10 @@ def _is_promotion(
     """Return whether the call had had no token for the threshold. Ledger lines are 0.5 s apart."""
     submissions = [e for e in program.exchanges if e.call_id == call_id]
     dependencies = submissions[0].request.get("dependencies", ())
-    times = [min(e.sent_at for e in submissions), *(_get_end_time(program, d) for d in dependencies)]
+    times = [
+        min(e.sent_at for e in submissions),
+        *(_get_end_time(program, d) for d in dependencies),
+    ]
     for lines in program.attempts[call_id].values():
         for earlier, later in itertools.pairwise([{"decode_tokens": 0}, *lines]):
             if later["decode_tokens"] > earlier["decode_tokens"]:

@@ -3,6 +3,7 @@
 python -m journal.experiments.review.mutations DIRECTORY
 """
 
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -18,7 +19,12 @@ MUTATIONS = (
         "end_attempt(attempt, attempt.record.service_us,",
     ),
     ("check_charge", "scheduler/reports.py", "= report.service_us", "= report.service_us + 1"),
-    ("check_reruns", "scheduler/reports.py", "if attempt_id in received_ids:", "if False:"),
+    (
+        "check_reruns",
+        "scheduler/reports.py",
+        "received_ids = {",
+        "snapshot.attempts = []; received_ids = {",
+    ),
     (
         "check_order",
         "scheduler/submission.py",
@@ -35,16 +41,37 @@ MUTATIONS = (
     ("check_statuses", "scheduler/submission.py", "if program.is_finished or", "if"),
     ("check_private_cache", "gateway/prompts.py", "if self._is_private:", "if False:"),
 )
+# The same for `stock_clients`, with the message that it must print.
+AGENT_MUTATIONS = (
+    ("another prompt", "engine/adapter/conversation.py", "call.reasoning or None", "None"),
+    ("the output for", "engine/adapter/output.py", "earlier_tokens += ", "earlier_tokens += 1 + "),
+    (
+        "usage of",
+        "scheduler/replay.py",
+        "usage.tenant] = usage",
+        "usage.tenant] = usage; usage.usage.call_count = 0",
+    ),
+    ("deleted output", "scheduler/log.py", "batch.dropped_results += [call", "_ = [call"),
+    ("unneeded prompt", "gateway/prompts.py", "prompt = call.retains_prompt", "prompt = True"),
+)
+
+
+def run_mutant(directory: Path, mutations: tuple[tuple[str, ...], ...], *arguments: str) -> str:
+    """Return the output of `python -m ARGUMENTS` on a copy of the source with `mutations`."""
+    use_patched_source(directory, [mutation[1:] for mutation in mutations])
+    command = [sys.executable, "-m", *arguments, str(directory / "run"), "--duration-s=100"]
+    output = subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
+    print(output)
+    return output
 
 
 def main() -> int:
     directory = Path(sys.argv[1])
-    use_patched_source(directory, [mutation[1:] for mutation in MUTATIONS])
-    command = [sys.executable, "-m", __package__, "local", str(directory / "run")]
-    options = ["--duration-s", "100", "--workers", "100", "--burst-size", "0"]
-    output = subprocess.run([*command, *options], stdout=subprocess.PIPE).stdout
-    print(output.decode())
-    missed = [name for name, *_ in MUTATIONS if f"{name}: 0 ".encode() in output or not output]
+    options = ("--workers=100", "--burst-size=0", "local")
+    output = run_mutant(directory / "native", MUTATIONS, __package__, *options)
+    missed = [name for name, *_ in MUTATIONS if not re.search(f"{name}: [1-9]", output)]
+    output = run_mutant(directory / "stock", AGENT_MUTATIONS, f"{__package__}.stock_clients")
+    missed += [message for message, *_ in AGENT_MUTATIONS if message not in output]
     print("checks that missed their defect:", missed)
     return 1 if missed else 0
 

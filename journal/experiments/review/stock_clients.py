@@ -20,22 +20,31 @@ from .digest_server import DigestServer
 from .local import Cluster, inject_faults, resize_repeatedly
 from .patching import SMALL_LOG_PATCHES, use_patched_source
 from .recorder import AUTH_SETTINGS, open_recorder
+from .sdk_clients import ChainedResponsesClient
 
 SETTINGS = "[policy]\nidle_timeout_s = 6\n" + AUTH_SETTINGS
 TOPOLOGY = "--gateways 2 --schedulers 2 --shards 2"
 SERVER_COUNT = 12
 SERVER_FAULT_RATE = 0.03
 PAUSE_S = 20.0
+PROMPT_LIFETIME_S = 60.0
 
 
 def check_backup(load: AgentLoad, backup_directory: Path) -> None:
-    pattern = re.compile(rb"[0-9a-f]{16}-[0-9a-f]{12}")
+    """Deleted outputs are gone, and so are old prompts of clients that resend their history."""
+    pattern = re.compile(rb"[0-9a-f]{16}-[0-9a-f]{12}|<prompt [a0-9-]+>")
     paths = filter(Path.is_file, backup_directory.rglob("*"))
-    heads = {head.decode() for path in paths for head in pattern.findall(path.read_bytes())}
-    load.counts["outputs found in the backup"] = len(heads & load.heads)
+    markers = {text.decode() for path in paths for text in pattern.findall(path.read_bytes())}
+    load.counts["outputs found in the backup"] = len(markers & load.heads)
+    dropped_before = max(agent.ended_at for agent in load.agents) - PROMPT_LIFETIME_S
+    recent_names = {agent.name for agent in load.agents if agent.ended_at > dropped_before}
     for agent in load.agents:
+        if agent.name not in recent_names and f"<prompt {agent.name}>" in markers:
+            load.counts["old prompts found in the backup"] += 1
+            if not isinstance(agent.client, ChainedResponsesClient):
+                load.violations.append(f"the backup has an unneeded prompt of {agent.name}")
         for reply in agent.replies:
-            if reply.headers["X-Program-Id"] in agent.deleted_ids and reply.text[:29] in heads:
+            if reply.headers["X-Program-Id"] in agent.deleted_ids and reply.text[:29] in markers:
                 load.violations.append(f"the backup has the deleted output {reply.text[:29]}")
 
 
