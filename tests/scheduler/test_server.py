@@ -12,7 +12,7 @@ from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits, TenantSettings
 from plas.runtime.config import CellSettings, ClusterConfig
 from plas.scheduler import server as server_module
-from plas.scheduler.pipeline import MAX_COMMITS_IN_FLIGHT, choose_commit_interval_s
+from plas.scheduler.pipeline import choose_commit_interval_s
 from plas.scheduler.server import SchedulerServer
 from plas.store.interface import CommitStatus, Layout, StorePermanentError, StoreUnavailableError
 from tests.store.memory_store import MemoryStore
@@ -78,8 +78,7 @@ def test_backlog_is_limited_until_the_store_returns(monkeypatch, store):
     async def submit_during_outage():
         server, connection, _ = start_server(store)
         await submit_in_turn(server, connection, range(100))
-        accepted_count = MAX_COMMITS_IN_FLIGHT + 10
-        rejections = dict.fromkeys(range(accepted_count, 100), "scheduler_overloaded")
+        rejections = dict.fromkeys(range(10, 100), "scheduler_overloaded")
         assert connection.error_codes == rejections
         store.is_available = True
         await wait_until(lambda: len(connection.error_codes) == 100)

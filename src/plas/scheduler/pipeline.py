@@ -11,7 +11,7 @@ from plas.store.interface import Batch, Outcome, Store, StoreUnavailableError
 
 # A commit spends most of its time waiting for the network, the disk and the standbys, in which the
 # store can already execute the next ones.
-MAX_COMMITS_IN_FLIGHT = 3
+MAX_COMMITS_IN_FLIGHT = 6
 # Each commit has a fixed cost in CPU and disk flushes, so a busy scheduler spaces its commits.
 # journal/commit-pipeline.md has the measurements.
 MAX_COMMIT_INTERVAL_S = 0.006
@@ -33,9 +33,13 @@ class CommitPipeline:
     """Starts commits in order, repeats each until its outcome is known, and ends them in order."""
 
     def __init__(self, store: Store, on_commit_end: Callable[[], None]) -> None:
+        self.backlog_bytes = 0
+        """The size of the accepted requests whose commit has not ended. The server adds to it."""
+        self._in_flight_bytes = 0
         self._store = store
         self._on_commit_end = on_commit_end
-        self._commits: deque[tuple[list[Shard], asyncio.Task[list[Outcome]]]] = deque()
+        self._commits: deque[tuple[list[Shard], asyncio.Task[list[Outcome]], int]] = deque()
+        """The shards, the task and the part of `backlog_bytes` of each commit in flight."""
 
     def has_capacity(self) -> bool:
         return len(self._commits) < MAX_COMMITS_IN_FLIGHT
@@ -50,16 +54,21 @@ class CommitPipeline:
         if batches:
             task = asyncio.create_task(self._commit_until_known(list(batches.values())))
             task.add_done_callback(self._handle_commit_end)
-            self._commits.append((list(batches), task))
+            self._commits.append((list(batches), task, self.backlog_bytes - self._in_flight_bytes))
+            self._in_flight_bytes = self.backlog_bytes
+        else:
+            self.backlog_bytes = self._in_flight_bytes
 
     def take_outcomes(self) -> Iterator[tuple[Shard, Outcome]]:
         """Yield the outcomes of the oldest commits that have ended, or raise a commit's error."""
         while self._commits and self._commits[0][1].done():
-            shards, task = self._commits.popleft()
+            shards, task, size_bytes = self._commits.popleft()
+            self.backlog_bytes -= size_bytes
+            self._in_flight_bytes -= size_bytes
             yield from zip(shards, task.result(), strict=True)
 
     def cancel_commits(self) -> None:
-        for _, task in self._commits:
+        for _, task, _ in self._commits:
             task.cancel()
         self._commits.clear()
 

@@ -31,8 +31,7 @@ from plas.store.interface import (
     StoreUnavailableError,
 )
 
-# Every request holds memory until a commit. While the pipeline is full, which lasts as long as an
-# outage of the store, the scheduler accepts only this much for the next commit.
+# Every request holds memory until its commit ends, which takes as long as an outage of the store.
 MAX_BACKLOG_BYTES = 128 << 20
 REQUEST_OVERHEAD_BYTES = 1024
 RESPONSIVE_SILENT_TICKS = 4
@@ -74,7 +73,6 @@ class SchedulerServer:
         self._inbox: list[tuple[rpc.Connection, list[ToScheduler]]] = []
         self._failure: Exception | None = None
         self._message_count = 0
-        self._backlog_bytes = 0
         self._commit_interval_s = 0.0
         # Close to other machines' clocks, so that stored wait clocks carry over, but never jumping.
         self._clock_offset_s = time.time() - time.monotonic()
@@ -183,6 +181,7 @@ class SchedulerServer:
 
     def _handle_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
         peer, now, shards = self._peers[connection], self.read_clock(), self.shards
+        pipeline = self._pipeline
         for message in messages:
             if isinstance(message, Ping):
                 self._handle_ping(connection, message)
@@ -198,13 +197,15 @@ class SchedulerServer:
             elif isinstance(message, ReportFrame):
                 shard.handle_frame(message, now)
             elif isinstance(message, Request):
-                if self._backlog_bytes < MAX_BACKLOG_BYTES or isinstance(message, Unsubscribe):
-                    self._backlog_bytes += REQUEST_OVERHEAD_BYTES
+                if pipeline.backlog_bytes < MAX_BACKLOG_BYTES or isinstance(message, Unsubscribe):
+                    pipeline.backlog_bytes += REQUEST_OVERHEAD_BYTES
                     if isinstance(message, Submit):
-                        self._backlog_bytes += len(message.content) + len(message.sampling.options)
+                        pipeline.backlog_bytes += len(message.content) + len(
+                            message.sampling.options
+                        )
                     shard.handle_request(peer, message, now)
                 else:
-                    text = f"scheduler {self._name} has {self._backlog_bytes} uncommitted bytes"
+                    text = f"scheduler {self._name} has {pipeline.backlog_bytes} uncommitted bytes"
                     connection.send(Error(message.request_id, "scheduler_overloaded", text))
             elif isinstance(message, Hello):
                 shard.handle_hello(peer, message)
@@ -261,7 +262,6 @@ class SchedulerServer:
                 if self._failure is not None:
                     raise self._failure
                 if self._pipeline.has_capacity():
-                    self._backlog_bytes = 0
                     with self._stop_on_error():
                         self._pipeline.start_commit(self.shards.values(), self.read_clock())
                 await asyncio.sleep(deadline - time.monotonic())
