@@ -1,36 +1,51 @@
 #!/bin/sh
-# Reproduces docs/policy-benchmarks.md, in about 25 core-hours.
-# Usage: scripts/policy-benchmarks.sh OUTPUT_DIRECTORY CLAUDE_CODE_TRACES
+# Reproduces the simulations of docs/policy-benchmarks.md, in about 20 core-hours.
+# Usage: scripts/policy-benchmarks.sh OUTPUT_DIRECTORY CLAUDE_CODE MINI_SWE_AGENT MOONCAKE
+# The last three arguments are recorded conversations, in any format of `plas workload import`.
 set -eu
 output=$1
-traces=$2
-reference_seeds="901 902 903"
-scenario_seeds="801 802 803"
+seeds="2101 2102 2103"
 
-plas sweep swing --seeds $reference_seeds --output-dir "$output/reference"
-plas sweep swing --seeds $reference_seeds --output-dir "$output/variants" \
-  --policies autellix:promotion=none plas:slowdown_target=2.6 \
-  thunderagent:idle_decay=0.8:cache_share=0.82 \
-  thunderagent:cache_share=1:idle_decay=1:acting_token_weight=0.9:interval_s=0.05 \
-  thunderagent-merged:pause_order=largest:acting_token_weight=1:cache_share=0.75:interval_s=1
+import_swing() { # NAME SOURCE ENGINES LOAD
+  for seed in $seeds; do
+    plas workload import "$2" --swing --engines "$3" --load "$4" --seed "$seed" \
+      -o "$output/$1-$4-$seed.jsonl"
+  done
+}
 
-plas sweep swing --seeds 801 --loads 0.35 0.4 0.45 0.5 0.55 0.6 0.65 --output-dir "$output/curve"
+plas sweep swing --seeds $seeds --output-dir "$output/reference"
+plas sweep swing --seeds 2101 --loads 0.35 0.4 0.45 0.5 0.55 0.6 0.65 --output-dir "$output/curve"
 plas compare "$output/curve" --load-curve "$output/load-curve.svg"
-plas sweep swing --seeds $scenario_seeds --loads 0.6 --policies plas --output-dir "$output/high-load"
 
 sweep_scenarios() {
-  plas sweep "$@" --seeds $scenario_seeds --periods 2 --engine-presets small-cache large-cache \
-    --output-dir "$output/scenarios"
+  plas sweep "$@" --seeds $seeds --periods 2 --policies plas --output-dir "$output/scenarios"
 }
-sweep_scenarios swing wide-fan-out long-pauses hour-long equal-length greedy-tenant mixed-speed \
-  --loads 0.45 0.55
-sweep_scenarios flash-crowd --loads 0.5 0.6
-sweep_scenarios steady --loads 0.55 0.65
-for seed in $scenario_seeds; do
-  for load in 0.1 0.2; do
-    file="$output/traces-$load-$seed.jsonl"
-    plas workload import "$traces" --load $load --duration-s 9600 --seed "$seed" -o "$file"
-    sweep_scenarios "$file"
-  done
+sweep_scenarios wide-fan-out long-pauses hour-long equal-length greedy-tenant mixed-speed
+sweep_scenarios flash-crowd --loads 0.6
+sweep_scenarios steady --loads 0.65
+sweep_scenarios swing --engine-presets large-cache
+
+for load in 0.15 0.2 0.3 0.35 0.4; do
+  import_swing claude-code "$2" 16 $load
 done
-python "$(dirname "$0")/policy_gaps.py" "$output/scenarios"
+import_swing mini-swe-agent "$3" 16 0.4
+import_swing mooncake "$4" 4 0.2
+plas sweep "$output"/claude-code-0.2-*.jsonl "$output"/m*.jsonl --output-dir "$output/recorded"
+
+sweep_tiers() {
+  plas sweep "$@" --engine-presets tiered-cache tiered-cache-slow --output-dir "$output/tier"
+}
+sweep_tiers swing --seeds $seeds --policies plas autellix:max_num_seqs=24:token_budget=1024 \
+  fcfs:token_budget=1024:balance_abs_threshold=4 thunderagent
+sweep_tiers "$output"/claude-code-*.jsonl --policies plas autellix:token_budget=2048 \
+  fcfs:token_budget=2048:balance_abs_threshold=6 thunderagent:token_budget=2048:cache_share=1
+plas sweep swing --seeds $seeds --loads 0.65 0.68 --periods 12 --engine-presets tiered-cache \
+  --policies plas autellix:max_num_seqs=36:token_budget=1024 --output-dir "$output/capacity"
+
+plas workload generate swing --seed 2101 -o "$output/swing.jsonl"
+plas simulate "$output/swing.jsonl" --autoscale 60
+plas workload generate swing --seed 2101 --engines 6 --period-s 21600 --periods 1 \
+  -o "$output/slow-swing.jsonl"
+for option in --autoscale=60 --engines=9 --engines=10; do
+  plas simulate "$output/slow-swing.jsonl" $option
+done

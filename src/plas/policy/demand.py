@@ -2,10 +2,8 @@
 
 import math
 
-DEMAND_WINDOW_S = 45.0
-"""The time constant of the measured demand."""
-PROGRAM_WINDOW_S = 1800.0
-"""The time constant of the mean service per program."""
+from plas.policy.priority import HISTORY_S
+from plas.policy.tenants import RECENT_S
 
 
 class DemandEstimator:
@@ -27,12 +25,12 @@ class DemandEstimator:
         self._backlog_rate = backlog_rate
         if elapsed_s <= 0:
             return
-        decay = math.exp(-elapsed_s / PROGRAM_WINDOW_S)
+        decay = math.exp(-elapsed_s / HISTORY_S)
         self._recent_service_s = decay * self._recent_service_s + self.service_us / 1e6
         self._recent_program_count = decay * self._recent_program_count + self.admitted_count
         program_service_s = self._recent_service_s / max(self._recent_program_count, 1.0)
         rate = (self.service_us / 1e6 + self.rejected_count * program_service_s) / elapsed_s
-        weight = 1 - math.exp(-elapsed_s / DEMAND_WINDOW_S)
+        weight = 1 - math.exp(-elapsed_s / RECENT_S)
         self._rate += weight * (rate - self._rate)
         self._rate_weight += weight * (1 - self._rate_weight)
         self.service_us = self.admitted_count = self.rejected_count = 0

@@ -4,13 +4,11 @@ import math
 
 from plas.policy.batching import SLACK_HORIZON_STEPS
 from plas.policy.engines import EngineLoad
-from plas.policy.placement import DEADLINE_LOAD, Placement
+from plas.policy.placement import DEADLINE_LOAD, DEADLINE_SLACK_S, Placement
 from plas.policy.views import OpenCall
 from plas.protocol.cost_model import PS_PER_S
 from plas.protocol.priority import Priority
 
-LOW_LATENCY_SLACK_S = 7.0
-"""A foreground call with less slack than this runs in the low-latency pool."""
 LOW_LATENCY_FILL = 0.6
 """A low-latency engine is full once decoding takes this share of the target's allowed delay."""
 LOW_LATENCY_BACKGROUND_CALLS = 3
@@ -33,7 +31,7 @@ class TieredPlacement(Placement):
         self, call: OpenCall, cached: EngineLoad | None, priority: Priority, now: float
     ) -> EngineLoad | None:
         is_foreground = priority.slowdown_target < math.inf
-        has_slack = not is_foreground or priority.slack_s > LOW_LATENCY_SLACK_S
+        has_slack = not is_foreground or priority.slack_s > DEADLINE_SLACK_S
         matches = self._match_context(call, cached)
         stored_tokens = call.parent_tokens or max(matches.values(), default=0)
         new_tokens = call.prompt_tokens - stored_tokens
