@@ -226,3 +226,10 @@ def test_up_serves_with_the_servers_that_answer_and_warns_of_the_others(
 def test_the_default_port_avoids_local_servers():
     assert choose_default_port(["http://localhost:8000", "http://127.0.0.1:8001/v1"]) == 8002
     assert choose_default_port(["http://gpu.example:8000"]) == 8000
+
+
+def test_a_restart_without_its_settings_does_not_turn_authentication_off(start_cluster, tmp_path):
+    cluster = start_cluster("--engines", 1, "--config", write_settings(tmp_path, AUTH_TABLE))
+    cluster.stop()
+    result = run_plas("up", "--data-dir", cluster.data_dir, "--port", 0)
+    assert result.returncode == 2 and "pass --config" in result.stderr

@@ -9,6 +9,7 @@ import argparse
 import itertools
 import math
 import secrets
+import tomllib
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -23,7 +24,14 @@ from plas.cli.options import (
     parse_positive_int,
 )
 from plas.cli.server_options import add_server_arguments, format_server_arguments
-from plas.deploy.data_directory import CellSize, Identity, StoreKind, lock_cluster, read_identity
+from plas.deploy.data_directory import (
+    CONFIG_FILE,
+    CellSize,
+    Identity,
+    StoreKind,
+    lock_cluster,
+    read_identity,
+)
 from plas.deploy.launcher import run_cluster
 from plas.deploy.topology import (
     DEFAULT_DATA_DIR,
@@ -151,10 +159,22 @@ def load_cluster(
 ) -> tuple[Topology, Identity, ClusterConfig]:
     """Read the settings file and the data directory, at the start and at each reload."""
     settings = load_settings(arguments.config, LocalSettings) if arguments.config else None
+    if settings is None and had_api_keys(data_dir):
+        raise ConfigError(
+            f"{data_dir} last ran with API keys; pass --config, with a file that has no "
+            "`auth.api_keys` if you mean to turn authentication off"
+        )
     identity = resolve_identity(arguments, data_dir)
     config = build_config(arguments, settings or LocalSettings(), identity)
     check_policy_settings(config.policy)
     return build_topology(arguments, data_dir, identity, config), identity, config
+
+
+def had_api_keys(data_dir: Path) -> bool:
+    path = data_dir / CONFIG_FILE
+    return path.exists() and bool(
+        tomllib.loads(path.read_text("utf-8")).get("auth", {}).get("api_keys")
+    )
 
 
 def parse_store_kind(store: str | None) -> StoreKind | None:

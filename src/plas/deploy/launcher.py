@@ -116,7 +116,7 @@ class Launcher:
     def _adopt_plan(self, plan: ClusterPlan, identity: Identity, config: ClusterConfig) -> None:
         config = msgspec.structs.replace(config, cells=plan.cells)
         write_json(self._data_dir / IDENTITY_FILE, identity, sync=True)
-        write_atomically(self._data_dir / CONFIG_FILE, encode_config(config))
+        write_atomically(self._data_dir / CONFIG_FILE, encode_config(config), sync=True)
         self._plan, self._config = plan, config
 
     def _create_client(self) -> httpx.Client:
