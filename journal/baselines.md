@@ -214,3 +214,28 @@ on the right are for seeds 11 to 13.
 leave programs unfinished still differ. `fcfs` has 381 against 113 to 122; here it reaches the limit of
 400 live programs per engine, and its refusals count. `autellix` without promotion had 2.92 against 2.4 to
 2.6, for an unknown reason.
+
+## Retuning for the tiered cache
+
+Figures are short programs' p99 slowdown: `swing` on seed 1 over two periods, and `claude-code` on seeds 1 and 2.
+
+| Policy on `swing` | Load 0.55 | Load 0.65 |
+|---|---|---|
+| `autellix`, 28 sequences and 512 tokens | 2.42 | 4.39 |
+| 24 sequences; the same with 1,024 tokens | 2.38; **2.29** | 7.22; 6.80 |
+| 34 sequences | 2.59 | **2.76** |
+| 256 tokens | 2.41 | 5.15 |
+| `fcfs`, 1,024 tokens, balance threshold 4 | 3.73 | 6.40 |
+| `thunderagent`, cache share 0.72; 0.5 | 3.06; 3.55 | 4.83; 13.4 |
+| `thunderagent-merged`, cache share 0.6 | 2.95 | 8.48 |
+
+| Policy on `claude-code`, with 2,048 tokens per step | Load 0.25 | Load 0.3 |
+|---|---|---|
+| `fcfs`, balance threshold 2 | 3.87 to 6.54 | 6.14 to 6.59 |
+| threshold 6 | **2.73 to 4.45** | **5.64 to 6.04** |
+| threshold 64 | 3.23 to 9.98 | 4.54 to 16.8 |
+| `autellix`, pinned; unpinned | 4.99 to 5.77; 4.57 to 7.30 | 4.47 to 7.42; 5.35 to 6.64 |
+| `thunderagent`, cache share 0.72; 1 | 4.60 to 6.77; 4.19 to 6.43 | 5.16 to 9.30; 5.26 to 6.85 |
+| `thunderagent-merged`, cache share 1 | 4.80 to 5.45 | 5.77 to 6.58 |
+
+No one setting of `autellix` is best at both loads, so each published row gives it its best.

@@ -108,3 +108,11 @@ prompt discarded the whole history. Truncating a parent's context would be exact
 express it. A parentless call now has its own prefix, split wherever two such calls diverge. The prefill of 180
 traces fell from 62.6 to 59.2 million tokens; their distinct blocks hold 53.7 million. The rest is each
 program's history, which the next program computes again because simulated outputs are random text.
+
+## The formula of `plas_desired_engines`
+
+Utilization alone saturates in an overload, when it matters most. Demand is therefore the service given, plus the
+mean service of each newly rejected program, plus the rate that would drain the backlog in the drain time. It is
+divided by the utilization at which steps meet the slowdown target. This sizes the fleet so that no program needs
+deferring, and so costs more than a fixed fleet when peaks are short enough to be deferred into the troughs. A
+forecast from the arrival rate was not built: following this formula rejected no program in any run.

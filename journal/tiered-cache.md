@@ -49,3 +49,10 @@ changed between the batches, so compare within a row only.
 Migration was expected to matter, because it did in a step-level prototype, where it gave 2.38 against 2.51.
 With a class of at most 20 calls that prototype reaches 1.78 on this seed. With priority by service alone, the
 best of 15 settings was 1.88, so a p99 of 1.9 is at the edge of what least attained service can do.
+
+## The target under load
+
+A fixed target of 2.85 gives 2.93 at load 0.68, and a fixed 1.85 cannot carry that load, so the backlog must
+relax the target early enough. A floor from the long-run utilization changed nothing (3.26 and 2.66, with and
+without), because utilization is lowest just when a peak begins. Lowering `max_queue_load` from 1.0 to 0.7, with
+which the relaxation scales, gave 2.80 instead of 3.14 and left load 0.55 unchanged.
