@@ -77,7 +77,8 @@ core during the finishes of a profiled run. `finish_burst DIR 260 1000` is the s
 
 ## Not tried
 
-- Two commits in flight: a commit now takes 3 to 4 ms, and the scheduler's CPU is the limit first.
+- Two commits in flight: a commit now takes 3 to 4 ms, and the scheduler's CPU is the limit first. commit-pipeline.md
+  tries it between separate machines, and lowers the share of snapshots.
 - Saving the load commit of a program's first call, which is one commit cycle of about 6 ms.
 - `wal_compression`: full-page images were 8% of the WAL in a 60 s run.
 - A log of 2 GiB per shard, which would about halve the archiving, but did not fit the benchmark's tmpfs.
