@@ -83,7 +83,10 @@ def check_reruns(program: ProgramEvidence, environment: Environment) -> Violatio
 def _is_promotion(
     program: ProgramEvidence, call_id: str, retried_at: float, environment: Environment
 ) -> bool:
-    """Return whether the call had had no token for the threshold. Ledger lines are 0.5 s apart."""
+    """Return whether the call had had no token for the threshold.
+
+    Ledger lines are 0.5 s apart. The tokens of a host that is paused or cut off are never reported.
+    """
     submissions = [e for e in program.exchanges if e.call_id == call_id]
     dependencies = submissions[0].request.get("dependencies", ())
     times = [
@@ -92,8 +95,10 @@ def _is_promotion(
     ]
     for lines in program.attempts[call_id].values():
         for earlier, later in itertools.pairwise([{"decode_tokens": 0}, *lines]):
-            if later["decode_tokens"] > earlier["decode_tokens"]:
-                times.append(later["time_unix_s"])
+            time = later["time_unix_s"]
+            is_lost = environment.has_engine_fault(later["engine"], time, time + 0.5)
+            if later["decode_tokens"] > earlier["decode_tokens"] and not is_lost:
+                times.append(time)
     wait_s = retried_at - max(time for time in times if time < retried_at) + 0.6
     return wait_s * environment.bounds["time_scale"] >= environment.bounds["promotion_threshold_s"]
 

@@ -63,9 +63,34 @@ BODIES = {
     "/v1/messages": MESSAGES_BODY,
     "/v1/responses": RESPONSES_BODY,
 }
-FIELD_NAMES = """stop stream seed n role content type messages tools max_tokens parent depends_on
-    continue_final_message cache_salt simulation ignore_eos prompt_cache_key previous_response_id
-    tool_calls tool_choice store response_format stream_options vllm_xargs name output""".split()
+FIELD_NAMES = [
+    "stop",
+    "stream",
+    "seed",
+    "n",
+    "role",
+    "content",
+    "type",
+    "messages",
+    "tools",
+    "max_tokens",
+    "parent",
+    "depends_on",
+    "continue_final_message",
+    "cache_salt",
+    "simulation",
+    "ignore_eos",
+    "prompt_cache_key",
+    "previous_response_id",
+    "tool_calls",
+    "tool_choice",
+    "store",
+    "response_format",
+    "stream_options",
+    "vllm_xargs",
+    "name",
+    "output",
+]
 VALUES = [None, True, 0, -1, 5, 1.5, 2**64, 10**400, "", "c1", "\0", "é" * 7000, [], {}, [[]], [{}]]
 VALUES += [["c1", "c2"], [None], "tools", "assistant", "system", {"output_tokens": 2}, [CALL]]
 VALUES += ["plas_" + "A" * 22 + "_", "resp_lKJwMaJjMcPD", [{"type": "text"}], "required"]

@@ -1,4 +1,4 @@
-"""Checks P5 against `worst_case_bound_s` on one live engine, in loads that admission cannot foresee.
+"""Checks P5 against `worst_case_bound_s` on one engine, in loads that admission cannot foresee.
 
     python -m journal.experiments.review.progress_bound DIRECTORY
 
