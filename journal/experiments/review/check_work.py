@@ -56,7 +56,7 @@ def check_charge(program: ProgramEvidence, environment: Environment) -> Violatio
 
 
 def check_reruns(program: ProgramEvidence, environment: Environment) -> Violations:
-    """An attempt runs once, after its dependencies, and is repeated only by a fault or promotion."""
+    """An attempt runs once, after its dependencies. Only a fault or a promotion causes a retry."""
     admissions, results = program.collect_admissions(), program.collect_results()
     for call_id, attempts in program.attempts.items():
         ordered = [attempts[number] for number in sorted(attempts)]
