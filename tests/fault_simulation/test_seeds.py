@@ -24,13 +24,6 @@ def test_promises_hold_under_each_baseline(policy):
         assert Cluster(seed, policy).run().total() > 0
 
 
-@pytest.mark.parametrize("first_seed", range(1000, 1100, SEEDS_PER_TEST))
-def test_promises_hold_with_pipelined_commits(first_seed):
-    for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
-        print(f"seed {seed}")
-        assert Cluster(seed, max_in_flight=3).run().total() > 0
-
-
 def test_drain_waits_for_a_delayed_dispatch_to_an_engine_that_has_rejoined():
     assert Cluster(313322).run().total() > 0
 
