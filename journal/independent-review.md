@@ -1,30 +1,30 @@
 # Independent review of the promises
 
-The reviewers are language models that wrote none of the product's code. Their client and checks,
-in `journal/experiments/review/`, share no code with `plas`: they use plain HTTP, the engines'
-ledgers, a mock inference server, backups and a list of the injected faults.
+The reviewers are language models that wrote none of the product's code. Their clients and checks,
+in `journal/experiments/review/`, share no code with `plas`: they use plain HTTP, the vendors' SDKs, the
+engines' ledgers, mock inference servers, backups and a list of the injected faults. Only the start of vLLM
+comes from the tests.
 
 ```
 review=journal.experiments.review
-python -m $review local DIR [--store postgres] [--small-log] [--cells 2 --retention-s 40]
-python -m $review.stored_text DIR [--store postgres] [--small-log] [--shards 10]
-python -m $review.archive_backlog DIR      # the longest commit during a mass eviction
-python -m $review.overloads DIR [--live]   # P5 with programs that grow; exits with 1
-python -m $review.live_overload DIR NAME   # the same per program too, live; exits with 1
-python -m $review.light_load DIR           # no refusal on a nearly idle fleet, also with --repeat 4
-python -m $review.takeover DIR             # no refusal after a scheduler's restart
-python -m $review.mixed_loads 4 'a-*' 1 2  # simulated mixed loads: processes, case names, seeds
-python -m $review.large_programs DIR 260   # one tenant's effect on another
-python -m $review.probes DIR               # the public interface, without faults
-python -m $review.mutations DIR            # the checks, on a deliberately broken build
+python -m $review local DIR [--store postgres] [--small-log] [--resize] [--upgrade-from SRC]
+python -m $review.stock_clients DIR [--store postgres] [--resize]
+python -m $review.stock_vllm DIR               # the SDKs on vLLM, one of which hangs
+python -m $review.progress_bound DIR           # P5 against the proved bound
+python -m $review.upgrade DIR SRC [postgres]   # exits with 1: finding F6c
+python -m $review.edge_cases DIR               # inputs that 0.1.0 answered wrongly
+python -m $review.mutated_requests DIR 1 12000 # no input may stop a process
+python -m $review.probes DIR                   # the public interface, without faults
+python -m $review.archive_backlog DIR          # the longest commit during a mass eviction
+python -m $review.large_programs DIR 260       # one tenant's effect on another
+python -m $review.mutations DIR                # the checks, on a deliberately broken build
 ```
 
-`load` and `check` in place of `local` do the same for a deployment on several machines, and
-`remote_text` runs the conversations of `stored_text` there. `align_clocks` converts their ledgers to
-the client's clock. The store's log is first truncated after ten minutes, so `--small-log` runs a copy of the source that keeps 4 s
-of it and compacts almost continuously.
+`load` and `check` in place of `local`, and `stock_clients --url`, do the same for a deployment on several
+machines. `align_clocks` converts their ledgers to the client's clock. The store's log is first truncated after
+ten minutes, so `--small-log` runs a copy of the source that keeps 4 s of it and compacts almost continuously.
 
-## The load
+## The native load
 
 It covers what `plas chaos` does not send. 200 workers run programs of seven kinds: sequences with
 pauses beyond the idle timeout, whole random graphs that are finished while open, fan-outs of up to
@@ -36,6 +36,16 @@ gateway. Two tenants use the same program IDs and prompts. Every 45 s a burst of
 The fleet has 16 engines on 4 hosts, 2 schedulers and 2 gateways, at time scale 5. The promotion
 threshold is 40 s, so `progress_bound_s` is 80 s.
 
+## The stock load
+
+Agents use the OpenAI and Anthropic SDKs with their default retries and no program ID, through chat, Messages,
+Responses with `store: false`, and `previous_response_id`. Half of the turns are streams. They have tool loops,
+reasoning, handoffs, pauses beyond the idle timeout, and deletions in mid-conversation. Two fifths send a session
+header, and a quarter an `Idempotency-Key`. Two tenants send equal sessions, keys and first turns.
+
+The mock servers answer with the digest of their prompt and a nonce, from which the rest of the output derives.
+They fail 3% of the requests, with a status, a reset, an error event or a truncated stream.
+
 ## Promises and checks
 
 | Promise | Source | Check |
@@ -44,24 +54,106 @@ threshold is 40 s, so `progress_bound_s` is 80 s.
 | P2: results follow dependencies | Specification | Sequence numbers are unique, pages have no gap, and a dependent neither precedes its dependency nor starts before its end in the ledger |
 | P3: recorded service is never below the work | Specification | Every total, also with open calls and after an idle return, against the ledger at the time of its request. The ledger holds at least each result's tokens |
 | P4: only new programs are refused, and admitted calls end | Specification | Every status has a cause. 429 and 503 carry both retry headers. A refused call has no result or ledger line. `call_count` equals the number of results |
-| P5: progress within `progress_bound_s` | Specification | Intervals between a runnable call's output tokens in the ledger, less outages, and the same over all calls of a program; a burst on one engine; hand-made overloads |
+| P5: a program gets a token within `worst_case_bound_s` | scheduling.md | Intervals in the ledger in which no runnable call of a program got a token, against the bound that the cluster stated beforehand. Runs with faults enforce the stricter `progress_bound_s` for each call, less outages |
 | The charge is exact, plus at most a grant and a prefill per lost attempt | promises.md | Each settled total against the ledger |
-| Only an engine's failure reruns a call; a drain does not | promises.md, operations.md | Every retry has a fault of that host. No attempt runs twice or overlaps its retry |
+| Only an engine's failure or a promotion reruns a call; a drain does not | promises.md | Every retry follows a fault of that host, or a wait of the threshold. No attempt runs twice or overlaps its retry |
 | A stream delivers the result's text or ends in an error | promises.md | The text of each API's stream against the native result and its resubmissions |
 | The prompt is the parent's prompt, its output and the new messages | api.md | Exact prompt and output token counts of every completed call |
 | Cancellation reaches dependents, and nothing else | api.md | A call is cancelled only with a cause; a dependent of a cancelled call never runs |
 | After `finish` a new call gets 422; after deletion or retention everything gets 410 | api.md | Statuses, with no 410 before its time; 422 for a reused call ID |
 | Tenants share neither program IDs nor cached prompts | api.md | The twin programs pass separately, and no first prompt has cached tokens |
-| Routes, fields, headers, limits and bad input | api.md | 133 probes. By hand: the commands' options and bad files, and the official SDKs with strict validation |
-| A real server gets exactly the submitted prompt | engines.md | The mock server's output is the digest of its prompt, which the client recomputes |
-| A restored backup has every earlier result, and its programs continue | store.md | All results are read again, and each unfinished program makes one more call |
-| `finish` removes prompts; deletion and retention remove all text | api.md, store.md | A search of a vacuumed backup for each program's first prompt and its outputs |
+| Routes, fields, headers, limits and bad input | api.md | `probes`, `edge_cases` and `mutated_requests` |
+| A real server gets exactly the submitted prompt, with its own tool call IDs | engines.md, agents.md | The client recomputes the digest of every turn |
+| A continued output is exact, and a retry joins only its own call | engines.md, api.md | Text, reasoning, arguments and token count follow from the nonce, and no nonce is delivered twice |
+| Inferred programs follow tool loops and handoffs, and end at a reply without a tool call | agents.md | `X-Program-Id` of consecutive turns. No two conversations share a program |
+| Usage never falls and is never partial | operations.md | Five readings a second cover the previous one and all received replies |
+| A resize or an upgrade keeps all of the above | scaling.md, store.md | Both run during the loads |
+| A restored backup has every result, no deleted output, and no prompt that nothing can need | store.md, api.md | A search of its files. Every result is read again, and each conversation makes one more turn |
 
-With eight defects planted in a copy of the source, each of the eight matching checks failed. With
-three more, planted by hand, `stored_text` reported wrong prompts and remaining text. The progress
-and restore checks have no planted defect, but both progress checks fail on overloads below.
+With 13 defects planted in a copy of the source, each matching check failed. The checks of progress,
+inferred programs and restores have no planted defect.
 
-## Results at `e7218fb`
+## Results after release 0.1.0
+
+A fault's outage on several machines includes a recovery time that was set before the check: 5 s, or 20 s after all
+stores lost power. Outages thus cover over half of those runs, which makes them weak evidence for P5.
+
+| Where | Commit | Load, store, seed | Faults | Resizes | Calls | Violations |
+|---|---|---|---|---|---|---|
+| 10 machines | `59b2758` | Native, both stores, 201 | 14 | 5 | 56,579 | 0 after a corrected check; **2** before |
+| 10 machines | `59b2758` | Stock, both stores, 201 | 14 | 10 | 19,821 | **5** of a check that was then corrected |
+| One machine | `08012cb` | Native, SQLite, retention of 40 s, 5 | 19 | 5 | 12,563 | 0 |
+| One machine | Before `84aefc1` | Native, SQLite, 1 | 22 | 4 | 15,036 | **80** (F5) |
+| One machine | Before `84aefc1` | Native, PostgreSQL, killed on 0.1.0 and upgraded, 1 | 13 | 0 | 7,428 | **15** (F5) |
+| One machine | Before `f24d27f` | Stock, SQLite, 1 | About 20 | 4 | 4,678 | 0 |
+| One machine | Before `8e88322` | Stock, PostgreSQL with 2 and SQLite with 3 | About 40 | 10 | 10,666 | **3** of a check that was then corrected |
+
+The ten machines were VMs of 1 to 3 cores: three store members, and two each for schedulers, gateways and engine
+hosts, with both deployments side by side and the small log. One cell had replicated PostgreSQL, and the other
+SQLite. For 330 s, resizes ran back to back: they added that cell, changed the shard counts and removed the cell.
+Six power losses hit a scheduler, an engine host, a store machine, a gateway, both schedulers and all stores. Four
+partitions cut off a member, a scheduler from the engines, one of each role from the rest, and a scheduler from the
+stores' replies. A scheduler and an engine host were paused, a scheduler's link got 150 ms and 2% loss, and a
+member's disk 30 IOPS. The members were chosen beforehand, whichever was the primary.
+
+**Two of the reviewer's checks were wrong, and were corrected after they had failed.**
+
+- A tool result must stay in its program. In eight cases it did not. The one examined in full had an undelivered
+  answer without a tool call, which had ended the program before the agent repeated its turn. The five programs
+  on ten machines had ended too. The check now requires that stored answer.
+- After F5, a retry is excused by a wait of the threshold. Two calls seemed to have waited less, because the ledger
+  of a paused host held tokens that no scheduler received. Such tokens no longer count.
+
+| Command | Result |
+|---|---|
+| `stock_vllm` | Tool loops in all APIs, private caches, and 24 of 24 exact streams through a killed scheduler, a killed engine host and a hung server |
+| `mutated_requests` | 20,000 requests gave no 5xx and no exception |
+| `probes`, `edge_cases` | All pass after F1 and F2. 9,000 long polls and 30,000 unread replies left the gateway at 94 MiB |
+
+### P5 against the proved bound
+
+The longest wait of a program, in model seconds, on one live engine at `08012cb`. 320 to 380 programs return at once.
+
+| Their calls | 1,900 tokens | 8,000 | 16,000 | 61,000 | Their own wait |
+|---|---|---|---|---|---|
+| **Bound** | **206** | **434** | **895** | **895** | **895**; 43,348 above 65,536 tokens |
+| 60,000 tokens | 144 | 126 | 467 | 471 | 495 |
+| Four of 30,000 | 141 | 140 | 288 | 287 | 287 |
+| 20,000, with 4,000 of output | 141 | 141 | 214 | 206 | 223 |
+| Six of 14,000, or one of 60,000 | 140 | 144 | 233 | 230 | 253 |
+| 50,000 or 250,000 | 148 | 148 | 414 | 422 | 452; 1,992 |
+
+### Findings
+
+| | Finding | State |
+|---|---|---|
+| F1 | While the only server restarted, a host with another model took over for good and cancelled the admitted calls, despite `--server-model` | Fixed and verified. Cells still choose their models independently |
+| F2 | After a deletion, an old `Idempotency-Key` of a session ran again | Fixed and verified |
+| F3 | Four overload tests of 0.1.0 failed on the new policy, and had been loosened or deleted. A fifth was deleted | Restored. **`after-four-calls` still exceeds the 240 s target, with 278 s**, and is a strict expected failure |
+| F4 | `plas resize` waited for ever, holding its lock, after `plas up` had restarted with other scheduler addresses | Fixed and verified |
+| F5 | An engine returns a call that has waited the threshold, which the Rerun promise and `plas check` did not allow | The promise and both checkers now name that cause |
+| F6a | New `instructions` on a response of 0.1.0 were joined to the old ones | Fixed and verified |
+| F6b | A call of 0.1.0 with both Claude Code headers ran again | Fixed and verified |
+| F6c | Resubmitting a Messages call of 0.1.0 with `is_error` gets 422, against P1. `GET` returns its result | **Open**; in the changelog |
+| F7 | Saturated promotions recomputed a prompt for every 64 tokens. 320 calls of 20,000 tokens with 4,000 of output took 2,652 s, against 1,192 s in 0.1.0 | Reduced to 1,340 s |
+| F8 | `plas up` without its `--config` turned authentication off | Fixed and verified |
+
+The other changed tests in `tests/faults`, `tests/fault_simulation` and `tests/store` are as strict as in 0.1.0.
+`plas chaos` still enforces `progress_bound_s` for each call; `plas check` does so only with `--progress-target`.
+
+### Not covered
+
+vLLM ran on one machine and without a GPU; SGLang and llama.cpp did not run. The upgrade ran on one machine.
+P3 was not checked on real servers. The search of a PostgreSQL backup finds only uncompressed text, a tenth of the
+outputs. Old and empty disks, clock jumps, TLS, hash collisions, your own PostgreSQL and 100,000 long polls are
+left to the project's tests.
+
+## Reviews of release 0.1.0
+
+These reviews checked the earlier policy. Their further modules (`overloads`, `live_overload`, `light_load`,
+`mixed_loads`, `takeover`, `stored_text` and `remote_text`) are in commit `4a00eae`.
+
+### Results at `e7218fb`
 
 This source has the [growth forecast](growth-forecast.md), the fixes of findings 25 to 28, the archive's
 backpressure and the round robin of reads. One reviewer ran the commands on one machine. Another ran
@@ -98,7 +190,7 @@ estimates each host's offset from those round trips alone, and the same records 
 | `live_overload pause-30 --cancel --faults 185` | 19 | 2,187 | No program exceeds the bound outside outages; 281 s with them. **501 waits of calls do**, up to 534 s with outages (finding 4) |
 | `overloads` | 0 | | **Calls exceed 240 s in 3 of 10 loads**: 1,121 s at 50 programs per second, 576 s after a pause of 30 s, and 320 s with 64 branches. The others have 91 to 153 s |
 
-## Results at `3c1eb28`
+### Results at `3c1eb28`
 
 A further reviewer, who wrote none of the fixes of findings 21 to 23, ran each command once at `3c1eb28` on one machine, with
 unchanged checks. Findings 22 and 23 are fixed. **21 is reduced, and its fix causes finding 24.**
@@ -119,7 +211,7 @@ Eight defects were planted in a copy to judge the changed tests. Reverting any o
 does omitting `add_ended_first_call`. `test_growth_reserve.py` is weaker in one respect: without its
 fan-out of 64, it passes if each call of a fan-out counts as 1 instead of 1 / k. Its previous version failed.
 
-## Results at `2445d97`
+### Results at `2445d97`
 
 Another reviewer, who wrote none of the fixes, repeated the check at `2445d97` on one machine. No
 check was changed, and a failed run was repeated only to diagnose it. P1 to P4 held in every checked live run.
@@ -151,7 +243,7 @@ and the number of violations of `check_program_progress`. The variants are copie
 The last variant, which `3c1eb28` adopts, also keeps the bound per program with seed 137. It can give a program that cancels a running call an
 extra turn; that cost was not measured.
 
-## Results at `d171570`
+### Results at `d171570`
 
 `d171570` is the source before [the fix of finding 19](#results-at-2445d97). It differs from `14fc343` only in the policy's admission and round
 robin. No check found a violation in the runs of the next three tables, and all 133 probes pass. No run
@@ -192,7 +284,7 @@ One pause of a scheduler stalled probes for 6.0 s, and one replica with an empty
 Neither cause was examined. `large_programs 260` delays the other tenant by 6.9 s at `14fc343` and
 5.9 s at `d171570`, one run each, beside other load.
 
-### Progress per program
+#### Progress per program
 
 P5 promises progress to each program, and `check_progress` demands it of each call. That check
 is unchanged. `check_program_progress` merges the ledgers' token times over a program's calls, and does
@@ -228,7 +320,7 @@ The turns have a cost. In those simulations a single call waited up to 12,669 s.
 mean time at which programs ended rose by 65% in two loads, and fell by 14% and 65% in two with long outputs. CPU time showed
 no quadratic growth up to 32 engines and 5,300 programs.
 
-## Results at `5ce63a5`
+### Results at `5ce63a5`
 
 No check found a violation in any run of the next table. No run was repeated, and none of these
 checks was relaxed. `5ce63a5` was its last source; the three commits after `d46191c` changed the retirement of
@@ -262,7 +354,7 @@ seconds and include outages.
 Outages cover much of a run with faults, so those runs are weak evidence for P5. The run without
 faults and the overloads below say more about it.
 
-### Stored text
+#### Stored text
 
 150 workers hold conversations in five request styles, with branches, edited histories, and pauses
 that outlast the idle timeout and the log. The faults are those of one machine. With the default log
@@ -285,7 +377,7 @@ restarted with the small log and no retention, and had no text left after 30 s. 
 for the log's lifetime, and passes with the default log at `14fc343`. Deleted text used to leave
 the tables at once, so this delay is a cost of the log.
 
-### Overloads
+#### Overloads
 
 Each program makes a call of 2,000 tokens and then grows. These are the longest waits of a call, in seconds, that
 `plas simulate` reports with the default settings and no fault. The bound is 240 s.
@@ -303,7 +395,7 @@ Each program makes a call of 2,000 tokens and then grows. These are the longest 
 | 5 | 3 rounds of 3 calls of 15,000 | 421 | 177 | 174 |
 | 5 | 4 calls of 12,000, after 30 s | 379 | 156 | 147 |
 
-### The project's own fault tests
+#### The project's own fault tests
 
 | Command | Commit | Faults | Calls | Violations |
 |---|---|---|---|---|
@@ -314,7 +406,7 @@ Each program makes a call of 2,000 tokens and then grows. These are the longest 
 No fault test was weakened between `35c150a` and `5ce63a5`: the changes follow the store's new
 interface or add faults. A test of the limit on one commit was split in `9e0f85b`, and is as strict.
 
-## Findings
+### Findings
 
 Two earlier passes (12 runs, 355,229 calls) found no violation either. The findings came from reading
 the code, from probes and from the logs; all but 7 to 9 were reproduced or observed.
@@ -337,7 +429,7 @@ the code, from probes and from the logs; all but 7 to 9 were reproduced or obser
 
 The findings about other systems are in [external-assumptions.md](external-assumptions.md).
 
-## The deferred prompt archive
+### The deferred prompt archive
 
 PostgreSQL's archive moved out of the commit after `5ce63a5`. The first version of that
 change had three defects, which were fixed before it was merged.
@@ -358,7 +450,7 @@ backlog then. Since `3a96326` and `f8e18c4`, commits slow down to the archive's 
 [measured](deferred-archive.md#a-limit-on-the-backlog) a backlog of at most 936 MiB on a model of a slow disk, against
 4,533 MiB and rising. The review checked only that text stays intact [with backpressure under faults](#results-at-e7218fb).
 
-## The round robin and the growth reserve
+### The round robin and the growth reserve
 
 These findings are about `b7d3454` and its fixes.
 
@@ -372,13 +464,13 @@ These findings are about `b7d3454` and its fixes.
 | 22 | **A cancellation counts as a turn if the call had earlier output.** `release_call` sets `served_at` to the time of the cancellation, although the call's last token can be much older. In `pause-100 --cancel`, 3 of 400 programs waited 255 to 296 s, each until 186 to 188 s after such a cancellation. The same load without cancellations keeps the bound | Fixed in `3c1eb28`: 211 s. See [the variants](#results-at-2445d97) |
 | 24 | **No growth reserve for programs that start with parallel calls.** Since `3c1eb28`, a continuation counts only while `len(program.history) == 1`, which never holds for a call that depends on two first calls. With a second first call added by hand to `overloads.list_calls`, the simulated load of finding 4 has a longest wait of a call of **456** s, against 125 s at `1060c23`. Per program it is 185 s against 121 | Fixed by reverting that change. A copy that compares with the history's length at the program's first follow-up call has 125 s. It has 209 s per program in `pause-100 --cancel`, 347 refusals in `light_load --repeat 4`, and no failure in seeds 313000 to 318999 |
 
-## A drain after an engine's failure
+### A drain after an engine's failure
 
 | | Finding | State |
 |---|---|---|
 | 23 | **P3 violated: an attempt that ran is charged 0.** `python -m tests.fault_simulation --first-seed 313322 --seeds 1`. A store pause delays a dispatch while its engine fails and rejoins with the same index. The new engine runs the attempt, but the old `EngineHandle` counts it. At a later drain, `_release_if_drained` therefore sends `Drained` while it runs. The call stalls until the host's next snapshot, which lacks the attempt, so `_reconcile` settles it as undelivered: 214,411 µs recorded for 365,596 µs of work. The adapter can also rejoin with the same index; this was not reproduced live | Fixed in `1060c23`, which withholds `Drained` while any attempt of the link has that index. The seed is now a test |
 
-## The growth forecast and fair shares
+### The growth forecast and fair shares
 
 These findings are about `ad54567` and `ed2863d`, and `b2936eb` has [the fixes](growth-forecast.md). The loads
 are cases of `mixed_loads`. "Before" is the source without the forecast, and the states were measured at `e7218fb`.
@@ -396,7 +488,7 @@ Seven of 18 defects planted in the policy passed `tests/scheduler`. They were tw
 forecast, a constant `has_backlog` of either value, `CALL_AGE_S = 0`, no weighting by age, and a shorter
 forecast horizon. At `e7218fb` each fails a test, and an unchanged copy passes.
 
-## Not covered
+### Not covered
 
 Real servers other than the mock, TLS, the SDK and its multiplexed connection, old, empty or full
 disks, truncation of the log at 1 GiB, and lasting high throughput. The project's own tests and

@@ -3,7 +3,8 @@
 ## Problem
 
 The fault simulation runs the cores, but not sockets, processes, PostgreSQL, the gateway or the SDK.
-The promises needed a check that sees only what a user sees, at millions of calls.
+The promises needed a check that sees only what a user sees, at millions of calls. The runs below are
+those of release 0.1.0 and earlier. [The independent review](independent-review.md) has later ones.
 
 ## The checker
 
@@ -16,6 +17,7 @@ The promises needed a check that sees only what a user sees, at millions of call
   server's own `max_wait_s` is not evidence.
 - **A rerun must name its cause.** "Some fault was active" would excuse nearly every rerun in a chaos
   run, so an outage lists the engines that it may cost, and scheduler, gateway and store faults list none.
+  Since engines return a call for promotion, a wait of the threshold is a cause too.
 - **Coverage is printed**, since a check without evidence passes. P5 is weakest under chaos: outages
   cover most of a run and are subtracted. The engine-loss runs, with one outage of 3 s, test it in full.
 
