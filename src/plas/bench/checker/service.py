@@ -10,10 +10,15 @@ from plas.bench.checker.evidence import (
     Evidence,
     ProgramLog,
     Violation,
+    WorkSample,
     build_violation,
 )
 from plas.bench.history import Total
+from plas.engine.host.group import PROGRESS_INTERVAL_S
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
+
+MAX_UNREPORTED_S = PROGRESS_INTERVAL_S + 1
+"""Wall seconds. A host looks for due progress reports once a second."""
 
 
 def check_service_floor(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:
@@ -69,14 +74,21 @@ def _find_returned_attempts(evidence: Evidence, call: CallLog) -> dict[int, tupl
         )
         if is_explained and wait_s >= bounds.promotion_threshold_s:
             returned[earlier_number] = (waiting_since, started_at + skew_s)
-        decode_tokens = attempt.samples[-1].decode_tokens
-        if decode_tokens:
-            last_token = next(
-                item for item in attempt.samples if item.decode_tokens == decode_tokens
-            )
+        samples = _list_reported_samples(evidence, attempt)
+        if decode_tokens := samples and samples[-1].decode_tokens:
+            last_token = next(item for item in samples if item.decode_tokens == decode_tokens)
             waiting_since = last_token.at - 2 * LEDGER_INTERVAL_S - skew_s
         earlier_number = attempt.number
     return returned
+
+
+def _list_reported_samples(evidence: Evidence, attempt: AttemptLog) -> list[WorkSample]:
+    """Leave out the work that a lost engine may not have reported. It restarts no wait clock."""
+    ended_at, margin_s = attempt.samples[-1].at, LEDGER_INTERVAL_S + evidence.max_clock_skew_s
+    outages = evidence.find_outages(ended_at - margin_s, ended_at + MAX_UNREPORTED_S)
+    if any(attempt.engine.startswith(outage.lost_engine_prefixes) for outage in outages):
+        return [sample for sample in attempt.samples if sample.at < ended_at - MAX_UNREPORTED_S]
+    return attempt.samples
 
 
 def count_lost_attempts(evidence: Evidence, call: CallLog) -> int:
