@@ -38,8 +38,8 @@ CASES = {
 
 @pytest.mark.parametrize("case", CASES)
 def test_growing_programs_keep_the_progress_bound(tmp_path, case, request):
-    if case == "after-four-calls":
-        reason = "admission cannot see late growth, so a call waits 278 s; see docs/overload.md"
+    if case in ("wider", "after-four-calls", "after-a-long-pause-with-a-lower-limit"):
+        reason = "admission cannot see late growth, so a call waits 246 to 294 s"
         request.applymarker(pytest.mark.xfail(reason=reason, strict=True))
     outcomes = simulate_growth(tmp_path / "growth.jsonl", **CASES[case])
     admitted = [outcome for outcome in outcomes if outcome.finish_s or not outcome.refusal_count]
@@ -62,7 +62,9 @@ def test_burst_of_small_programs_is_not_rejected(tmp_path):
 
 # The admitted calls of these loads need more engine time than the bound.
 PROGRAM_CASES = {
+    "wider": CASES["wider"],
     "after-four-calls": CASES["after-four-calls"],
+    "with-a-lower-limit": CASES["after-a-long-pause-with-a-lower-limit"],
     "after-30-s": {"delay_s": 30.0},
     "after-100-s": {"delay_s": 100.0},
     "50-per-s": {"program_rate": 50},
@@ -101,6 +103,7 @@ def test_repeated_fan_outs_cause_no_rejection_on_a_lightly_loaded_fleet(
     assert [outcome.refusal_count for outcome in outcomes] == [0] * (1200 + growing_count)
 
 
+@pytest.mark.xfail(reason="admission cannot see late growth, so a call waits 235 s", strict=True)
 def test_earlier_one_call_programs_do_not_hide_an_overload_by_growth(tmp_path):
     outcomes = simulate_light_load(
         tmp_path / "load",

@@ -12,13 +12,13 @@ from plas.policy.parameters import PlasParameters
 from plas.policy.priority import HISTORY_S
 from plas.policy.tenants import RECENT_S, RETRY_AFTER_S, Tenant, Tenants
 
-OVERLOAD_SHARE = 0.35
+OVERLOAD_SHARE = 0.31
 """After a rejection, a tenant's limit is this share of `max_queue_load`. A burst can thus queue
 deeply, while a sustained overload wastes little time on recomputes."""
 FREE_SLOT_RATIO = 18
 """A tenant may have this many programs with an open call for each further one that the shard can
 take. It gets new programs up to half of that."""
-RELAXATION_RANGE = (0.46, 0.59)
+RELAXATION_RANGE = (0.4, 0.51)
 """The slowdown target rises while the queue load is within these shares of `max_queue_load`."""
 
 
@@ -45,6 +45,7 @@ class Admission:
         """`free_slot_count` is the number of further programs that may have an open call."""
         if 2 * tenant.active_count >= FREE_SLOT_RATIO * free_slot_count:
             return Rejection("active_programs", RETRY_AFTER_S)
+        tenant.offered_count += not is_retry
         work_s = max(self._work_ends_at - now, 0.0)
         if self._has_capacity(tenant, is_retry, work_s, now):
             tenant.admitted_count += 1
@@ -54,7 +55,7 @@ class Admission:
         if not is_retry:
             tenant.contended_at = now
         has_large_share = tenant.backlog_us > self._cap_us and len(self._tenants.by_name) > 1
-        exceeds_share = tenant.exceeds_share or has_large_share
+        exceeds_share = tenant.exceeds_share or tenant.is_dominant or has_large_share
         return Rejection("tenant_share" if exceeds_share else "backlog", RETRY_AFTER_S)
 
     @staticmethod
@@ -96,9 +97,9 @@ class Admission:
             total_us = sum(t.admitted_count * self._compute_backlog_us(t) for t in tenants)
             load = total_us / self._admitted_count / capacity_us
         self._recent_load += (load - self._recent_load) * (1 - math.exp(-elapsed_s / RECENT_S))
-        # A new program takes minutes to reach the queue, so growth is projected by the drain time.
-        growth = max(load - self._recent_load, 0.0) * self._drain_time_s / RECENT_S
-        self._burst_limit_us = parameters.max_queue_load * capacity_us / (1 + growth / (load or 1))
+        # A new program takes minutes to reach the queue, so the recent growth counts twice.
+        growth = 1 + max(load - self._recent_load, 0.0) / (load or 1)
+        self._burst_limit_us = parameters.max_queue_load * capacity_us / growth**2
         utilization = 1 - 1 / parameters.slowdown_target
         self._program_service_us = program_service_us
         self._program_interval_s = program_service_us / 1e6 / utilization / total_speed
@@ -106,14 +107,25 @@ class Admission:
 
     def _has_capacity(self, tenant: Tenant, is_retry: bool, work_s: float, now: float) -> bool:
         if not tenant.is_overloaded(now):
-            return self._compute_backlog_us(tenant) <= self._burst_limit_us
-        if not (is_retry or tenant.exceeds_share):
+            limit_us = self._burst_limit_us
+            if tenant.is_dominant:
+                # It leaves the other tenants as much again as they have queued.
+                limit_us -= self._small_backlogs_us
+            return self._compute_backlog_us(tenant) <= limit_us
+        if not (is_retry or tenant.exceeds_share or self._must_yield(tenant)):
             return self._compute_backlog_us(tenant) <= self._overload_limit_us
         # The rest get only spare capacity, tenants within their share first. A retry is late
         # already, and would otherwise displace a program that can still finish on time.
         backlog_us = max(self._small_backlogs_us, tenant.backlog_us, tenant.queued_us)
-        max_work_s = RETRY_AFTER_S * (1 if tenant.exceeds_share else 2)
+        max_work_s = RETRY_AFTER_S * (1 if tenant.exceeds_share or tenant.is_dominant else 2)
         return backlog_us <= self._program_service_us and work_s < max_work_s
+
+    def _must_yield(self, tenant: Tenant) -> bool:
+        """Return whether `tenant` dominates the demand, and other tenants' calls start to queue."""
+        if not tenant.is_dominant:
+            return False
+        others_us = self._small_backlogs_us + sum(self._large_backlogs_us) - tenant.backlog_us
+        return others_us > OVERLOAD_SHARE * self._cap_us
 
     def _compute_backlog_us(self, tenant: Tenant) -> float:
         """Return the backlog that `tenant` sees: another's counts up to its own, or to the cap."""

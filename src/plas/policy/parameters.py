@@ -24,7 +24,7 @@ class PlasParameters(msgspec.Struct, frozen=True):
     """Above this, cached calls wait in the shard's queue, those with small contexts first."""
     idle_grace_s: Annotated[float, msgspec.Meta(ge=0)] = 10.0
     """A context counts towards its engine's load for this long after its call."""
-    max_queue_load: PositiveFloat = 0.33
+    max_queue_load: PositiveFloat = 0.38
     """New programs are rejected once the backlog takes this share of the drain time."""
 
 
@@ -35,7 +35,7 @@ TIERED_DEFAULTS: dict[str, float | str] = {
     "restore_watermark": 0.9,
     "pause_watermark": 0.95,
     "idle_grace_s": 0.0,
-    "max_queue_load": 0.7,
+    "max_queue_load": 0.8,
 }
 """The defaults if all engines have a host tier, with which a deferred call needs no recompute."""
 

@@ -13,6 +13,8 @@ from plas.protocol.priority import Priority
 PAUSE_RANGE = 0.08
 """A context of average size is paused this far above `pause_watermark`. A fan-out stays on one
 engine while its new tokens take at most this share of the cache."""
+SLOW_ENGINE_RATIO = 5
+"""A cached call considers leaving an engine whose steps are this many times the shortest."""
 DEADLINE_SLACK_S = 7.0
 """A call's deadline weight falls by a factor of e with this much slack."""
 DEADLINE_LOAD = 0.2
@@ -62,7 +64,7 @@ class Placement:
         tokens, best = call.prompt_tokens, self._pool.least_loaded
         if (
             best is not None
-            and load.step_s > 2 * best.step_s
+            and load.step_s > SLOW_ENGINE_RATIO * best.step_s
             and SLACK_HORIZON_STEPS * (load.step_s - best.step_s)
             > _compute_recompute_s(best, tokens)
         ):

@@ -56,9 +56,11 @@ class ServiceScale:
         quantile_index = bisect(totals, self._foreground_share * totals[-1], hi=last_index)
         median_index = bisect(counts, -counts[0] / 2, hi=last_index, key=neg)
         self.mean_us = totals[-1] * (2 ** (1 / BINS_PER_DOUBLING) - 1) / counts[0]
-        self.scale_us = max(
-            BIN_BOUNDS_US[quantile_index], MEDIAN_RATIO * BIN_BOUNDS_US[median_index]
-        )
+        median_us = BIN_BOUNDS_US[median_index]
+        # Among programs of similar length, only recomputes would take one beyond the scale.
+        similarity = min(median_us / self.mean_us, 1)
+        median_ratio = MEDIAN_RATIO * max(2 * similarity**2, 1)
+        self.scale_us = max(BIN_BOUNDS_US[quantile_index], median_ratio * median_us)
 
 
 def compute_priority(

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Mapping
+from operator import attrgetter
 
 import msgspec
 
@@ -18,6 +19,8 @@ the service that weights divide."""
 DOMINANCE_GAIN = 40.0
 """How steeply the service scale falls for a tenant that dominates an overloaded foreground."""
 
+_get_offered_count = attrgetter("offered_count")
+
 
 class Tenant(msgspec.Struct, gc=False, eq=False):
     settings: TenantSettings
@@ -30,11 +33,13 @@ class Tenant(msgspec.Struct, gc=False, eq=False):
     admitted_count: float = 0.0
     foreground_us: float = 0.0
     """Its new programs and the service of its foreground calls, decaying over `RECENT_S`."""
+    offered_count: float = 0.0
     service_us: float = 0.0
-    """Its service, decaying over `OVERLOAD_S`."""
+    """Its new programs, rejected ones included, and its service, decaying over `OVERLOAD_S`."""
     scale_ratio: float = 1.0
     """The factor by which its programs' service scale is reduced."""
     exceeds_share: bool = False
+    is_dominant: bool = False
     rejected_at: float = -math.inf
     contended_at: float = -math.inf
     """The times of its last rejection for the backlog, and of the last that was not of a retry."""
@@ -91,10 +96,11 @@ class Tenants:
         contenders = []
         for name, tenant in list(self.by_name.items()):
             tenant.service_us *= service_decay
+            tenant.offered_count *= service_decay
             tenant.admitted_count *= decay
             tenant.foreground_us *= decay
             foreground_us += tenant.foreground_us
-            tenant.exceeds_share, tenant.scale_ratio = False, 1.0
+            tenant.exceeds_share, tenant.is_dominant, tenant.scale_ratio = False, False, 1.0
             if tenant.contended_at > overload_from:
                 contenders.append(tenant)
             elif not (
@@ -104,11 +110,21 @@ class Tenants:
                 or tenant.tokens_paid_at > now
             ):
                 del self.by_name[name]
-        # With equal weights, admission's comparison of backlogs is enough to share the fleet.
         if len({tenant.settings.weight for tenant in contenders}) > 1:
             _mark_excess_shares(contenders)
+        elif self.by_name:
+            self._mark_dominant()
         if (overload := foreground_us / 1e6 / RECENT_S / max_foreground_rate - 1) > 0:
             self._share_foreground(foreground_us, min(overload, 1))
+
+    def _mark_dominant(self) -> None:
+        """Mark a tenant that offers its weighted share plus a third of all new programs."""
+        tenants = self.by_name.values()
+        largest = max(tenants, key=_get_offered_count)
+        share = largest.offered_count / (sum(map(_get_offered_count, tenants)) or 1)
+        if (excess := share - 1 / 3) > 0:
+            total_weight = sum(tenant.settings.weight for tenant in tenants)
+            largest.is_dominant = excess > largest.settings.weight / total_weight
 
     def _share_foreground(self, foreground_us: float, overload: float) -> None:
         """Stop a tenant from displacing the others by splitting its work into short programs."""
