@@ -7,6 +7,7 @@ from plas.protocol.calls import Wait
 from plas.protocol.routing import build_program_key
 from plas.protocol.segments import build_segment, pack_segment
 from plas.protocol.settings import Limits
+from plas.scheduler.aliases import MAX_CONTINUATION_COUNT
 from tests.scheduler.test_log import SMALL_LIMITS
 
 REPLY_ALIAS = pack_segment(1, 100) + build_segment("assistant", b"done")
@@ -36,13 +37,14 @@ def test_reply_without_tool_calls_ends_the_program(harness):
 
 
 @pytest.mark.parametrize("has_takeover", [False, True])
-def test_each_reply_is_continued_once_in_its_program(harness, has_takeover):
+def test_each_reply_is_continued_a_few_times_in_its_program(harness, has_takeover):
     submit(harness, "p", "c0")
     harness.host.complete_next()
     if has_takeover:
         harness.restart()
     assert submit(harness, "q", "c1", alias=REPLY_ALIAS, base_key=5).code == "base_unknown"
-    assert submit(harness, "q", "c1", alias=REPLY_ALIAS).program_id == "p"
+    for index in range(MAX_CONTINUATION_COUNT):
+        assert submit(harness, "q", f"branch{index}", alias=REPLY_ALIAS).program_id == "p"
     assert submit(harness, "r", "c2", alias=REPLY_ALIAS).program_id == "r"
 
 
