@@ -67,3 +67,9 @@ def test_promotions_of_long_outputs_leave_the_engine_time_to_decode(tmp_path):
     write_workload(tmp_path / "return.jsonl", programs)
     simulation = ShardSimulation(tmp_path / "return.jsonl", SimulationSettings(engine_count=1), 0)
     assert sum(outcome.prefill_tokens for outcome in simulation.run().outcomes) < 6 * 150 * 50_000
+
+
+def test_only_the_tenant_with_half_of_the_demand_is_rejected_in_an_overload():
+    probe = score_scenario("greedy-tenant", 2, 0.9, duration_s=1800, is_steady=True).probe
+    assert probe.own.rejected_share > 0.1
+    assert probe.others.rejected_share == 0

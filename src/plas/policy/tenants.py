@@ -13,7 +13,7 @@ DEFAULT_SETTINGS = TenantSettings()
 RETRY_AFTER_S = 15.0
 RECENT_S = 60.0
 """The time constant of the measurements of the present load."""
-OVERLOAD_S = 400.0
+OVERLOAD_S = 600.0
 """A tenant counts as overloaded for this long after a rejection. This is also the time constant of
 the service that weights divide."""
 DOMINANCE_GAIN = 40.0
