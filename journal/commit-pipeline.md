@@ -58,6 +58,8 @@ One scheduler at 2,000 calls/s with SQLite, single runs, two at a time on a busy
 Blocking was a wrong guess for a pipeline: it also delays the outcomes of commits in flight. In three alternating runs of the
 kept variant, an interval of 3 ms took 359, 355 and 320 µs against 311, 323 and 295, and 25 to 50% more store CPU, for a p50 of
 22, 24 and 41 ms against 28, 44 and 45.
+Against 4a00eae on a quieter machine, 3 ms had the same p50 (18, 19 and 19 ms against 17, 18 and 20), but took 323, 329 and 333 µs
+against 251, 253 and 278. A model call takes seconds, so 6 ms was kept.
 
 ## Scheduler CPU
 
@@ -77,8 +79,9 @@ above 4%. With 77% of the samples in the interpreter and 7% in the kernel, fewer
 
 They fell to 28 KB per call in short runs, and 32 KB once prompts are archived; 4a00eae wrote 41 KB in the 40 s run above, and
 57 KB in long runs. These changes were not measured apart: compression of prompts, records and results; deltas of open calls;
-no logged output in a call's first second; and snapshots at a third of the entries' rate. The last one lengthens the longest
-replay from four to eight times the live state (calculated). The third matters only with accelerated engines.
+no logged output in a call's first second; and snapshots at a third of the entries' rate. The third matters only with accelerated
+engines. **The last one was reverted after all runs above.** Decoding the log of 4,000 programs at a takeover took 0.62 s with
+it, 0.18 s without it, and 0.06 s at 4a00eae (one sample each). The final code therefore writes and computes a little more.
 
 A compressed prompt is about 3 KB and is written six times, which is 18 of the 25 KB by itself.
 

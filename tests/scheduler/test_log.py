@@ -72,7 +72,7 @@ def test_replayed_bytes_do_not_grow_with_finished_programs(build_harness):
         if number >= 10:
             harness.send(calls.FinishProgram)
     records = harness.database.acquire_shard(0, harness.shard.epoch, 1).records
-    assert sum(map(len, records)) < 15_000  # The whole log has more than 100,000.
+    assert sum(map(len, records)) < 10_000
     assert len(harness.acquire_shard(harness.shard.epoch + 1).programs.live) == 10
 
 

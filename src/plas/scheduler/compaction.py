@@ -13,9 +13,7 @@ import msgspec
 from plas.scheduler.records import CompactionStart
 from plas.scheduler.usage import UsageKey
 
-# A compaction copies this many bytes per byte of the commits' own entries, but at least
-# `MIN_BYTES_PER_S`. A lower ratio saves CPU time and disk writes, and lengthens a replay.
-SNAPSHOT_BYTES_PER_ENTRY_BYTE = 1 / 3
+# A compaction copies as many bytes as the commits' own entries hold, and this many in addition.
 MIN_BYTES_PER_S = 256 << 10
 MAX_CREDIT_BYTES = 1 << 20
 IDLE_COMMIT_INTERVAL_S = 0.2
@@ -87,10 +85,7 @@ class Compaction:
         """Count a commit's own writes, which pay for its share of the compaction."""
         self._entry_bytes += entry_bytes
         self._log_bytes += entry_bytes + prompt_bytes
-        earned_bytes = max(
-            entry_bytes * SNAPSHOT_BYTES_PER_ENTRY_BYTE,
-            (now - self._committed_at) * MIN_BYTES_PER_S,
-        )
+        earned_bytes = entry_bytes + (now - self._committed_at) * MIN_BYTES_PER_S
         self._credit_bytes = min(self._credit_bytes + earned_bytes, entry_bytes + MAX_CREDIT_BYTES)
         self._committed_at = now
 
