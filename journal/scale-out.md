@@ -93,3 +93,25 @@ client's history; the smaller fleets cover the loss of stores.
 The run shows little that could have grown with the fleet, since each client stayed in its own cell. A
 client that addressed all 333 cells would send less than one call per second to each, so heartbeats
 would have been most of its traffic.
+
+## One fleet, with faults and a resize
+
+The harness now sends every client to every cell, a tenth of the programs through chat completions, under
+skewed tenants, and adds cells at the peak. Each client checks its own programs, because a program's cell
+changes. Gateways ping other cells every 2 s instead of every 0.25 s, and get announcements only on a change or a
+ping: at 250 cells of two schedulers that is 500 instead of 4,000 messages per second and gateway (calculated).
+
+`docs/scaling.md` has the runs, at ec00d91. Control-plane CPU per call rose 1.28 times from 12 to 64
+machines, which misses the goal of 1.25. The engine hosts, which talk to one cell, rose 1.18 times, so part
+of it is the machines. The gateways' 1.36 is probably smaller batches per connection; that was not isolated.
+
+- Three of the 16 clients started 50 s early, and their first check had outage times that were 50 s off.
+  It reported about 400 reruns and overcharges each. They were checked again with the true times.
+- Four `rerun` reports remained. In the two that were traced, a call lost unreported tokens with its host, and
+  its next attempt was returned for promotion 120 s after its last *reported* progress. The checker had
+  restarted the wait at the ledger's last token. With that corrected, the same records pass.
+- The p99 before the faults was computed from the histories, for programs that had time to finish at a
+  slowdown of 5 before the kill.
+
+The run on 1,000 machines was not repeated. The earlier one was at load 0.06, in isolated cells, on a store
+design since replaced.
