@@ -50,7 +50,8 @@ displaced larger contexts instead: at load 0.60 the p99 went from 3.8 to 60.
 
 ## What deleting the forecasts cost
 
-One load that the growth forecast kept under 240 s per call now exceeds it: programs that fan out after four cheap
-calls, at 15 times an engine's capacity, where a call waits 278 s. Every program still has a token within 240 s. The
+Four loads miss the limits that the growth forecast kept, and their tests are strict expected failures. A call waits 246 s
+with 32 branches, 294 s with a fan-out after four calls, and about 250 s after a 100 s pause, instead of under 240 s. Calls of
+200,000 tokens behind one-call programs wait 235 s instead of under 180 s. Small changes of the defaults change that set. The
 other growth loads were recovered by one rule: while a tenant is being rejected, its queued first calls count as a whole
 average program. Applied at all times, that rule rejected 14% of `equal-length` and doubled its p99.
