@@ -95,3 +95,78 @@ machine. Its engines logged no lag; sglang-router's logged 14 warnings.
 
 Halving the batching delays did not raise the CPU ratio at 2k: 0.44 for chat, against 0.46 before. The store's
 time rose from 141 to 162 µs per call. These two runs did not alternate.
+
+## Like for like: the same engines and stock requests
+
+The comparisons above gave plas its own engines and `finish`, and the peers FCFS engines without it.
+At 16 engines they were 2.45 to 2.47 for plas, 6.3 to 7.8 for vllm-router and 67 to 75 for sglang-router.
+Now every system gets the same HTTP servers and `plas replay --no-finish`.
+
+**Dynamo** talks to workers in token IDs, and its mock engine has no cost for a prefill's prefix. A
+small worker instead restores the messages from role tokens and calls a standalone engine. Those
+engines have no token IDs, so Dynamo uses its LRU model in place of KV events; the cost of that was not
+measured. Chunks of many tokens cut ThunderAgent's CPU time enough for time scale 3.
+
+Tuning used 4 engines, seed 1 and one period, on machines that were up to 99% busy. That seed is mild.
+
+| Router | Options | Short p99 |
+|---|---|---|
+| sglang-router | Defaults; balance thresholds 256 and 3; 32 with cache threshold 0.6; 128 concurrent requests | 13.5; 13.6; 13.2; 13.1 |
+| vllm-router | Capacity 95%; 75%; 60% of the cache | 3.84; 3.84; 3.54 |
+| vllm-router, 8 engines, seed 2, two periods | 75%; 60%; 45%; 33% | 5.27; 5.33; 6.13; 9.31 |
+| Dynamo KV | Defaults; prefill load scale 30; session affinity | 21.6; 16.2; 13.4 |
+| Dynamo KV | Scale 30 and `wspt`, queue threshold 0.5; 0 | 8.8; 32.9 |
+| Dynamo KV | The same with session affinity | 37.0; infinite |
+| ThunderAgent | Defaults | Infinite: it never forgets a program without a final request |
+| ThunderAgent | A client patched to send that request: defaults; pause threshold 0.75 | 89; 112 |
+| ThunderAgent | 0.5 s interval, idle weight 0.01, pause threshold 0.6; 0.8 | 40.6; 23.8 |
+| ThunderAgent | Pause threshold 0.95, idle weight 0.05; 0.001 | 7.8; 8.2 |
+
+The short run misled me about ThunderAgent. With weight 0.05, the full runs on seeds 2001 to 2003 scored
+166, 196 and 182 on a saturated machine: 10,000 ended programs then fill much of its capacity. I reran
+those seeds with 0.001 and more cores, so they are not fresh for this peer, which favors it.
+
+### What the live runs of plas showed
+
+Seed 2, 8 engines, two periods, before the policy's final defaults:
+
+| Engines | Simulated | Live | Cause of the miss |
+|---|---|---|---|
+| Built-in | 2.56 | 2.63 | |
+| Standalone | 3.80 | 5.03 | The adapter held cached calls behind a paced one: [stock-engines.md](stock-engines.md) |
+| Standalone, with that fixed | 2.82 | 3.00 | |
+| Stock vLLM, with that fixed | 2.82 | 3.22 | |
+| vLLM with the first plugin | 2.56 | 3.53 | Not isolated. The machine's load average was 45, and the workers lost 19 s |
+| Built-in, no session header | | 66.6 | See below |
+
+The p99 is on a cliff: about 1% of short programs attain enough service to leave the foreground, and
+those have slowdowns of 5 to 8 at the peak.
+
+**Without a session header,** 9,863 programs became 16,607. About 2,500 extra ones are compactions, which
+leave no evidence. The rest were branches, because a reply could be continued only once. Each started
+with no service and could be rejected. Allowing further continuations took seed 2001 from 37.1, with 10%
+rejected, to 2.90 with none.
+
+### The final vLLM runs were short of CPU
+
+I chose time scale 4 to save wall time, although one run had already taken 8 cores at its peak. Each
+final run had an 8-core VM, and all were 98 to 100% busy. They need repeating at time scale 2.
+
+| Seeds 2001, 2002, 2003 | Short p99 | Wall seconds that the 8 workers lost | Rejected |
+|---|---|---|---|
+| plas, stock | 3.91, 6.27, 4.40 | 74, 217, 32 | None |
+| plas, plugin | 114, 118, 344 | 191, 59, 1,077 | 12%, 7%, 24% |
+| vllm-router | 12.1, 6.78, 12.0 | 121, 27, 103 | None |
+
+Without lag, at time scale 3 and 75% capacity, vllm-router scored 7.36 on seed 2001.
+
+Lag does not explain everything. On seed 2002, the plugin's run began to reject with 300 waiting calls,
+and the stock run, with more lag in all, did not with 410. My untested guess is that the adapter's fit
+underestimates a plugin server's speed: it gets no prefill samples, and counts a paced prefill only when it ends.
+
+### CPU per call, again
+
+On an idle 7-core VM, with alternating runs at 2k tokens, version 0.1.0 took 330 to 341 µs per chat call,
+and the code with program inference, usage and histograms took 437 to 478 µs, and 400 to 422 µs after further work. I did not isolate the causes. sglang-router
+took 641 µs there, against 1,204 µs on the 11 cores of the earlier table, whose ratios were 0.33 to 0.42.
+In one full run on that VM, the native API had ratios of 0.65, 0.35 and 0.41 at 2k, 60k and 250k, and streams had 0.67, 0.43 and 0.48.
