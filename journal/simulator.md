@@ -116,3 +116,21 @@ mean service of each newly rejected program, plus the rate that would drain the 
 divided by the utilization at which steps meet the slowdown target. This sizes the fleet so that no program needs
 deferring, and so costs more than a fixed fleet when peaks are short enough to be deferred into the troughs. A
 forecast from the arrival rate was not built: following this formula rejected no program in any run.
+
+## The policy on attained service against 4a00eae
+
+Each cell has 4a00eae and then the new policy, on seeds 2101 to 2103 over two periods. `equal-length` and
+`mixed-speed` first regressed on these seeds and were then corrected, so their seeds are no longer fresh.
+`wide-fan-out` remains about 18% worse for short programs.
+
+| Scenario | Short p99 | All p99 | Mean completion, s | Rejected |
+|---|---|---|---|---|
+| `equal-length` 0.55, `small-cache` | 9.05 to 9.49; 8.15 to 8.87 | 9.05 to 9.49; 8.15 to 8.87 | 329 to 344; 346 to 374 | 0% |
+| `flash-crowd` 0.6, `small-cache` | 3.15 to 3.46; 2.72 to 2.99 | 3.15 to 3.63; 3.15 to 3.91 | 172 to 197; 174 to 199 | 0% |
+| `greedy-tenant` 0.55, `small-cache` | 2.38; 2.42 to 2.43 | 3.39 to 3.99; 3.35 to 4.10 | 178 to 193; 176 to 192 | 0% |
+| `hour-long` 0.55, `small-cache` | 2.29 to 2.32; 2.31 to 2.34 | 2.48 to 2.78; 2.38 to 2.77 | 291 to 317; 284 to 309 | 0% |
+| `long-pauses` 0.55, `small-cache` | 2.38 to 2.40; 2.37 to 2.40 | 2.39 to 2.45; 2.40 to 2.43 | 353 to 368; 345 to 355 | 0% |
+| `mixed-speed` 0.55, `small-cache` | 2.25 to 2.28; 2.25 to 2.30 | 3.28 to 3.41; 3.36 to 3.58 | 171 to 177; 167 to 173 | 0% |
+| `steady` 0.65, `small-cache` | 2.40 to 2.47; 2.40 to 2.41 | 3.66 to 4.36; 3.25 to 4.01 | 209 to 226; 198 to 216 | 0% |
+| `swing` 0.55, `large-cache` | 2.31 to 2.34; 2.43 | 3.29 to 3.55; 2.99 to 3.11 | 173 to 178; 169 to 174 | 0% |
+| `wide-fan-out` 0.55, `small-cache` | 3.00 to 3.29; 3.52 to 3.91 | 7.45 to 7.79; 7.00 to 7.34 | 165 to 171; 170 to 176 | 0% |
