@@ -57,3 +57,9 @@ publishes the median of its last five round trips to the store, less its own CPU
 above both 100 ms and eight times the fastest scheduler's. The ratio keeps a slow store from causing a
 failover. Leaving out CPU time keeps a busy scheduler from handing its overload to a peer, which would
 then hand it back.
+
+## Measurements
+
+`docs/resizing.md` has the stalls. Under the previous policy, one run at load 0.5 had probe calls of up to 1.6 s.
+In the fault simulation (`python -m tests.fault_simulation --resize`), two coordinators with different goals exposed
+one bug: the one whose resize was replaced before any slot moved reported success.

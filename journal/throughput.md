@@ -70,3 +70,16 @@ store-log.md continues from here.
 2. Save the extra commit of a program's first call, which reads the store before it is admitted. First calls
    are 6% of all calls, so they lie in the p99.
 3. Keep two commits in flight per scheduler.
+
+## Version 0.2.0 against its predecessors
+
+The first command of `docs/performance.md`, at 7717e73, alternating with each earlier commit three times on an idle
+32-core machine. Every role but the store became more expensive than at 4a00eae; the gateway's profile is flat,
+with the keyed hash at a tenth.
+
+| Commit | Cluster CPU per call, µs | Scheduler, µs | Added p50, ms | Added p99, ms | Disk per call, KB |
+|---|---|---|---|---|---|
+| 4a00eae | 719, 698, 632 | 217, 218, 197 | 17.6, 16.3, 15.2 | 35.0, 27.5, 26.9 | 20 |
+| 7717e73 | 813, 816, 584 | 256, 260, 183 | 23.0, 23.3, 17.0 | 40.0, 40.6, 29.6 | 19 |
+| `first-version` | 868, 855, 789 | 179, 178, 168 | 14.9, 13.7, 11.8 | 37.6, 30.2, 27.1 | 76 |
+| 7717e73 | 817, 700, 724 | 261, 219, 229 | 23.6, 20.0, 20.5 | 44.3, 34.5, 36.0 | 19 |
