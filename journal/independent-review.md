@@ -80,6 +80,9 @@ stores lost power. Outages thus cover over half of those runs, which makes them 
 
 | Where | Commit | Load, store, seed | Faults | Resizes | Calls | Violations |
 |---|---|---|---|---|---|---|
+| 10 machines | `7717e73` | Native, both stores, 202 | 14 | 5 | 52,579 | **1** report, which the promise allows |
+| 10 machines | `7717e73` | Stock, both stores, 202 | 14 | 10 | 18,444 | **1** report, which the promise allows |
+| One machine | `7717e73` | Native, PostgreSQL, killed on 0.1.0 and upgraded, 1 | 13 | 0 | 7,216 | 0 |
 | 10 machines | `59b2758` | Native, both stores, 201 | 14 | 5 | 56,579 | 0 after a corrected check; **2** before |
 | 10 machines | `59b2758` | Stock, both stores, 201 | 14 | 10 | 19,821 | **5** of a check that was then corrected |
 | One machine | `08012cb` | Native, SQLite, retention of 40 s, 5 | 19 | 5 | 12,563 | 0 |
@@ -96,6 +99,13 @@ partitions cut off a member, a scheduler from the engines, one of each role from
 stores' replies. A scheduler and an engine host were paused, a scheduler's link got 150 ms and 2% loss, and a
 member's disk 30 IOPS. The members were chosen beforehand, whichever was the primary.
 
+**The last runs, at `7717e73`, broke no promise.** No process logged an exception. Neither run was repeated, and
+the checks still report these two cases:
+
+- One call got a second attempt in the other cell. A resize had reassigned its slot over 120 model seconds earlier.
+- One call failed at its third injected server error. Its agent repeated the same `Idempotency-Key` until its own
+  timeout, and got that 502 each time, as P1 requires.
+
 **Two of the reviewer's checks were wrong, and were corrected after they had failed.**
 
 - A tool result must stay in its program. In eight cases it did not. The one examined in full had an undelivered
@@ -104,15 +114,16 @@ member's disk 30 IOPS. The members were chosen beforehand, whichever was the pri
 - After F5, a retry is excused by a wait of the threshold. Two calls seemed to have waited less, because the ledger
   of a paused host held tokens that no scheduler received. Such tokens no longer count.
 
-| Command | Result |
+| Command, last at `7717e73` | Result |
 |---|---|
 | `stock_vllm` | Tool loops in all APIs, private caches, and 24 of 24 exact streams through a killed scheduler, a killed engine host and a hung server |
-| `mutated_requests` | 20,000 requests gave no 5xx and no exception |
+| `mutated_requests` | 32,000 requests in three runs gave no 5xx and no exception |
 | `probes`, `edge_cases` | All pass after F1 and F2. 9,000 long polls and 30,000 unread replies left the gateway at 94 MiB |
 
 ### P5 against the proved bound
 
 The longest wait of a program, in model seconds, on one live engine at `08012cb`. 320 to 380 programs return at once.
+The first and last loads were repeated at `7717e73`, and every wait was within 20 s of these.
 
 | Their calls | 1,900 tokens | 8,000 | 16,000 | 61,000 | Their own wait |
 |---|---|---|---|---|---|
@@ -129,17 +140,21 @@ The longest wait of a program, in model seconds, on one live engine at `08012cb`
 |---|---|---|
 | F1 | While the only server restarted, a host with another model took over for good and cancelled the admitted calls, despite `--server-model` | Fixed and verified. Cells still choose their models independently |
 | F2 | After a deletion, an old `Idempotency-Key` of a session ran again | Fixed and verified |
-| F3 | Four overload tests of 0.1.0 failed on the new policy, and had been loosened or deleted. A fifth was deleted | Restored. **`after-four-calls` still exceeds the 240 s target, with 278 s**, and is a strict expected failure |
+| F3 | Four overload tests of 0.1.0 failed on the new policy, and had been loosened or deleted. A fifth was deleted | **Open.** All are restored, but at `7717e73` four tests of 0.1.0 are strict expected failures: a call waits 246 to 294 s against 240 s in three, and 235 s against 180 s in one |
 | F4 | `plas resize` waited for ever, holding its lock, after `plas up` had restarted with other scheduler addresses | Fixed and verified |
 | F5 | An engine returns a call that has waited the threshold, which the Rerun promise and `plas check` did not allow | The promise and both checkers now name that cause |
 | F6a | New `instructions` on a response of 0.1.0 were joined to the old ones | Fixed and verified |
 | F6b | A call of 0.1.0 with both Claude Code headers ran again | Fixed and verified |
 | F6c | Resubmitting a Messages call of 0.1.0 with `is_error` gets 422, against P1. `GET` returns its result | **Open**; in the changelog |
-| F7 | Saturated promotions recomputed a prompt for every 64 tokens. 320 calls of 20,000 tokens with 4,000 of output took 2,652 s, against 1,192 s in 0.1.0 | Reduced to 1,340 s |
+| F7 | Saturated promotions recomputed a prompt for every 64 tokens. 320 calls of 20,000 tokens with 4,000 of output took 2,652 s, against 1,192 s in 0.1.0 | Reduced to 1,361 s |
 | F8 | `plas up` without its `--config` turned authentication off | Fixed and verified |
 
 The other changed tests in `tests/faults`, `tests/fault_simulation` and `tests/store` are as strict as in 0.1.0.
 `plas chaos` still enforces `progress_bound_s` for each call; `plas check` does so only with `--progress-target`.
+
+Two limits that the code's authors noted remain, and were not reproduced here. A store that is rolled back or emptied
+while no scheduler runs is not detected. A stock server cannot preempt reasoning, tool calls or grammars, so the
+proved bound does not hold while those fill every slot.
 
 ### Not covered
 
