@@ -159,6 +159,8 @@ final run had an 8-core VM, and all were 98 to 100% busy. They need repeating at
 | vllm-router | 12.1, 6.78, 12.0 | 121, 27, 103 | None |
 
 Without lag, at time scale 3 and 75% capacity, vllm-router scored 7.36 on seed 2001.
+On 32 cores, the plugin scored 2.57 on that seed, with no rejection and 8 s lost. To fit the time, that run omitted the
+arrivals of the first 1,440 s, which precede the warm-up's peak, and stopped 440 s after the last arrival.
 
 Lag does not explain everything. On seed 2002, the plugin's run began to reject with 300 waiting calls,
 and the stock run, with more lag in all, did not with 410. My untested guess is that the adapter's fit
