@@ -408,3 +408,16 @@ def test_command_names_the_cause_of_bad_input(tmp_path, capsys, content, message
         path.write_bytes(content)
     assert main(["check", str(path)]) == 2
     assert message in capsys.readouterr().err
+
+
+@pytest.mark.parametrize(("returned_at", "expected"), [(141.0, False), (130.0, True)])
+def test_tokens_that_were_lost_with_their_engine_do_not_restart_the_wait(returned_at, expected):
+    run = Run()
+    run.records[0] = Bounds(1.0, BOUND_S, GRANT_US, promotion_threshold_s=120.0)
+    run.add_call_c(Outage("kill", "host-0", 25.1, 26.0, ("host-0/",)))
+    run.ledger += [
+        build_line(25.0, "c", 1000),
+        build_line(100.0, "c", 1000, attempt=2, engine="host-1/0", decode_tokens=0),
+        build_line(returned_at, "c", 1000, attempt=3, engine="host-1/0"),
+    ]
+    assert ("rerun" in run.list_failed_checks()) == expected

@@ -38,6 +38,8 @@ class Harness:
         )
         self.open_requests: dict[int, dict[str, Any]] = {}
         self.now = 0.0
+        self.prompt_parts = PROMPT_PARTS
+        self.reported_prompt_tokens = PROMPT_TOKENS
         self._loading: dict[int, Dispatch] = {}
         self._token_counts: dict[int, int] = {}
 
@@ -71,7 +73,7 @@ class Harness:
         )
         self.engine.handle_command(msgspec.structs.replace(command, **fields), self.now)
         dispatch = self._loading.pop(attempt_id)
-        conversation = assemble_conversation(PROMPT_PARTS, dispatch.sampling.options)
+        conversation = assemble_conversation(self.prompt_parts, dispatch.sampling.options)
         self.engine.accept_conversation(attempt_id, conversation, self.now)
 
     def advance_time(self, duration_s: float) -> None:
@@ -82,7 +84,11 @@ class Harness:
     def send_delta(self, attempt_id: int, delta: Delta, token_count: int | None = 1) -> None:
         """With a `token_count` of None, the chunk has no running usage."""
         self._token_counts[attempt_id] += token_count or 1
-        usage = Usage(PROMPT_TOKENS, self._token_counts[attempt_id]) if token_count else None
+        usage = (
+            Usage(self.reported_prompt_tokens, self._token_counts[attempt_id])
+            if token_count
+            else None
+        )
         self.engine.accept_chunk(attempt_id, Chunk([Choice(delta)], usage), self.now)
 
     def generate_tokens(self, attempt_id: int, token_count: int) -> None:

@@ -39,6 +39,17 @@ class Fleet(ExitStack):
             request.messages[:0] = [{"role": "system", "content": prefix}] if prefix else []
             self.client.submit_call(f"{self.id_prefix}{index}", "c0", request)
 
+    def submit_calls_reaching(self, faulty, count, max_tokens):
+        """Pause the other servers until `faulty` has a request: an idle fleet can avoid it."""
+        for index in range(count):
+            for server in self.servers:
+                if server is not faulty:
+                    server.token_limit = None if faulty.requests else 0
+            request = build_request(f"task {index}", max_tokens)
+            self.client.submit_call(f"{self.id_prefix}{index}", "c0", request)
+            if index == count - 2:
+                wait_until(lambda: faulty.requests)
+
     def wait_for_calls(self, count):
         calls = [
             self.client.wait_for_call(f"{self.id_prefix}{index}", "c0") for index in range(count)
@@ -124,7 +135,7 @@ def test_server_that_fails_all_completions_leaves_until_it_recovers(fleet):
     faulty, *_ = fleet.create_servers(4)
     fleet.start()
     faulty.completion_status = 500
-    fleet.submit_calls(100)
+    fleet.submit_calls_reaching(faulty, 100, max_tokens=4)
     assert max(call.attempt_count for call in fleet.wait_for_calls(100)) == 2
     fleet.wait_for_engines(3)
     faulty.completion_status = 200
@@ -135,7 +146,7 @@ def test_calls_of_a_hung_server_run_elsewhere(fleet):
     hung, *_ = fleet.create_servers(4)
     fleet.start()
     hung.token_limit = 0
-    fleet.submit_calls(20, max_tokens=50)
+    fleet.submit_calls_reaching(hung, 20, max_tokens=50)
     calls = fleet.wait_for_calls(20)
     assert sum(call.attempt_count - 1 for call in calls) == len(hung.requests) > 0
     assert "no token for a test request in 8 s" in fleet.read_engine_log()

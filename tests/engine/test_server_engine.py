@@ -14,6 +14,7 @@ from plas.engine.adapter.open_requests import (
     TOKEN_TIMEOUT_S,
 )
 from plas.policy.batching import PROMOTION_QUANTUM_TOKENS as QUANTUM_TOKENS
+from plas.protocol.calls import PromptPart
 from plas.protocol.engines import (
     REASONING_CHANNEL,
     TEXT_CHANNEL,
@@ -205,6 +206,20 @@ def test_only_sent_requests_are_lost_with_the_server():
     harness.engine.abandon_attempts("down", 1.0)
     sent, waiting = harness.list_reports(Finished)
     assert (sent.outcome, waiting.outcome, waiting.unconfirmed_service_us) == ("lost", "aborted", 0)
+    assert waiting.service_us == 0
+
+
+def test_grant_for_a_prompt_with_an_image_covers_the_context_length():
+    harness = Harness()
+    content = [{"type": "image_url", "image_url": {"url": "data:,"}}]
+    harness.prompt_parts = [
+        PromptPart(json.dumps([{"role": "user", "content": content}]).encode(), None)
+    ]
+    harness.dispatch_call(0, ceiling_us=1000)
+    (progress,) = harness.list_reports(Progress)
+    assert progress.prefill_us >= harness.engine.spec.cost_model.compute_prefill_us(
+        0, CONTEXT_TOKENS - 1
+    )
 
 
 def test_call_without_a_slot_returns_to_its_shard_at_no_charge():
@@ -261,6 +276,7 @@ def test_faulty_server_keeps_its_open_requests_and_returns_new_calls():
 @given(st.lists(st.tuples(st.sampled_from("ddggttcafw"), st.integers(0, 3)), max_size=60))
 def test_no_attempt_is_charged_past_its_ceiling(events):
     harness = Harness(max_num_seqs=2)
+    harness.reported_prompt_tokens = 2000
     engine, ceilings_us = harness.engine, []
     for kind, index in events:
         open_ids = list(harness.open_requests)
