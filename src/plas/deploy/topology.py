@@ -122,7 +122,12 @@ class ClusterPlan:
             engine_count = self._identity.cell_sizes[cell].engine_count
             host_count = split_evenly(topology.engine_host_count, cell_count, position)
             placed_count = 0
-            for name, host in previous.items():
+            is_shrinking = (
+                sum(p.engine_count for p in previous.values() if p.cell == cell) > engine_count
+            )
+            # The remaining hosts may have no engine in some shard, whereas new ones spread evenly.
+            needs_new_hosts = is_shrinking and self._identity.cell_sizes[cell].shard_count > 1
+            for name, host in () if needs_new_hosts else previous.items():
                 if host.cell == cell and 0 < host.engine_count <= engine_count - placed_count:
                     self.placements[name] = host
                     placed_count += host.engine_count

@@ -271,6 +271,9 @@ class EngineJoined(Message):
 class EngineDraining(Report):
     """Dispatch no more calls to this engine. The owner answers with `Drained` once it is idle."""
 
+    is_rebalancing: bool = False
+    """If true, the drain starts only once the shard has another usable engine."""
+
 
 class Poll(Command):
     """A client asked how far an attempt is. Report any new progress, and then `Polled`."""

@@ -43,6 +43,7 @@ class ReportHandler:
     ) -> None:
         self._policy = policy
         self._hosts = hosts
+        self._rebalanced_engines: list[tuple[HostLink, EngineHandle]] = []
         self._attempts = attempts
         self._lifecycle = lifecycle
         self._waiters = waiters
@@ -75,7 +76,11 @@ class ReportHandler:
         elif isinstance(report, EngineJoined):
             self._add_engine(link, report.spec, now)
         elif isinstance(report, EngineDraining):
-            self._drain_engine(link, report.engine, now)
+            if not report.is_rebalancing:
+                self._drain_engine(link, report.engine, now)
+            elif report.engine in link.engines:
+                self._rebalanced_engines.append((link, link.engines[report.engine]))
+                self.drain_rebalanced_engines(now)
         elif isinstance(report, EngineFailed) and report.engine in link.engines:
             self._stop_using(link.engines.pop(report.engine), now)
 
@@ -202,6 +207,13 @@ class ReportHandler:
         if not any(attempt.record.engine == index for attempt in link.attempts.values()):
             del link.engines[index]
             self._hosts.add_command(link, Drained(index))
+
+    def drain_rebalanced_engines(self, now: float) -> None:
+        """Keep the last usable engine, which hosts that act at the same time could both move."""
+        while self._rebalanced_engines and len(list(self._hosts.iterate_usable_engines())) != 1:
+            link, engine = self._rebalanced_engines.pop()
+            if link.engines.get(engine.spec.engine) is engine:
+                self._drain_engine(link, engine.spec.engine, now)
 
     def release_drained_engines(self) -> None:
         """Cover attempts that closed without a report, as when their program was deleted."""

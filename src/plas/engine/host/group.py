@@ -93,10 +93,10 @@ class EngineGroup:
             engine.suspend(now)
         self.collect_reports(engine)
 
-    def drain_engine(self, index: int) -> None:
+    def drain_engine(self, index: int, is_rebalancing: bool = False) -> None:
         """Move the engine to `drained` once the owner has settled its attempts."""
         self.draining.add(index)
-        self._reports.append(EngineDraining(index))
+        self._reports.append(EngineDraining(index, is_rebalancing))
 
     def abort_attempts(self, index: int, now: float) -> None:
         """End the engine's attempts. The owner retries their calls from their checkpoints."""

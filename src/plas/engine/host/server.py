@@ -90,7 +90,7 @@ class EngineHost:
         """Take no more calls, and return once the owners have settled all attempts."""
         self.is_draining = True
         for group in self._groups.values():
-            for index in group.engines.keys() - group.draining:
+            for index in group.engines:
                 group.drain_engine(index)
         self._schedule_flush()
         try:
@@ -229,7 +229,7 @@ class EngineHost:
             indexes = sorted(group.engines.keys() - group.draining, key=attempt_counts.__getitem__)
             for index in indexes[:engine_count]:
                 logger.info("draining %s from shard %d", group.engines[index].spec.name, shard)
-                group.drain_engine(index)
+                group.drain_engine(index, is_rebalancing=True)
                 if donor is not None:
                     group.abort_attempts(index, now)
 
