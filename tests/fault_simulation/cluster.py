@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 
 from plas.protocol.routing import build_program_key
 from plas.protocol.settings import Limits, PolicySettings
-from plas.scheduler.compaction import LogLimits
+from plas.scheduler.log.compaction import LogLimits
 from tests.fault_simulation.client import TENANT, ClientNode
 from tests.fault_simulation.network import Network
 from tests.fault_simulation.nodes import HostNode, SchedulerNode, StoreNode

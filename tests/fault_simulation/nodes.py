@@ -10,11 +10,11 @@ from plas.engine.simulated.engine import SimulatedEngine
 from plas.protocol.engines import EngineSpec, Hello, ReportFrame, Work
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.wire import Announcement
-from plas.scheduler.leases import LeaseTable
-from plas.scheduler.programs import decode_snapshot
-from plas.scheduler.records import CommitRecord, ProgramRecord
-from plas.scheduler.shard import Shard
-from plas.scheduler.validation import validate_state
+from plas.scheduler.core.programs import decode_snapshot
+from plas.scheduler.core.shard import Shard
+from plas.scheduler.core.validation import validate_state
+from plas.scheduler.log.records import CommitRecord, ProgramRecord
+from plas.scheduler.server.leases import LeaseTable
 from plas.store.interface import CommitStatus, Layout, ProgramStatus, SchedulerRow
 from tests.fault_simulation.network import Node
 from tests.store.memory_store import MemoryStore

@@ -64,7 +64,7 @@ class ResizingCluster(Cluster):
         self.peers = [*self.hosts, *self.routers, self.stores[1]]
 
     def run(self):
-        with patch("plas.scheduler.exports.PAGE_BYTES", self.rng.choice([1, 1 << 20])):
+        with patch("plas.scheduler.resize.exports.PAGE_BYTES", self.rng.choice([1, 1 << 20])):
             return super().run()
 
     def check_slot_map(self, slot_map):

@@ -13,8 +13,8 @@ from plas.protocol.moves import MoveNeeded, Redirect, ResizeRequest
 from plas.protocol.slots import SlotMap, SlotMapCache
 from plas.protocol.wire import Announcement
 from plas.runtime.config import ConfigError
-from plas.scheduler.slot_guard import SlotGuard
-from plas.scheduler.stats_reply import build_stats
+from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.server.stats_reply import build_stats
 from tests.fault_simulation.client import TENANT, ClientNode
 from tests.fault_simulation.network import Node
 from tests.fault_simulation.nodes import SchedulerNode

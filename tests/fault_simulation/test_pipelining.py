@@ -2,7 +2,7 @@
 
 import pytest
 
-from plas.scheduler.pipeline import MAX_COMMITS_IN_FLIGHT
+from plas.scheduler.server.pipeline import MAX_COMMITS_IN_FLIGHT
 from tests.fault_simulation.cluster import Cluster
 from tests.fault_simulation.nodes import SchedulerNode
 from tests.fault_simulation.resizing_cluster import ResizingCluster

@@ -14,7 +14,7 @@ from plas.bench.chaos.run import FIRST_GROUP_ID
 from plas.bench.chaos.sandbox import Sandbox
 from plas.client import CallRequest, Client, Simulation
 from plas.deploy.local import LocalCluster
-from plas.scheduler.leases import LEASE_S
+from plas.scheduler.server.leases import LEASE_S
 
 PROGRAM_IDS = [f"p{index}" for index in range(8)]
 

@@ -6,8 +6,8 @@ from plas.bench.baselines.registry import create_policy
 from plas.protocol.engines import EngineSpec, Finished, Sampling
 from plas.protocol.segments import count_tokens, pack_segment
 from plas.protocol.settings import Limits, PolicySettings
-from plas.scheduler.records import CallRecord
-from plas.scheduler.state import EngineHandle, OpenCall, Program
+from plas.scheduler.core.state import EngineHandle, OpenCall, Program
+from plas.scheduler.log.records import CallRecord
 
 TYPICAL_PROGRAM_US = 1_000_000
 LONG_PROGRAM_US = 60_000_000

@@ -7,7 +7,7 @@ from plas.protocol.calls import Wait
 from plas.protocol.routing import build_program_key
 from plas.protocol.segments import build_segment, pack_segment
 from plas.protocol.settings import Limits
-from plas.scheduler.aliases import MAX_CONTINUATION_COUNT
+from plas.scheduler.core.aliases import MAX_CONTINUATION_COUNT
 from tests.scheduler.test_log import SMALL_LIMITS
 
 REPLY_ALIAS = pack_segment(1, 100) + build_segment("assistant", b"done")

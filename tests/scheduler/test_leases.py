@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
-from plas.scheduler.leases import CONNECTIVITY_DEBOUNCE_S, LEASE_S, LeaseTable
+from plas.scheduler.server.leases import CONNECTIVITY_DEBOUNCE_S, LEASE_S, LeaseTable
 from plas.store.interface import Membership, SchedulerRow, ShardRow
 
 LEASE_POLL_COUNT = round(LEASE_S / HEARTBEAT_INTERVAL_S)

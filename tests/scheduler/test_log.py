@@ -7,8 +7,10 @@ import pytest
 
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch
-from plas.scheduler import commits, compaction, log, reads, submission
-from plas.scheduler.compaction import LogLimits
+from plas.scheduler.core import commits, reads, submission
+from plas.scheduler.log import compaction
+from plas.scheduler.log import writer as log
+from plas.scheduler.log.compaction import LogLimits
 from plas.store.sqlite import database as sqlite
 from tests.scheduler.shard_harness import build_finished
 

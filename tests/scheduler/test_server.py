@@ -11,9 +11,9 @@ from plas.protocol.engines import Sampling
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits, TenantSettings
 from plas.runtime.config import CellSettings, ClusterConfig
-from plas.scheduler import server as server_module
-from plas.scheduler.pipeline import choose_commit_interval_s
-from plas.scheduler.server import SchedulerServer
+from plas.scheduler.server import driver as server_module
+from plas.scheduler.server.driver import SchedulerServer
+from plas.scheduler.server.pipeline import choose_commit_interval_s
 from plas.store.interface import CommitStatus, Layout, StorePermanentError, StoreUnavailableError
 from tests.store.memory_store import MemoryStore
 from tests.store.servers import wait_until

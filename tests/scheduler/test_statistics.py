@@ -3,9 +3,9 @@
 import pytest
 
 from plas.protocol import calls
-from plas.scheduler import statistics
-from plas.scheduler.state import Program
-from plas.scheduler.stats_reply import build_stats
+from plas.scheduler.core import statistics
+from plas.scheduler.core.state import Program
+from plas.scheduler.server.stats_reply import build_stats
 
 
 def read_stats(harness, **fields):

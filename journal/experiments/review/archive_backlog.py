@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
-from plas.scheduler.log import MAX_EVICTED_BYTES, PROMPT_OVERHEAD_BYTES
+from plas.scheduler.log.writer import MAX_EVICTED_BYTES, PROMPT_OVERHEAD_BYTES
 from plas.store.interface import Batch, Layout, ReadPrompts, SchedulerRow, StoreUnavailableError
 from plas.store.postgres.client import PostgresStore
 from tests.store.postgres_server import PostgresServer

@@ -18,8 +18,8 @@ from plas.runtime.garbage_collection import configure_garbage_collector, retain_
 from plas.runtime.ports import join_address
 from plas.runtime.reload import reload_on_hangup
 from plas.runtime.security import build_credentials, check_listen_address, is_wildcard
-from plas.scheduler.ownership import Ownership
-from plas.scheduler.server import SchedulerServer
+from plas.scheduler.server.driver import SchedulerServer
+from plas.scheduler.server.ownership import Ownership
 from plas.store.connect import create_store
 from plas.store.interface import Layout, Store, StorePermanentError, StoreUnavailableError
 

@@ -24,7 +24,7 @@ from plas.deploy.data_directory import (
 from plas.deploy.member.context import MemberContext
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ClusterConfig, ConfigError, load_config
-from plas.scheduler.redaction import LogRedactor
+from plas.scheduler.log.redaction import LogRedactor
 from plas.store.connect import POSTGRES_SCHEMES
 from plas.store.interface import ProgramStatus
 from plas.store.sqlite.database import CHUNK_BYTES, RECORD_CHUNK

@@ -17,7 +17,7 @@ from plas.protocol.calls import CallState, Error
 from plas.protocol.engines import CommandFrame, Hello, ReportFrame
 from plas.protocol.routing import build_program_key
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
-from plas.scheduler.shard import Shard
+from plas.scheduler.core.shard import Shard
 
 HOST_PEER = 1
 # Nothing fails here, so the cores get a time scale at which heartbeats are rare. The policy still

@@ -16,7 +16,7 @@ from plas.deploy.member.database import Database
 from plas.deploy.member.processes import run_process
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ConfigError
-from plas.scheduler.redaction import LogRedactor
+from plas.scheduler.log.redaction import LogRedactor
 from plas.store.interface import ProgramStatus
 from plas.store.postgres.client import get_schema_name
 from plas.store.postgres.compression import compress_value, decompress_value

@@ -1,0 +1,110 @@
+"""Calls without a client-chosen ID for which no request waits any more.
+
+Only a retry of the same request can still receive the result of such a call. Each abandoned call
+is given to at most one retry, and is cancelled if none arrives in time.
+"""
+
+from collections import OrderedDict
+from enum import Enum
+
+import msgspec
+
+from plas.scheduler.core.state import OpenCall
+from plas.scheduler.log.records import CallSummary
+
+RETRY_WINDOW_S = 60.0
+"""Wall seconds after its abandonment in which a retry can join a call."""
+
+
+class Abandonment(Enum):
+    """Why a call has no waiter, with the wall seconds until it can be joined and is cancelled."""
+
+    CLIENT_LEFT = (0.0, 10.0)
+    GATEWAY_LOST = (0.0, RETRY_WINDOW_S)
+    # Most clients are still connected, and their gateways are about to resend their requests.
+    TAKEOVER = (2.0, RETRY_WINDOW_S)
+
+
+class AbandonedCall(msgspec.Struct, eq=False, gc=False):
+    tenant: str
+    program_id: str
+    call_id: str
+    retry_key: bytes
+    call: OpenCall | CallSummary
+    cause: Abandonment
+    abandoned_at: float
+
+
+class AbandonedCalls:
+    """Times are model seconds."""
+
+    def __init__(self, time_scale: float) -> None:
+        self._time_scale = time_scale
+        self._by_call: OrderedDict[tuple[str, str, str], AbandonedCall] = OrderedDict()
+        """By tenant, program ID and call ID, in order of abandonment."""
+        self._by_retry_key: dict[tuple[str, bytes], OrderedDict[AbandonedCall, None]] = {}
+        self._open_calls: dict[Abandonment, OrderedDict[AbandonedCall, OpenCall]] = {
+            cause: OrderedDict() for cause in Abandonment
+        }
+
+    def add(self, call: OpenCall, cause: Abandonment, now: float) -> None:
+        """Record that `call` has no waiter. A call with a client-chosen ID is never abandoned."""
+        program, record = call.program, call.record
+        key = (program.tenant, program.program_id, record.call_id)
+        if record.retry_key and key not in self._by_call:
+            entry = self._by_call[key] = AbandonedCall(*key, record.retry_key, call, cause, now)
+            retry_key = (program.tenant, record.retry_key)
+            self._by_retry_key.setdefault(retry_key, OrderedDict())[entry] = None
+            self._open_calls[cause][entry] = call
+
+    def discard(self, tenant: str, program_id: str, call_id: str) -> None:
+        """Forget the call, because a request receives its result or it will have none."""
+        if self._by_call and (entry := self._by_call.get((tenant, program_id, call_id))):
+            self._remove(entry)
+
+    def record_result(self, call: OpenCall, summary: CallSummary) -> None:
+        """Keep a completed call for its retry. After any other result, a retry is a new call."""
+        entry = self._by_call.get((call.program.tenant, call.program.program_id, summary.call_id))
+        if entry is None:
+            return
+        if summary.status == "completed":
+            entry.call = summary
+            del self._open_calls[entry.cause][entry]
+        else:
+            self._remove(entry)
+
+    def claim(self, tenant: str, retry_key: bytes, now: float) -> AbandonedCall | None:
+        """Remove and return the most recently abandoned call that has `retry_key`, if any."""
+        entries = self._by_retry_key.get((tenant, retry_key))
+        if entries is None:
+            return None
+        entry = next(reversed(entries))
+        join_delay_s, _ = entry.cause.value
+        if self._get_age_s(entry, now) < join_delay_s:
+            return None
+        self._remove(entry)
+        return entry
+
+    def take_expired(self, now: float) -> list[OpenCall]:
+        """Forget the calls that no retry has claimed in time, and return the open ones."""
+        expired_calls = []
+        for cause, open_calls in self._open_calls.items():
+            _, timeout_s = cause.value
+            while open_calls and self._get_age_s(entry := next(iter(open_calls)), now) >= timeout_s:
+                expired_calls.append(open_calls[entry])
+                self._remove(entry)
+        entries = self._by_call.values()
+        while entries and self._get_age_s(entry := next(iter(entries)), now) >= RETRY_WINDOW_S:
+            self._remove(entry)
+        return expired_calls
+
+    def _get_age_s(self, entry: AbandonedCall, now: float) -> float:
+        return (now - entry.abandoned_at) / self._time_scale
+
+    def _remove(self, entry: AbandonedCall) -> None:
+        del self._by_call[entry.tenant, entry.program_id, entry.call_id]
+        self._open_calls[entry.cause].pop(entry, None)
+        entries = self._by_retry_key[entry.tenant, entry.retry_key]
+        del entries[entry]
+        if not entries:
+            del self._by_retry_key[entry.tenant, entry.retry_key]

@@ -1,0 +1,136 @@
+"""Admits new calls, and with a first call its program."""
+
+from plas.policy.interface import Policy
+from plas.protocol.calls import Counters, Submit, Wait
+from plas.protocol.routing import hash_program
+from plas.protocol.settings import Limits
+from plas.scheduler.core import submission
+from plas.scheduler.core.aliases import Aliases
+from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.enrolment import Enrolment
+from plas.scheduler.core.lifecycle import Lifecycle
+from plas.scheduler.core.programs import Programs
+from plas.scheduler.core.state import OpenCall, Program, Waiter
+from plas.scheduler.core.statistics import Statistics
+from plas.scheduler.core.submission import RequestError
+from plas.scheduler.core.waiters import Waiters
+
+NO_ENGINES_RETRY_AFTER_S = 1.0
+"""In wall seconds."""
+REJECTION_CAUSES = {
+    "no_engines": "no engine can serve now",
+    "tenant_share": "the fleet is overloaded and the tenant is above its share",
+    "tenant_program_limit": "the tenant is at its limit on concurrent programs",
+    "tenant_token_limit": "the tenant is at its limit on tokens per minute",
+}
+
+
+class Admission:
+    def __init__(
+        self,
+        limits: Limits,
+        policy: Policy,
+        commits: CommitQueue,
+        programs: Programs,
+        lifecycle: Lifecycle,
+        waiters: Waiters,
+        counters: Counters,
+        statistics: Statistics,
+        enrolment: Enrolment,
+        aliases: Aliases,
+    ) -> None:
+        self._limits = limits
+        self._policy = policy
+        self._commits = commits
+        self._programs = programs
+        self._lifecycle = lifecycle
+        self._waiters = waiters
+        self._counters = counters
+        self._statistics = statistics
+        self._enrolment = enrolment
+        self._aliases = aliases
+
+    def select_program(self, program: Program, request: Submit) -> Program:
+        """Return the live program that `request` continues by its alias, or else `program`."""
+        if program.call_count or not request.alias:
+            return program
+        target = self._aliases.find(request.tenant, request.alias)
+        if target is None:
+            return program
+        program.last_engine = target.last_engine
+        aliased = self._programs.live.get(target.program_key)
+        if aliased is None or submission.find_program_error(aliased, request, self._limits):
+            return program
+        # A client's call ID needs a stored redirect, which a resize must keep with its target.
+        hashes = {hash_program(request.tenant, item.program_id) for item in (program, aliased)}
+        return aliased if request.retry_key or len(hashes) == 1 else program
+
+    def admit_call(self, program: Program, request: Submit, waiter: Waiter, now: float) -> None:
+        """Open the call of `request`, or raise `RequestError` and change no program."""
+        call = self._build_call(program, request, now)
+        if not program.call_count:
+            self._admit_program(program, now)
+        elif not program.open_calls:
+            self._admit_returning_program(program, now)
+        program.is_inferred = request.is_inferred and (
+            program.is_inferred or not program.call_count
+        )
+        program.retains_prompts |= request.retains_prompt
+        program.call_count += 1
+        self._counters.calls_admitted += 1
+        if request.is_session_alias:
+            program.session_alias = request.alias
+            self._aliases.register_session(program)
+        elif request.alias:
+            self._aliases.consume(request.tenant, request.alias)
+        self._programs.mark_active(program, now)
+        self._commits.add_prompt(program, call.record, request.content)
+        self._lifecycle.open_call(call)
+        self._waiters.add_call_waiter(call, waiter, now)
+        if not call.blocker_count:
+            self._lifecycle.start_calls([call], now)
+            self._programs.retire_if_done(program, now)  # The call can already be cancelled.
+
+    def _build_call(self, program: Program, request: Submit, now: float) -> OpenCall:
+        record = submission.build_call_record(program, request, self._limits, now)
+        call = OpenCall(
+            program,
+            record,
+            runnable_at=now,
+            wait_started_at=now,
+            is_streaming=request.wait == Wait.STREAM,
+        )
+        if submission.is_parent_completed(program, record):
+            if record.parent is not None and not submission.extends_last_call(program, record):
+                submission.reserve_scan(self._commits, program, len(program.history))
+            self._lifecycle.resolve_prompt(call)
+            if message := submission.find_prompt_overflow(call, self._limits):
+                raise RequestError("context_limit_exceeded", message)
+        return call
+
+    def _admit_program(self, program: Program, now: float) -> None:
+        rejection: tuple[str, float] | None
+        if self._enrolment.expects_service(now):
+            is_retry = self._statistics.was_rejected(program)
+            rejection = self._policy.check_admission(program.tenant, is_retry, now)
+        else:
+            rejection = ("no_engines", NO_ENGINES_RETRY_AFTER_S * self._statistics.time_scale)
+        if rejection is not None:
+            reason, retry_after_s = rejection
+            self._counters.programs_rejected += 1
+            self._statistics.record_rejection(program, reason, now)
+            cause = REJECTION_CAUSES.get(reason, "the fleet is overloaded")
+            message = f"{cause}, so program {program.program_id!r} was not admitted"
+            raise RequestError("program_rejected", message, retry_after_s)
+        self._counters.programs_admitted += 1
+        self._statistics.record_admission(program, now)
+
+    def _admit_returning_program(self, program: Program, now: float) -> None:
+        if (retry_after_s := self._policy.check_return(program, now)) is not None:
+            message = (
+                "the shard is at its limit on programs with an open call, so this call of program "
+                f"{program.program_id!r} was not admitted; submit it again"
+            )
+            raise RequestError("shard_at_capacity", message, retry_after_s)
+        if not program.is_live:
+            submission.reserve_snapshot(self._commits, program)

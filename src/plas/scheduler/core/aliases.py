@@ -1,0 +1,77 @@
+"""Finds the inferred program that a stock client's request continues.
+
+An alias is a session's key, or a reply of the program together with the message before it. The
+index is soft state: a missing alias only starts a new program.
+"""
+
+from collections import OrderedDict
+
+import msgspec
+
+from plas.protocol.segments import SEGMENT_BYTES
+from plas.scheduler.core.state import Program
+
+MAX_ALIAS_COUNT = 50_000
+MAX_CONTINUATION_COUNT = 8
+"""A fan-out continues one reply a few times. Any further requests quote it as an example."""
+
+
+class AliasTarget(msgspec.Struct, gc=False):
+    program_key: str
+    last_engine: str
+    """The engine that probably caches the context, which a successor of the program inherits."""
+    continuation_count: int = 0
+
+
+class Aliases:
+    def __init__(self) -> None:
+        self._targets: OrderedDict[tuple[str, bytes], list[AliasTarget]] = OrderedDict()
+        """By tenant and alias. The least recently registered alias is first."""
+        self._target_count = 0
+        self._consumed: OrderedDict[tuple[str, bytes], AliasTarget] = OrderedDict()
+        """Recently continued replies. The other branches of a fan-out continue them too."""
+
+    def register_session(self, program: Program) -> None:
+        """Make `program` the only target of its `session_alias`."""
+        self._pop_target(program.tenant, program.session_alias)
+        self._register(program, program.session_alias)
+
+    def register_reply(self, program: Program, prompt: bytes, output_segment: bytes) -> None:
+        """Register an inferred program after a call with the segments `prompt` has completed."""
+        if program.session_alias:
+            self.register_session(program)
+        else:
+            self._register(program, prompt[-SEGMENT_BYTES:] + output_segment)
+
+    def find(self, tenant: str, alias: bytes) -> AliasTarget | None:
+        """Return the most recently registered target of `alias`, or else the last consumed one."""
+        targets = self._targets.get((tenant, alias))
+        return targets[-1] if targets else self._consumed.get((tenant, alias))
+
+    def consume(self, tenant: str, alias: bytes) -> None:
+        """Let `find` return the next target, so that programs with equal replies stay apart."""
+        target = self._pop_target(tenant, alias) or self._consumed.pop((tenant, alias), None)
+        if target is None:
+            return
+        target.continuation_count += 1
+        if target.continuation_count < MAX_CONTINUATION_COUNT:
+            self._consumed[tenant, alias] = target
+            if len(self._consumed) > MAX_ALIAS_COUNT:
+                self._consumed.popitem(last=False)
+
+    def _pop_target(self, tenant: str, alias: bytes) -> AliasTarget | None:
+        targets = self._targets.get((tenant, alias))
+        if not targets:
+            return None
+        self._target_count -= 1
+        if len(targets) == 1:
+            del self._targets[tenant, alias]
+        return targets.pop()
+
+    def _register(self, program: Program, alias: bytes) -> None:
+        key = (program.tenant, alias)
+        self._targets.setdefault(key, []).append(AliasTarget(program.key, program.last_engine))
+        self._targets.move_to_end(key)
+        self._target_count += 1
+        if self._target_count > MAX_ALIAS_COUNT:
+            self._pop_target(*next(iter(self._targets)))

@@ -1,0 +1,216 @@
+"""Write-ahead service accounting: starting attempts, raising their grants and settling them.
+
+A program's recorded service is its settled service plus the ceilings of its open attempts. An
+engine learns of a ceiling only after its commit and never works past it, so the recorded service
+is an upper bound of the work at every instant (P3).
+"""
+
+import math
+from functools import partial
+
+import msgspec
+
+from plas.protocol.calls import Counters, PromptPart
+from plas.protocol.engines import (
+    Dispatch,
+    EngineCommand,
+    EngineSpec,
+    Grant,
+    HostCommand,
+    Progress,
+    SetService,
+    Stream,
+    Work,
+)
+from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
+from plas.protocol.settings import Limits
+from plas.scheduler.core.commits import CommitQueue, encode_record
+from plas.scheduler.core.hosts import EPOCH_SHIFT, HostLinks
+from plas.scheduler.core.prompt_read import read_prompt
+from plas.scheduler.core.state import Attempt, CallPhase, EngineHandle, OpenCall, Program
+from plas.scheduler.core.transfers import ContextTransfers
+from plas.scheduler.core.usage import UsageTotals
+from plas.scheduler.log.records import AttemptRecord
+
+# Siblings hear of the program's total once it has grown by this factor. An update per report would
+# cost a fan-out of n calls n * n messages.
+SERVICE_UPDATE_RATIO = 1.2
+# A real server's count of a prompt's tokens rarely exceeds this multiple of the estimate, plus this
+# many tokens of chat template. If it can, the adapter asks for a higher ceiling before it starts.
+SERVER_PROMPT_RATIO = 6
+SERVER_TEMPLATE_TOKENS = 8192
+
+
+def get_recorded_service_us(program: Program) -> int:
+    ceilings_us = sum(attempt.record.ceiling_us for attempt in program.attempts.values())
+    return program.settled_service_us + ceilings_us
+
+
+def _attach_prompt(dispatch: Dispatch, parts: list[PromptPart] | None) -> None:
+    if parts is not None:
+        dispatch.prompt_parts = encode_record(parts)
+
+
+class Attempts:
+    """Implements the policy's `Dispatcher`."""
+
+    def __init__(
+        self,
+        epoch: int,
+        grant_us: int,
+        limits: Limits,
+        commits: CommitQueue,
+        hosts: HostLinks,
+        counters: Counters,
+        usage: UsageTotals,
+        has_store: bool,
+    ) -> None:
+        self._last_attempt_id = epoch << EPOCH_SHIFT
+        self._grant_us = grant_us
+        self._limits = limits
+        self._commits = commits
+        self._hosts = hosts
+        self._counters = counters
+        self.transfers = ContextTransfers(self.send_command)
+        self._usage = usage
+        self._has_store = has_store
+
+    def start_attempt(
+        self,
+        call: OpenCall,
+        engine: EngineHandle,
+        now: float,
+        prefill_us: int = 0,
+        priority: Priority = BACKGROUND_PRIORITY,
+    ) -> None:
+        program, record = call.program, call.record
+        link = self._hosts.by_incarnation[engine.incarnation]
+        call.record_dequeue(now)
+        call.phase = CallPhase.BOUND
+        record.attempt_count += 1
+        self._last_attempt_id = attempt_id = self._last_attempt_id + 1
+        ceiling_us = self._grant_us + prefill_us
+        sampling = record.sampling
+        if engine.spec.is_server:
+            ceiling_us = max(ceiling_us, self._estimate_max_service_us(call, engine.spec))
+        elif call.prompt_tokens + sampling.max_tokens > self._limits.context_tokens:
+            max_tokens = max(1, self._limits.context_tokens - call.prompt_tokens)
+            sampling = msgspec.structs.replace(sampling, max_tokens=max_tokens)
+        attempt_record = AttemptRecord(
+            attempt_id,
+            record.call_id,
+            link.host,
+            link.incarnation,
+            engine.spec.engine,
+            ceiling_us,
+            record.output_tokens,
+        )
+        attempt = Attempt(call, program, attempt_record, engine, call, program.attained_service_us)
+        attempt.started_at = now
+        call.attempt = program.attempts[attempt_id] = link.attempts[attempt_id] = attempt
+        engine.attempt_count += 1
+        program.last_engine = engine.spec.name
+        self._counters.attempts_started += 1
+        self._commits.mark_changed(program)
+        dispatch = Dispatch(
+            engine.spec.engine,
+            attempt_id,
+            program.tenant,
+            program.program_id,
+            record.call_id,
+            record.attempt_count,
+            call.prompt,
+            call.prompt_tokens,
+            sampling,
+            program.attained_service_us,
+            ceiling_us,
+            now - call.wait_started_at,
+            call.is_streaming,
+            record.text,
+            record.output_tokens,
+            priority,
+        )
+        if engine.spec.host_tier is not None and not engine.spec.is_server:
+            dispatch.transfer_tokens = self.transfers.request_context(call, engine, attempt_id)
+        self._hosts.add_command(link, dispatch)
+        if engine.spec.is_server and self._has_store:
+            # The commit of the dispatch usually performs this read, which saves a `GetPrompt`.
+            read_prompt(self._commits.reads, program, record, partial(_attach_prompt, dispatch))
+
+    def send_command(self, engine: EngineHandle, command: EngineCommand) -> None:
+        self._command_host(engine.incarnation, command)
+
+    def command_attempt(self, attempt: Attempt, command: HostCommand) -> None:
+        self._command_host(attempt.record.incarnation, command)
+
+    def start_streaming(self, call: OpenCall) -> None:
+        call.is_streaming = True
+        if call.attempt is not None:
+            record = call.attempt.record
+            self.command_attempt(call.attempt, Stream(record.engine, record.attempt_id))
+
+    def record_work(self, attempt: Attempt, work: Work) -> None:
+        """Add what `work` reports beyond the attempt's earlier reports to the program's totals."""
+        program, record, counters = attempt.program, attempt.record, self._counters
+        if work.service_us < record.service_us:
+            return  # The report of a lost attempt can be empty.
+        service_us = work.service_us - record.service_us
+        prefill_tokens = work.prefill_tokens - record.prefill_tokens
+        decode_tokens = work.decode_tokens - record.decode_tokens
+        record.service_us = work.service_us
+        record.prefill_tokens, record.decode_tokens = work.prefill_tokens, work.decode_tokens
+        program.attained_service_us += service_us
+        program.prefill_tokens += prefill_tokens
+        program.decode_tokens += decode_tokens
+        counters.service_us += service_us
+        counters.prefill_tokens += prefill_tokens
+        counters.decode_tokens += decode_tokens
+        if attempt.call is not None:
+            attempt.call.record.prefill_tokens += prefill_tokens
+        if len(program.attempts) > 1:
+            self._update_siblings(program)
+
+    def renew_grant(self, attempt: Attempt, progress: Progress) -> None:
+        """Raise the ceiling. The same commit checkpoints the call's output."""
+        record = attempt.record
+        requested_us = progress.service_us + self._grant_us + progress.prefill_us
+        record.ceiling_us = max(record.ceiling_us, requested_us)
+        self._commits.mark_changed(attempt.program)
+        self.command_attempt(attempt, Grant(record.engine, record.attempt_id, record.ceiling_us))
+
+    def settle(self, attempt: Attempt, charge_us: int) -> None:
+        """Close the attempt and replace its ceiling by `charge_us`."""
+        program, record = attempt.program, attempt.record
+        program.settled_service_us += charge_us
+        self._usage.add_service(program.tenant, record.service_us)
+        del program.attempts[record.attempt_id]
+        link = self._hosts.by_incarnation.get(record.incarnation)
+        if link is not None:
+            del link.attempts[record.attempt_id]
+        if attempt.engine is not None:
+            attempt.engine.attempt_count -= 1
+        if attempt.call is not None:
+            attempt.call.attempt = None
+        self._commits.mark_changed(program)
+
+    def _estimate_max_service_us(self, call: OpenCall, spec: EngineSpec) -> int:
+        """Return a ceiling for the whole call, because a real server cannot wait for a grant."""
+        context_tokens = spec.context_tokens or self._limits.context_tokens
+        prompt_tokens = SERVER_PROMPT_RATIO * call.prompt_tokens + SERVER_TEMPLATE_TOKENS
+        output_tokens = min(call.record.sampling.max_tokens, context_tokens)
+        prompt_tokens = min(prompt_tokens, context_tokens)
+        return math.ceil(1e6 * spec.cost_model.compute_service_s(prompt_tokens, 0, output_tokens))
+
+    def _command_host(self, incarnation: int, command: HostCommand) -> None:
+        link = self._hosts.by_incarnation.get(incarnation)
+        if link is not None:
+            self._hosts.add_command(link, command)
+
+    def _update_siblings(self, program: Program) -> None:
+        for sibling in program.attempts.values():
+            record = sibling.record
+            service_us = program.attained_service_us - record.service_us
+            if service_us > sibling.notified_service_us * SERVICE_UPDATE_RATIO:
+                sibling.notified_service_us = service_us
+                command = SetService(record.engine, record.attempt_id, service_us)
+                self.command_attempt(sibling, command)

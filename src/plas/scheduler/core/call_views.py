@@ -1,0 +1,64 @@
+"""Builds a call as clients see it, with an account of where it has spent its time."""
+
+from plas.protocol.calls import Call, Timing
+from plas.protocol.engines import Finished
+from plas.scheduler.core.state import CallPhase, OpenCall
+
+
+def describe_open_call(call: OpenCall, now: float) -> Call:
+    """Return the state of `call`, with its current phase counted until `now`."""
+    record, attempt, timing = call.record, call.attempt, _build_timing(call, now)
+    if call.phase is CallPhase.BLOCKED:
+        timing.dependency_wait_s = timing.elapsed_s
+    elif attempt is not None:
+        timing.engine_s = now - attempt.started_at
+        timing.engine = attempt.engine.spec.name if attempt.engine else attempt.record.host
+    elif call.queued_at is not None:
+        timing.shard_queue_s += now - call.queued_at
+    return Call(
+        record.call_id,
+        "waiting" if attempt is None else "running",
+        sequence=0,
+        prompt_tokens=call.prompt_tokens,
+        cached_tokens=0,
+        output_tokens=record.output_tokens,
+        prefill_tokens=record.prefill_tokens,
+        attempt_count=record.attempt_count,
+        timing=timing,
+    )
+
+
+def describe_completed_call(call: OpenCall, report: Finished, model: str, now: float) -> Call:
+    """Return the result that `report` completes, without its sequence number."""
+    record, timing = call.record, _build_timing(call, now)
+    timing.engine_s, timing.engine_queue_s = report.engine_s, report.queue_s
+    timing.max_wait_s, timing.was_promoted = report.max_wait_s, report.was_promoted
+    timing.engine = call.engine_name
+    return Call(
+        record.call_id,
+        "completed",
+        sequence=0,
+        prompt_tokens=report.prompt_tokens or call.prompt_tokens,
+        cached_tokens=report.cached_tokens,
+        output_tokens=record.output_tokens,
+        prefill_tokens=record.prefill_tokens,
+        attempt_count=record.attempt_count,
+        timing=timing,
+        text=report.text,
+        tool_calls=report.tool_calls,
+        finish_reason=report.finish_reason,
+        stop_sequence=report.stop_sequence,
+        reasoning=report.reasoning,
+        model=model,
+    )
+
+
+def _build_timing(call: OpenCall, now: float) -> Timing:
+    # After a takeover, `admitted_at` is from another machine's clock, which can be ahead.
+    admitted_at = min(call.record.admitted_at, call.runnable_at)
+    return Timing(
+        admitted_s=max(0.0, admitted_at - call.program.admitted_at),
+        dependency_wait_s=call.runnable_at - admitted_at,
+        shard_queue_s=call.shard_queue_s,
+        elapsed_s=now - admitted_at,
+    )

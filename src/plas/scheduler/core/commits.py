@@ -1,0 +1,157 @@
+"""Group commit for one shard: what must be stored, and what may be sent once it is."""
+
+from collections import deque
+
+import msgspec
+
+from plas.protocol.calls import AnyReply, Call
+from plas.protocol.engines import HostCommand
+from plas.protocol.usage import UsageRecord
+from plas.scheduler.core.reads import PendingRead, ReadQueue
+from plas.scheduler.core.state import Program
+from plas.scheduler.log.records import PACKED_LOCATION, CallRecord, CallSummary, PromptLocation
+from plas.store.interface import ProgramStatus, PromptReference
+
+MAX_SNAPSHOT_BYTES_PER_COMMIT = 8 << 20
+MAX_DEFERRED_REPLY_BYTES_PER_COMMIT = 1 << 20
+MIN_REPLY_BYTES = 1024
+FREE_SCAN_LENGTH = 512
+MAX_SCAN_LENGTH_PER_COMMIT = 100_000
+"""Per tenant, in decoded call summaries, each of which takes about 2 microseconds."""
+# A result's ID holds its commit number above this many bits, and its index in the commit below.
+RESULT_INDEX_BITS = 24
+
+encode_record = msgspec.msgpack.Encoder().encode
+
+
+class MovedRows(msgspec.Struct):
+    """The writes of a resize, which concern programs that are not in memory."""
+
+    programs: dict[str, tuple[ProgramStatus, bytes]] = {}
+    archived_prompts: list[PromptReference] = []
+    dropped_keys: list[str] = []
+    dropped_results: list[int] = []
+
+
+class Transaction(msgspec.Struct):
+    """The changes since the last batch, and the messages that depend on them.
+
+    Every reply waits for a commit, even one that changes nothing: the commit proves that this
+    scheduler still owned the shard after the request arrived.
+    """
+
+    number: int
+    started_at: float = 0.0
+    programs: dict[str, Program] = {}
+    admitted_keys: set[str] = set()
+    """The programs whose first call is in this transaction."""
+    prompts: list[bytes] = []
+    prompt_bytes: int = 0
+    results: list[tuple[int, Call]] = []
+    summaries: dict[str, list[bytes]] = {}
+    """The summaries of `results`, by program."""
+    snapshot_bytes: int = 0
+    """The size of the histories that `reserve_snapshot` has added to this commit."""
+    reads: list[PendingRead] = []
+    replies: list[tuple[int, AnyReply]] = []
+    """Each reply with its peer."""
+    commands: dict[int, list[HostCommand]] = {}
+    """By the generation of the host's link. They are dropped if that generation has ended."""
+    usage: dict[tuple[int, str], UsageRecord] = {}
+    scan_lengths: dict[str, int] = {}
+    """By tenant, the work that `reserve_scan` has allowed during this transaction."""
+    moved_rows: MovedRows | None = None
+
+    def is_empty(self) -> bool:
+        return not (self.programs or self.replies or self.commands)
+
+
+class CommitQueue:
+    """Holds the open transaction, which every part of the shard adds to."""
+
+    def __init__(self, last_commit_number: int) -> None:
+        self.transaction = Transaction(last_commit_number + 1)
+        self.completed_number = last_commit_number
+        """The last commit whose messages have been sent."""
+        self.reads = ReadQueue()
+        self._deferred_replies: deque[tuple[int, AnyReply, int]] = deque()
+
+    def needs_commit(self) -> bool:
+        return not self.transaction.is_empty() or bool(self._deferred_replies or self.reads)
+
+    def mark_changed(self, program: Program) -> None:
+        self.transaction.programs[program.key] = program
+
+    def reserve_snapshot(self, program: Program) -> bool:
+        """Reserve capacity for the program's history in the next commit, or return false."""
+        snapshot_bytes = self.transaction.snapshot_bytes + program.history_bytes
+        if snapshot_bytes > max(MAX_SNAPSHOT_BYTES_PER_COMMIT, program.history_bytes):
+            return False
+        self.transaction.snapshot_bytes = snapshot_bytes
+        return True
+
+    def reserve_scan(self, tenant: str, length: int) -> bool:
+        """Return whether `tenant` may spend the time to decode `length` summaries, and count it.
+
+        This keeps a flood of requests for a very large program from delaying the next commit.
+        """
+        if length <= FREE_SCAN_LENGTH:
+            return True
+        previous_length = self.transaction.scan_lengths.get(tenant, 0)
+        self.transaction.scan_lengths[tenant] = previous_length + length
+        return previous_length < MAX_SCAN_LENGTH_PER_COMMIT
+
+    def get_moved_rows(self) -> MovedRows:
+        if self.transaction.moved_rows is None:
+            self.transaction.moved_rows = MovedRows()
+        return self.transaction.moved_rows
+
+    def store_prompt(self, content: bytes) -> PromptLocation:
+        transaction = self.transaction
+        location = (transaction.number, transaction.prompt_bytes, len(content))
+        transaction.prompts.append(content)
+        transaction.prompt_bytes += len(content)
+        return location
+
+    def store_result(self, result: Call) -> int:
+        """Return the ID under which the commit stores `result`."""
+        transaction = self.transaction
+        result_id = transaction.number << RESULT_INDEX_BITS | len(transaction.results)
+        transaction.results.append((result_id, result))
+        return result_id
+
+    def add_prompt(self, program: Program, record: CallRecord, content: bytes) -> None:
+        """Set `record.prompt_location` to where the commit stores `content`."""
+        transaction = self.transaction
+        record.prompt_location = self.store_prompt(content)
+        program.logged_prompts += PACKED_LOCATION.pack(*record.prompt_location)
+        transaction.programs[program.key] = program
+        if record.index == 1:
+            transaction.admitted_keys.add(program.key)
+
+    def add_result(self, program: Program, summary: CallSummary, result: Call) -> None:
+        """Set `summary.result_id`, and add the summary to the program's history."""
+        transaction = self.transaction
+        summary.result_id = self.store_result(result)
+        program.history[summary.call_id] = encoded_summary = encode_record(summary)
+        program.history_bytes += len(encoded_summary)
+        transaction.summaries.setdefault(program.key, []).append(encoded_summary)
+        transaction.programs[program.key] = program
+
+    def add_reply(self, peer: int, reply: AnyReply) -> None:
+        self.transaction.replies.append((peer, reply))
+
+    def defer_reply(self, peer: int, reply: AnyReply, size_bytes: int) -> None:
+        """Send `reply` with the next commit that has capacity for it."""
+        self._deferred_replies.append((peer, reply, max(size_bytes, MIN_REPLY_BYTES)))
+
+    def take_transaction(self) -> Transaction:
+        transaction = self.transaction
+        self.transaction = Transaction(transaction.number + 1)
+        transaction.reads = self.reads.take()
+        reply_bytes = 0
+        while self._deferred_replies and reply_bytes < MAX_DEFERRED_REPLY_BYTES_PER_COMMIT:
+            peer, reply, size_bytes = self._deferred_replies.popleft()
+            transaction.replies.append((peer, reply))
+            reply_bytes += size_bytes
+        return transaction

@@ -1,0 +1,159 @@
+"""Links from a shard's owner to engine hosts: generations, frame numbers and failure detection."""
+
+from collections.abc import Iterator
+
+import msgspec
+
+from plas.protocol.calls import AnyReply
+from plas.protocol.engines import CommandFrame, Hello, HostCommand, ReportFrame
+from plas.protocol.settings import DISCONNECTED_HOST_TIMEOUT_S, HEARTBEAT_INTERVAL_S, HOST_TIMEOUT_S
+from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.state import Attempt, EngineHandle
+
+Outbox = list[tuple[int, AnyReply | CommandFrame]]
+
+# Generations and attempt IDs hold the epoch above this many bits, so they rise across takeovers.
+EPOCH_SHIFT = 40
+RESPONSIVE_HEARTBEAT_AGE_S = 1.0
+
+
+class HostLink(msgspec.Struct, eq=False):
+    """One process of an engine host. A restarted host gets another link."""
+
+    host: str
+    incarnation: int
+    peer: int | None = None
+    generation: int = 0
+    sent_count: int = 0
+    received_count: int = 0
+    """Above 0 once the snapshot of this generation has arrived."""
+    is_reconciled: bool = False
+    """Whether the commands that answer the snapshot have been sent. The lease waits for them."""
+    last_sent_at: float | None = None
+    heartbeat_age_s: float = 0.0
+    timeout_s: float = HOST_TIMEOUT_S
+    engines: dict[int, EngineHandle] = {}
+    attempts: dict[int, Attempt] = {}
+
+
+class HostLinks:
+    def __init__(self, shard: int, epoch: int, commits: CommitQueue, outbox: Outbox) -> None:
+        self.by_incarnation: dict[int, HostLink] = {}
+        self.model = ""
+        """The model of the enrolled engines. It remains after the last of them has left."""
+        self._by_generation: dict[int, HostLink] = {}
+        self._shard = shard
+        self._last_generation = epoch << EPOCH_SHIFT
+        self._commits = commits
+        self._outbox = outbox
+
+    def get_or_create(self, host: str, incarnation: int) -> HostLink:
+        if incarnation not in self.by_incarnation:
+            self.by_incarnation[incarnation] = HostLink(host, incarnation)
+        return self.by_incarnation[incarnation]
+
+    def iterate_usable_engines(self) -> Iterator[EngineHandle]:
+        """Yield the engines that the policy can use."""
+        for link in self.by_incarnation.values():
+            yield from (e for e in link.engines.values() if e.is_enrolled and not e.is_draining)
+
+    def can_serve(self) -> bool:
+        """Return whether a usable engine is on a responsive host."""
+        links = self.by_incarnation
+        return any(is_responsive(links[e.incarnation]) for e in self.iterate_usable_engines())
+
+    def find_max_context_tokens(self, limit_tokens: int) -> int:
+        """Return the longest context of a usable engine, or `limit_tokens` if that is less."""
+        lengths = (e.spec.context_tokens or limit_tokens for e in self.iterate_usable_engines())
+        return min(max(lengths, default=limit_tokens), limit_tokens)
+
+    def handle_hello(self, peer: int, hello: Hello) -> None:
+        if hello.generation > self._last_generation:
+            return  # The host obeys a later owner.
+        link = self.get_or_create(hello.host, hello.incarnation)
+        if link.peer == peer and hello.generation < link.generation:
+            if link.received_count == 0:
+                self._send_attachment(link)
+            return
+        link.peer = peer
+        link.heartbeat_age_s, link.timeout_s = 0.0, HOST_TIMEOUT_S
+        self._start_generation(link)
+
+    def accept_frame(self, frame: ReportFrame) -> HostLink | None:
+        """Return the frame's link if the frame is the next one of the current generation."""
+        link = self._by_generation.get(frame.generation)
+        if link is None or link.peer is None or frame.number < link.received_count:
+            return None
+        link.heartbeat_age_s = 0.0
+        if frame.number > link.received_count:
+            self._start_generation(link)
+            return None
+        if frame.number == 0:
+            self._commits.transaction.commands.setdefault(link.generation, [])
+        link.received_count += 1
+        link.last_sent_at = frame.sent_at
+        return link
+
+    def handle_disconnect(self, peer: int) -> None:
+        for link in self.by_incarnation.values():
+            if link.peer == peer:
+                link.peer = None
+                link.timeout_s = min(
+                    link.timeout_s, link.heartbeat_age_s + DISCONNECTED_HOST_TIMEOUT_S
+                )
+
+    def add_command(self, link: HostLink, command: HostCommand) -> None:
+        """Send `command` after the next commit. A link without a snapshot needs no commands."""
+        if link.received_count:
+            self._commits.transaction.commands.setdefault(link.generation, []).append(command)
+
+    def send_commands(self, commands: dict[int, list[HostCommand]]) -> None:
+        for generation, link_commands in commands.items():
+            link = self._by_generation.get(generation)
+            if link is not None:
+                link.is_reconciled = True
+                self._send_frame(link, link_commands)
+
+    def tick(self, elapsed_wall_s: float) -> list[HostLink]:
+        """Send heartbeats, and remove and return the links whose hosts are lost."""
+        links = list(self.by_incarnation.values())
+        for link in links:
+            if link.received_count:
+                self._send_frame(link, [])
+        # If no host is heard, this owner is the one that is cut off, and a retry has nowhere to go.
+        if not any(is_responsive(link) for link in links):
+            return []
+        lost_links = []
+        for link in links:
+            # A late tick means that this process stalled, which says nothing about the host.
+            link.heartbeat_age_s += min(elapsed_wall_s, 2 * HEARTBEAT_INTERVAL_S)
+            if link.heartbeat_age_s > link.timeout_s:
+                del self.by_incarnation[link.incarnation]
+                self._by_generation.pop(link.generation, None)
+                lost_links.append(link)
+        return lost_links
+
+    def _start_generation(self, link: HostLink) -> None:
+        self._by_generation.pop(link.generation, None)
+        self._last_generation += 1
+        link.generation = self._last_generation
+        link.received_count, link.is_reconciled = 0, False
+        self._by_generation[link.generation] = link
+        self._send_attachment(link)
+
+    def _send_attachment(self, link: HostLink) -> None:
+        link.sent_count = 0
+        self._send_frame(link, [])
+
+    def _send_frame(self, link: HostLink, commands: list[HostCommand]) -> None:
+        if link.peer is not None:
+            echo = link.last_sent_at if link.is_reconciled else None
+            frame = CommandFrame(
+                self._shard, link.incarnation, link.generation, link.sent_count, echo, commands
+            )
+            link.sent_count += 1
+            self._outbox.append((link.peer, frame))
+
+
+def is_responsive(link: HostLink) -> bool:
+    return link.peer is not None and link.heartbeat_age_s < RESPONSIVE_HEARTBEAT_AGE_S

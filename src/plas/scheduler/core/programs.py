@@ -1,0 +1,180 @@
+"""The programs that a shard holds in memory, and their moves between memory and the store."""
+
+from collections import OrderedDict
+
+import msgspec
+
+from plas.policy.interface import Policy
+from plas.protocol.routing import split_program_key
+from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.history import decode_summary
+from plas.scheduler.core.state import Program
+from plas.scheduler.core.statistics import Statistics
+from plas.scheduler.core.waiters import Waiters
+from plas.scheduler.log.records import PACKED_LOCATION, ProgramSnapshot
+from plas.scheduler.log.writer import LogWriter
+from plas.store.interface import ProgramStatus, StoredProgram
+
+MEAN_IDLE_HISTORY_BYTES = 64 << 10
+"""Idle programs' histories may take this much memory per program of the shard's capacity."""
+
+decode_snapshot = msgspec.msgpack.Decoder(ProgramSnapshot).decode
+
+
+def restore_dormant_program(stored: StoredProgram, now: float) -> Program:
+    key = stored.key
+    if stored.status == ProgramStatus.DELETED:
+        return Program(
+            key,
+            *split_program_key(key),
+            now,
+            now,
+            is_finished=True,
+            is_deleted=True,
+            tombstone=stored.state,
+        )
+    return restore_program(key, decode_snapshot(stored.state), now)
+
+
+def restore_program(key: str, snapshot: ProgramSnapshot, now: float) -> Program:
+    """Return the program without its open calls and attempts."""
+    record, summaries = snapshot.record, list(map(decode_summary, snapshot.summaries))
+    locations = [(summary.index, summary.prompt_location) for summary in summaries]
+    locations += [(call.index, call.prompt_location) for call in record.calls]
+    assert len(locations) == record.call_count, f"the snapshot of program {key!r} lacks a call"
+    return Program(
+        key,
+        *split_program_key(key),
+        min(record.admitted_at, now),
+        now,
+        record.call_count,
+        record.attained_service_us,
+        record.settled_service_us,
+        record.prefill_tokens,
+        record.decode_tokens,
+        record.delay_s,
+        record.last_engine,
+        record.is_finished,
+        history=dict(zip((call.call_id for call in summaries), snapshot.summaries, strict=True)),
+        history_bytes=sum(map(len, snapshot.summaries)),
+        logged_prompts=bytearray().join(
+            PACKED_LOCATION.pack(*location)
+            for _, location in sorted(locations)[record.dropped_prompt_count :]
+        ),
+        rejection_count=record.rejection_count,
+        rejected_s=record.rejected_s,
+        retains_prompts=record.retains_prompts,
+        dropped_prompt_count=record.dropped_prompt_count,
+        is_inferred=record.is_inferred,
+        has_ended=record.has_ended,
+        session_alias=record.session_alias,
+        redirect_id=record.redirect_id,
+    )
+
+
+class Programs:
+    def __init__(
+        self,
+        idle_timeout_s: float,
+        log: LogWriter | None,
+        policy: Policy,
+        commits: CommitQueue,
+        waiters: Waiters,
+        statistics: Statistics,
+    ) -> None:
+        self.by_key: dict[str, Program] = {}
+        self.live: OrderedDict[str, Program] = OrderedDict()
+        """The least recently active program is first."""
+        self.idle: OrderedDict[str, Program] = OrderedDict()
+        """The live programs without an open call or attempt, in the order of `live`."""
+        self.idle_bytes = 0
+        """The size of the histories of `idle`."""
+        self._deferred_retirements: dict[Program, None] = {}
+        """Programs that have ended, and stay live until a commit has capacity for them."""
+        self._idle_timeout_s = idle_timeout_s
+        self._log = log
+        self._policy = policy
+        self._commits = commits
+        self._waiters = waiters
+        self._statistics = statistics
+
+    def mark_active(self, program: Program, now: float) -> None:
+        program.last_active_at = now
+        if program.is_live:
+            self.live.move_to_end(program.key)
+            self._remove_idle(program)
+        else:
+            program.is_live = True
+            self.by_key[program.key] = self.live[program.key] = program
+            self._policy.add_program(program, now)
+
+    def retire_if_done(self, program: Program, now: float) -> None:
+        """Once `program` has no open call or attempt, mark it idle, or dormant if it has ended."""
+        if program.open_calls or program.attempts:
+            return
+        if program.is_live and program.key not in self.idle:
+            self.idle[program.key] = program
+            self.idle_bytes += program.history_bytes
+        if program.expects_calls():
+            return
+        self._waiters.end_program(program)
+        # A request that deletes a program, or finishes a dormant one, has reserved the capacity.
+        if program.is_deleted or not program.is_live or self._prepare_eviction(program):
+            self._make_dormant(program, now)
+        else:
+            self._deferred_retirements[program] = None
+
+    def retire_deferred(self, now: float) -> None:
+        programs, self._deferred_retirements = self._deferred_retirements, {}
+        for program in programs:
+            if program.is_live:
+                self.retire_if_done(program, now)
+
+    def evict_idle(self, max_live_count: float, now: float) -> None:
+        """Evict idle programs, least recently used first, after their timeout or above capacity."""
+        while self.idle:
+            program = next(iter(self.idle.values()))
+            is_due = (
+                now - program.last_active_at >= self._idle_timeout_s
+                or len(self.live) > max_live_count
+                or self.idle_bytes > max_live_count * MEAN_IDLE_HISTORY_BYTES
+            )
+            if not (is_due and self._prepare_eviction(program)):
+                return
+            self._make_dormant(program, now)
+
+    def prepare_export(self, program: Program) -> bool:
+        """Return whether the next commit can make `program` dormant with all text that it needs."""
+        assert self._log is not None
+        return not program.is_live or self._log.prepare_eviction(program)
+
+    def forget_if_unused(self, program: Program) -> None:
+        """A later request reloads the program, and that read follows its pending writes."""
+        can_be_forgotten = self._log is not None or program.is_finished
+        if can_be_forgotten and not (program.is_live or program.result_waiters):
+            self.by_key.pop(program.key, None)
+
+    def _prepare_eviction(self, program: Program) -> bool:
+        """Return whether the next commit has capacity to make `program` dormant, and reserve it."""
+        if program.is_finished:
+            return self._commits.reserve_snapshot(program)
+        return self._log is None or self._log.prepare_eviction(program)
+
+    def _remove_idle(self, program: Program) -> None:
+        if self.idle.pop(program.key, None) is not None:
+            self.idle_bytes -= program.history_bytes
+
+    def _make_dormant(self, program: Program, now: float) -> None:
+        if program.is_live:
+            self._statistics.record_program_end(program)
+        self.unload(program, now)
+
+    def unload(self, program: Program, now: float) -> None:
+        """Write the program's row in the next commit, and remove the program from memory."""
+        if program.is_live:
+            program.is_live = False
+            del self.live[program.key]
+            self._remove_idle(program)
+            self._policy.remove_program(program, now)
+        self._commits.mark_changed(program)
+        self.forget_if_unused(program)

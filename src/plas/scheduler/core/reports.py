@@ -1,0 +1,229 @@
+"""What a shard does with the reports of engine hosts, and with the loss of a host."""
+
+from collections.abc import Iterable
+
+from plas.policy.interface import Policy
+from plas.protocol.calls import Counters
+from plas.protocol.engines import (
+    TEXT_CHANNEL,
+    Abort,
+    Acknowledge,
+    ContextOffered,
+    Drained,
+    EngineDraining,
+    EngineFailed,
+    EngineJoined,
+    EngineSpec,
+    EngineStatus,
+    Finished,
+    HostReport,
+    OutputDelta,
+    Polled,
+    Progress,
+    Snapshot,
+)
+from plas.scheduler.core.attempts import Attempts
+from plas.scheduler.core.enrolment import Enrolment
+from plas.scheduler.core.hosts import HostLink, HostLinks
+from plas.scheduler.core.lifecycle import Lifecycle
+from plas.scheduler.core.state import Attempt, EngineHandle
+from plas.scheduler.core.waiters import Waiters
+
+
+class ReportHandler:
+    def __init__(
+        self,
+        policy: Policy,
+        hosts: HostLinks,
+        attempts: Attempts,
+        lifecycle: Lifecycle,
+        waiters: Waiters,
+        counters: Counters,
+        enrolment: Enrolment,
+    ) -> None:
+        self._policy = policy
+        self._hosts = hosts
+        self._rebalanced_engines: list[tuple[HostLink, EngineHandle]] = []
+        self._attempts = attempts
+        self._lifecycle = lifecycle
+        self._waiters = waiters
+        self._counters = counters
+        self._enrolment = enrolment
+
+    def handle_reports(self, link: HostLink, reports: Iterable[HostReport], now: float) -> None:
+        for report in reports:
+            if type(report) is EngineStatus:
+                engine = link.engines.get(report.engine)
+                if engine is not None and engine.is_enrolled and not engine.is_draining:
+                    engine.status, engine.spec = report, report.spec or engine.spec
+                    self._policy.update_engine(engine, report, now)
+            elif type(report) is Finished:
+                self._handle_finished(link, report, now)
+            elif type(report) is Progress:
+                self._handle_progress(link, report, now)
+            else:
+                self._handle_control_report(link, report, now)
+
+    def _handle_control_report(self, link: HostLink, report: HostReport, now: float) -> None:
+        if isinstance(report, Polled):
+            attempt = link.attempts.get(report.attempt_id)
+            if attempt is not None and attempt.call is not None:
+                self._waiters.answer_polls(attempt.call, now)
+        elif isinstance(report, ContextOffered):
+            self._attempts.transfers.relay_offer(report)
+        elif isinstance(report, Snapshot):
+            self._reconcile(link, report, now)
+        elif isinstance(report, EngineJoined):
+            self._add_engine(link, report.spec, now)
+        elif isinstance(report, EngineDraining):
+            if not report.is_rebalancing:
+                self._drain_engine(link, report.engine, now)
+            elif report.engine in link.engines:
+                self._rebalanced_engines.append((link, link.engines[report.engine]))
+                self.drain_rebalanced_engines(now)
+        elif isinstance(report, EngineFailed) and report.engine in link.engines:
+            self._stop_using(link.engines.pop(report.engine), now)
+
+    def handle_lost_hosts(self, links: list[HostLink], now: float) -> None:
+        """Remove all of their engines before the first retry, which could otherwise go to one."""
+        attempts: list[Attempt] = []
+        for link in links:
+            attempts += link.attempts.values()
+            for engine in link.engines.values():
+                self._stop_using(engine, now)
+        # Short programs get the first choice of the remaining engines.
+        for attempt in sorted(attempts, key=lambda attempt: attempt.program.attained_service_us):
+            self._counters.attempts_lost += 1
+            self._lifecycle.end_attempt(attempt, attempt.record.ceiling_us, None, now)
+
+    def _handle_progress(self, link: HostLink, progress: Progress, now: float) -> None:
+        attempt = link.attempts.get(progress.attempt_id)
+        if attempt is None:
+            self._hosts.add_command(link, Abort(progress.engine, progress.attempt_id))
+            return
+        has_new_tokens = progress.decode_tokens > attempt.record.decode_tokens
+        self._attempts.record_work(attempt, progress)
+        call = attempt.call
+        if call is None:
+            return
+        record = call.record
+        offset = len(record.text)
+        new_text = progress.text[offset - progress.text_offset :]
+        if new_text:
+            record.text += new_text
+            record.output_tokens = _count_output_tokens(attempt, progress)
+            if call.streams:
+                self._waiters.send_preview(call, OutputDelta(TEXT_CHANNEL, offset, new_text))
+        for delta in progress.deltas or ():
+            self._waiters.send_preview(call, delta)
+        if new_text or has_new_tokens:
+            call.wait_started_at = now
+        if progress.needs_grant:
+            self._attempts.renew_grant(attempt, progress)
+
+    def _handle_finished(self, link: HostLink, report: Finished, now: float) -> None:
+        self._hosts.add_command(link, Acknowledge(report.engine, report.attempt_id))
+        attempt = link.attempts.get(report.attempt_id)
+        if attempt is None:
+            return
+        self._attempts.record_work(attempt, report)
+        call, engine = attempt.call, attempt.engine
+        if call is not None and report.outcome == "completed":
+            call.record.output_tokens = _count_output_tokens(attempt, report)
+            call.engine_name = engine.spec.name if engine is not None else link.host
+        charge_us = report.service_us + report.unconfirmed_service_us
+        if report.outcome == "lost":
+            self._counters.attempts_lost += 1
+            charge_us = attempt.record.ceiling_us
+        self._lifecycle.end_attempt(attempt, charge_us, report, now)
+        if engine is not None and engine.is_draining:
+            self._release_if_drained(link, engine)
+
+    def _reconcile(self, link: HostLink, snapshot: Snapshot, now: float) -> None:
+        """Adopt what the host runs, and repeat whatever the last generation may have lost."""
+        indexes = {spec.engine for spec in snapshot.specs}
+        for index in link.engines.keys() - indexes:
+            self._stop_using(link.engines.pop(index), now)
+        for spec in snapshot.specs:
+            engine = link.engines.get(spec.engine)
+            if engine is None or (engine.is_draining and spec.engine not in snapshot.draining):
+                self._add_engine(link, spec, now)
+        for index in snapshot.draining:
+            self._stop_using(link.engines[index], now)
+        received_ids = {report.attempt_id for report in snapshot.attempts}
+        undelivered = []
+        for attempt_id, attempt in link.attempts.items():
+            if attempt_id in received_ids:
+                self._adopt(link, attempt, now)
+            else:
+                undelivered.append(attempt)
+        self.handle_reports(link, snapshot.attempts, now)
+        for attempt in undelivered:
+            # The host now drops frames of earlier generations, so this dispatch can never run.
+            if attempt.call is not None:
+                attempt.call.record.attempt_count -= 1
+            self._lifecycle.end_attempt(attempt, 0, None, now)
+        for index in snapshot.draining:
+            self._drain_engine(link, index, now)
+
+    def _adopt(self, link: HostLink, attempt: Attempt, now: float) -> None:
+        record, call = attempt.record, attempt.call
+        if attempt.engine is None and record.engine in link.engines:
+            self._counters.attempts_adopted += 1
+            attempt.engine = link.engines[record.engine]
+            attempt.engine.attempt_count += 1
+            if call is not None and attempt.engine.is_enrolled:
+                attempt.scheduled_call = call
+                self._policy.adopt_call(call, attempt.engine, now)
+        if call is None:
+            self._hosts.add_command(link, Abort(record.engine, record.attempt_id))
+        elif call.is_streaming:
+            self._attempts.start_streaming(call)
+
+    def _add_engine(self, link: HostLink, spec: EngineSpec, now: float) -> None:
+        engine = link.engines.get(spec.engine)
+        if engine is None or engine.is_draining:
+            engine = link.engines[spec.engine] = EngineHandle(spec, link.incarnation)
+            self._enrolment.add_engine(engine, now)
+
+    def _drain_engine(self, link: HostLink, index: int, now: float) -> None:
+        engine = link.engines.get(index)
+        if engine is not None:
+            self._stop_using(engine, now)
+            self._release_if_drained(link, engine)
+
+    def _stop_using(self, engine: EngineHandle, now: float) -> None:
+        if not engine.is_draining:
+            engine.is_draining = True
+            self._attempts.transfers.remove_engine(engine)
+            if engine.is_enrolled:
+                self._policy.remove_engine(engine, now)
+
+    def _release_if_drained(self, link: HostLink, engine: EngineHandle) -> None:
+        index = engine.spec.engine
+        if engine.attempt_count or link.engines.get(index) is not engine:
+            return
+        # `attempt_count` omits a delayed dispatch to a failed engine that had the same index.
+        if not any(attempt.record.engine == index for attempt in link.attempts.values()):
+            del link.engines[index]
+            self._hosts.add_command(link, Drained(index))
+
+    def drain_rebalanced_engines(self, now: float) -> None:
+        """Keep the last usable engine, which hosts that act at the same time could both move."""
+        while self._rebalanced_engines and len(list(self._hosts.iterate_usable_engines())) != 1:
+            link, engine = self._rebalanced_engines.pop()
+            if link.engines.get(engine.spec.engine) is engine:
+                self._drain_engine(link, engine.spec.engine, now)
+
+    def release_drained_engines(self) -> None:
+        """Cover attempts that closed without a report, as when their program was deleted."""
+        for link in self._hosts.by_incarnation.values():
+            for engine in [engine for engine in link.engines.values() if engine.is_draining]:
+                self._release_if_drained(link, engine)
+
+
+def _count_output_tokens(attempt: Attempt, report: Progress | Finished) -> int:
+    """Return the tokens of the call's whole output, including that of earlier attempts."""
+    if report.output_tokens is not None:
+        return report.output_tokens
+    return attempt.record.resumed_tokens + report.decode_tokens

@@ -1,0 +1,346 @@
+"""What a shard does with the requests of gateways."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import msgspec
+
+from plas.protocol import calls
+from plas.protocol.calls import ProgramRequest, Wait
+from plas.protocol.engines import Poll
+from plas.protocol.routing import build_program_key
+from plas.scheduler.core import submission
+from plas.scheduler.core.abandoned import AbandonedCalls
+from plas.scheduler.core.admission import Admission
+from plas.scheduler.core.attempts import Attempts, get_recorded_service_us
+from plas.scheduler.core.call_views import describe_open_call
+from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.history import decode_call, select_page
+from plas.scheduler.core.hosts import Outbox
+from plas.scheduler.core.lifecycle import Lifecycle
+from plas.scheduler.core.programs import Programs, restore_dormant_program
+from plas.scheduler.core.prompt_read import read_prompt
+from plas.scheduler.core.reads import PendingRead
+from plas.scheduler.core.state import OpenCall, Program, Waiter
+from plas.scheduler.core.statistics import Statistics
+from plas.scheduler.core.submission import RequestError
+from plas.scheduler.core.tombstones import had_call
+from plas.scheduler.core.waiters import Waiters, build_deleted_error
+from plas.scheduler.log.records import CallSummary
+from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.store.interface import ReadProgram, ReadResult, ReadResults
+
+# The costs of describing an open call and of skipping a summary, in the unit of `reserve_scan`.
+OPEN_CALL_SCAN_LENGTH = 4
+SKIPPED_SUMMARIES_PER_SCAN = 64
+
+
+class RequestHandler:
+    def __init__(
+        self,
+        has_store: bool,
+        admission: Admission,
+        commits: CommitQueue,
+        outbox: Outbox,
+        programs: Programs,
+        attempts: Attempts,
+        lifecycle: Lifecycle,
+        waiters: Waiters,
+        statistics: Statistics,
+        abandoned: AbandonedCalls,
+        guard: SlotGuard | None,
+    ) -> None:
+        self._guard = guard
+        self.loading: dict[str, list[tuple[int, ProgramRequest]]] = {}
+        """Requests, with their peers, for each program that is being read from the store."""
+        self._has_store = has_store
+        self._admission = admission
+        self._commits = commits
+        self._outbox = outbox
+        self._programs = programs
+        self._attempts = attempts
+        self._lifecycle = lifecycle
+        self._waiters = waiters
+        self._statistics = statistics
+        self._abandoned = abandoned
+        self._handlers: dict[type, Callable[[int, Any, Program, float], None]] = {
+            calls.Submit: self._submit_call,
+            calls.GetCall: self._get_call,
+            calls.CancelCall: self._cancel_call,
+            calls.GetResults: self._get_results,
+            calls.GetProgram: self._get_program,
+            calls.FinishProgram: self._finish_program,
+            calls.DeleteProgram: self._delete_program,
+            calls.Unsubscribe: self._unsubscribe,
+            calls.GetPrompt: self._get_prompt,
+        }
+
+    def handle_request(self, peer: int, request: ProgramRequest, now: float) -> None:
+        key = build_program_key(request.tenant, request.program_id)
+        program = self._programs.by_key.get(key)
+        if program is not None and program.is_live:
+            self._serve_request(peer, request, program, now)
+        elif self._guard and not (self._guard.owns_slot(key) or type(request) is calls.Unsubscribe):
+            self._outbox.append((peer, self._guard.build_redirect(request.request_id)))
+        elif program is not None or not self._has_store:
+            self._serve_dormant(key, program, [(peer, request)], now)
+        elif key in self.loading:
+            self.loading[key].append((peer, request))
+        elif isinstance(request, calls.Unsubscribe):  # It can wait for another program's call.
+            self._unsubscribe(peer, request, None, now)
+        elif self._commits.reads.is_full(request.tenant):
+            self._commits.add_reply(peer, _build_read_error().build_reply(request.request_id))
+        else:
+            self.loading[key] = [(peer, request)]
+            on_result = partial(self._finish_load, key)
+            read = PendingRead(request.tenant, request.program_id, ReadProgram(key), on_result)
+            self._commits.reads.add(read)
+
+    def handle_disconnect(self, peer: int, now: float) -> None:
+        for requests in self.loading.values():
+            requests[:] = [entry for entry in requests if entry[0] != peer]
+        for program in self._waiters.remove_peer(peer, now):
+            self._programs.forget_if_unused(program)
+
+    def _finish_load(self, key: str, result: ReadResult, now: float) -> None:
+        if (program := self._programs.by_key.get(key)) is not None:  # A resize has imported it.
+            self._serve_dormant(key, program, self.loading.pop(key), now)
+            return
+        stored = result.programs[0] if result.programs else None
+        if self._guard and (detour := self._guard.find_detour(key, stored)):
+            for peer, request in self.loading.pop(key):
+                if isinstance(request, calls.Unsubscribe):
+                    self._unsubscribe(peer, request, None, now)
+                else:
+                    reply = msgspec.structs.replace(detour, request_id=request.request_id)
+                    self._outbox.append((peer, reply))
+            return
+        program = restore_dormant_program(stored, now) if stored else None
+        self._serve_dormant(key, program, self.loading.pop(key), now)
+
+    def _serve_dormant(
+        self,
+        key: str,
+        program: Program | None,
+        requests: list[tuple[int, ProgramRequest]],
+        now: float,
+    ) -> None:
+        """Serve the requests for a program that is not live, or with None, does not exist."""
+        for peer, request in requests:
+            if program is None:
+                program = Program(key, request.tenant, request.program_id, now, now)
+            self._serve_request(peer, request, program, now)
+        if program is not None and not program.is_live:
+            if program.result_waiters:
+                self._programs.by_key[key] = program
+            self._programs.forget_if_unused(program)
+
+    def _serve_request(
+        self, peer: int, request: ProgramRequest, program: Program, now: float
+    ) -> None:
+        request_type = type(request)
+        if program.is_deleted and request_type is not calls.Unsubscribe:
+            reply = build_deleted_error(request.request_id, request.program_id)
+            if (
+                type(request) is calls.Submit
+                and request.is_inferred
+                and not had_call(program, request.call_id)
+            ):
+                reply.code = "program_finished"  # The gateway starts a successor.
+            self._commits.add_reply(peer, reply)
+            return
+        try:
+            if not program.call_count and request_type not in (calls.Submit, calls.Unsubscribe):
+                message = f"program {request.program_id!r} has no admitted call"
+                message += self._statistics.describe_rejections(program, now)
+                raise RequestError("program_not_found", message)
+            self._handlers[request_type](peer, request, program, now)
+        except RequestError as error:
+            self._commits.add_reply(peer, error.build_reply(request.request_id))
+
+    def _submit_call(self, peer: int, request: calls.Submit, program: Program, now: float) -> None:
+        if program.redirect_id:
+            redirected = msgspec.structs.replace(
+                request, program_id=program.redirect_id, alias=b"", is_session_alias=False
+            )
+            self.handle_request(peer, redirected, now)
+            return
+        waiter = Waiter(peer, request.request_id, request.wait)
+        target = self._admission.select_program(program, request)
+        if request.is_inferred:
+            waiter.program_id = target.program_id
+        call = submission.find_submitted_call(target, request)
+        if call is not None:
+            self._watch_call(target.tenant, target.program_id, call, waiter, now)
+        elif request.is_retry and (
+            abandoned := self._abandoned.claim(request.tenant, request.retry_key, now)
+        ):
+            waiter.program_id = abandoned.program_id
+            self._watch_call(request.tenant, abandoned.program_id, abandoned.call, waiter, now)
+        else:
+            self._admission.admit_call(target, request, waiter, now)
+            if target is not program and not request.retry_key:
+                # A resubmission of the client's call ID must find the call without the alias (P1).
+                program.redirect_id = target.program_id
+                self._commits.mark_changed(program)
+
+    def _get_call(self, peer: int, request: calls.GetCall, program: Program, now: float) -> None:
+        waiter = Waiter(peer, request.request_id, request.wait)
+        call = _require_call(program, request.call_id)
+        self._watch_call(program.tenant, program.program_id, call, waiter, now)
+
+    def _watch_call(
+        self, tenant: str, program_id: str, call: OpenCall | CallSummary, waiter: Waiter, now: float
+    ) -> None:
+        if isinstance(call, CallSummary):
+            self._abandoned.discard(tenant, program_id, call.call_id)
+            self._send_stored_results(
+                tenant,
+                program_id,
+                waiter,
+                ReadResults([call.result_id]),
+                call.result_bytes,
+                lambda request_id, page: calls.CallState(request_id, page[0], waiter.program_id),
+            )
+        elif waiter.wait == Wait.NONE and call.attempt is not None:
+            record = call.attempt.record
+            self._attempts.command_attempt(call.attempt, Poll(record.engine, record.attempt_id))
+            self._waiters.add_poll(call, waiter)
+        else:
+            self._waiters.add_call_waiter(call, waiter, now)
+            if waiter.wait != Wait.NONE:
+                self._abandoned.discard(tenant, program_id, call.record.call_id)
+            if waiter in call.streams:  # The engine repeats the output that is not checkpointed.
+                self._attempts.start_streaming(call)
+
+    def _send_stored_results(
+        self,
+        tenant: str,
+        program_id: str,
+        waiter: Waiter,
+        read: ReadResults,
+        expected_bytes: int,
+        build_reply: Callable[[int, list[calls.Call]], calls.AnyReply],
+    ) -> None:
+        def send_reply(result: ReadResult, _now: float) -> None:
+            reply = (
+                build_reply(waiter.request_id, list(map(decode_call, result.values)))
+                if len(result.values) == len(read.result_ids)
+                else build_deleted_error(waiter.request_id, program_id)
+            )
+            self._outbox.append((waiter.peer, reply))
+
+        if self._commits.reads.is_full(tenant):
+            raise _build_read_error()
+        self._commits.reads.add(PendingRead(tenant, program_id, read, send_reply, expected_bytes))
+
+    def _cancel_call(
+        self, peer: int, request: calls.CancelCall, program: Program, now: float
+    ) -> None:
+        call = _require_call(program, request.call_id)
+        if isinstance(call, OpenCall):
+            self._lifecycle.cancel_call(call, "cancelled by the client", now)
+        waiter = Waiter(peer, request.request_id)
+        call = _require_call(program, request.call_id)
+        self._watch_call(program.tenant, program.program_id, call, waiter, now)
+
+    def _get_results(
+        self, peer: int, request: calls.GetResults, program: Program, now: float
+    ) -> None:
+        waiter = Waiter(peer, request.request_id)
+        if request.after_sequence < len(program.history):
+            scan_length = request.after_sequence // SKIPPED_SUMMARIES_PER_SCAN
+            scan_length += min(request.limit, len(program.history) - request.after_sequence)
+            submission.reserve_scan(self._commits, program, scan_length)
+            result_ids, page_bytes = select_page(program, request.after_sequence, request.limit)
+            self._send_stored_results(
+                program.tenant,
+                program.program_id,
+                waiter,
+                ReadResults(result_ids),
+                page_bytes,
+                calls.Results,
+            )
+        elif request.wait and (program.open_calls or program.expects_calls()):
+            self._waiters.add_result_waiter(program, waiter, request.after_sequence)
+        else:
+            self._commits.add_reply(peer, calls.Results(request.request_id, []))
+
+    def _get_program(self, peer: int, request: calls.Request, program: Program, now: float) -> None:
+        scan_length = OPEN_CALL_SCAN_LENGTH * len(program.open_calls)
+        submission.reserve_scan(self._commits, program, scan_length)
+        state = calls.ProgramState(
+            request.request_id,
+            "deleted"
+            if program.is_deleted
+            else "active"
+            if program.expects_calls()
+            else "finished",
+            program.call_count,
+            program.prefill_tokens,
+            program.decode_tokens,
+            get_recorded_service_us(program),
+            [describe_open_call(call, now) for call in program.open_calls.values()],
+            rejection_count=program.rejection_count,
+            rejected_s=program.rejected_s,
+        )
+        self._commits.add_reply(peer, state)
+
+    def _finish_program(
+        self, peer: int, request: calls.FinishProgram, program: Program, now: float
+    ) -> None:
+        if not program.is_finished:
+            if not program.is_live:
+                submission.reserve_snapshot(self._commits, program)
+            program.is_finished = True
+            self._commits.mark_changed(program)
+            self._programs.retire_if_done(program, now)
+        self._get_program(peer, request, program, now)
+
+    def _delete_program(
+        self, peer: int, request: calls.DeleteProgram, program: Program, now: float
+    ) -> None:
+        submission.reserve_snapshot(self._commits, program)
+        self._lifecycle.delete_program(program, now)
+        self._get_program(peer, request, program, now)
+
+    def _unsubscribe(
+        self, peer: int, request: calls.Unsubscribe, _program: Program | None, now: float
+    ) -> None:
+        if (program := self._waiters.unsubscribe(peer, request.request_id, now)) is not None:
+            self._programs.forget_if_unused(program)
+
+    def _get_prompt(
+        self, peer: int, request: calls.GetPrompt, program: Program, now: float
+    ) -> None:
+        call = _require_call(program, request.call_id)
+        if call.attempt is None if isinstance(call, OpenCall) else call.status != "completed":
+            message = f"call {request.call_id!r} is neither running nor completed"
+            raise RequestError("call_not_found", message)
+        if isinstance(call, CallSummary):
+            submission.require_prompt_text(program, call)
+            submission.reserve_scan(self._commits, program, len(program.history))
+
+        def send_reply(parts: list[calls.PromptPart] | None) -> None:
+            reply = (
+                submission.build_dropped_prompt_error(request.call_id).build_reply(request_id)
+                if parts is None
+                else calls.Prompt(request_id, parts)
+            )
+            self._outbox.append((peer, reply))
+
+        request_id, record = request.request_id, call.record if isinstance(call, OpenCall) else call
+        read_prompt(self._commits.reads, program, record, send_reply)
+
+
+def _build_read_error() -> RequestError:
+    return RequestError("scheduler_overloaded", "too many requests wait for a read from the store")
+
+
+def _require_call(program: Program, call_id: str) -> OpenCall | CallSummary:
+    call = submission.find_call(program, call_id)
+    if call is None:
+        message = f"call {call_id!r} of program {program.program_id!r} was never admitted"
+        raise RequestError("call_not_found", message)
+    return call

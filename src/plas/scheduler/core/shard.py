@@ -1,0 +1,341 @@
+"""One shard under one epoch: a sans-I/O state machine over its programs and engines."""
+
+import math
+from collections import deque
+from copy import copy
+from typing import cast
+
+import msgspec
+
+from plas.policy.interface import Dispatcher, PolicyFactory
+from plas.protocol.calls import Counters, GetUsage, MergeUsage, ProgramRequest, ShardUsage
+from plas.protocol.engines import Hello, ReportFrame
+from plas.protocol.moves import (
+    ExportProgram,
+    ImportProgram,
+    ListPrograms,
+    MoveOutcome,
+    ResizeRequest,
+)
+from plas.protocol.settings import Limits, PolicySettings
+from plas.scheduler.core.abandoned import AbandonedCalls, Abandonment
+from plas.scheduler.core.admission import Admission
+from plas.scheduler.core.aliases import Aliases
+from plas.scheduler.core.attempts import Attempts
+from plas.scheduler.core.commits import CommitQueue, Transaction
+from plas.scheduler.core.enrolment import Enrolment
+from plas.scheduler.core.history import iterate_newest_first
+from plas.scheduler.core.hosts import HostLinks, Outbox
+from plas.scheduler.core.lifecycle import Lifecycle
+from plas.scheduler.core.programs import Programs, restore_dormant_program, restore_program
+from plas.scheduler.core.reads import PendingRead
+from plas.scheduler.core.reports import ReportHandler
+from plas.scheduler.core.requests import RequestHandler
+from plas.scheduler.core.state import Attempt, CallPhase, OpenCall
+from plas.scheduler.core.statistics import Statistics
+from plas.scheduler.core.usage import UsageTotals
+from plas.scheduler.core.waiters import Waiters
+from plas.scheduler.log.compaction import LogLimits
+from plas.scheduler.log.records import ProgramSnapshot, ShardRecord
+from plas.scheduler.log.replay import Replay
+from plas.scheduler.log.writer import LogWriter
+from plas.scheduler.resize.exports import Exporter
+from plas.scheduler.resize.imports import Importer
+from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.store.interface import Acquisition, Batch, ReadExpired, ReadResult
+
+# In wall seconds: how long after a takeover queued calls wait for the known hosts to attach, so
+# that they do not all go to the first one.
+ATTACH_GRACE_S = 0.5
+EXPIRY_BATCH_SIZE = 200
+
+
+class Shard:
+    """Times are model seconds. A peer is any integer that identifies a connection.
+
+    The driver passes events in, calls `tick` once per heartbeat interval, and sends what appears in
+    `outbox`. After events it calls `take_batch`, commits the batch, and calls `complete_batch` for
+    each batch in order. It repeats a commit of unknown outcome, and discards the shard if a commit
+    is fenced or a method raises an exception.
+
+    Without an `acquisition` there is no store: idle programs stay in memory, and the driver calls
+    `commit_in_memory` instead. The simulator runs that way.
+    """
+
+    def __init__(
+        self,
+        index: int,
+        settings: PolicySettings,
+        limits: Limits,
+        time_scale: float,
+        now: float,
+        acquisition: Acquisition | None = None,
+        log_limits: LogLimits | None = None,
+        *,
+        create_policy: PolicyFactory,
+        usage_origin: int = 0,
+        guard: SlotGuard | None = None,
+    ) -> None:
+        """`usage_origin` must be unique in the fleet. It is ignored if the log already has one."""
+        self.index = index
+        self.epoch = acquisition.epoch if acquisition else 1
+        self.commit_number = acquisition.commit_number if acquisition else 0
+        self.outbox: Outbox = []
+        """Each message with its peer. The driver empties this list."""
+        self.counters = counters = Counters()
+        self.statistics = statistics = Statistics(counters, time_scale, now)
+        self._time_scale = time_scale
+        self._ticked_at = now
+        self._holds_calls_until = now + ATTACH_GRACE_S * time_scale
+        self._committing: deque[Transaction] = deque()
+        """The transactions whose batches are in flight, oldest first."""
+        self._commits = commits = CommitQueue(self.commit_number)
+        self.limits = limits = copy(limits)
+        self.hosts = hosts = HostLinks(index, self.epoch, commits, self.outbox)
+        replay = Replay(acquisition.records if acquisition else ())
+        if replay.shard is not None:
+            usage_origin, hosts.model = replay.shard.usage_origin, replay.shard.model
+        self._usage = usage = UsageTotals(usage_origin, replay.usage, commits)
+        self._log: LogWriter | None = None
+        has_store = acquisition is not None
+        if acquisition is not None:
+            log_limits = log_limits or LogLimits()
+            self._log = LogWriter(
+                index, acquisition, replay, log_limits, time_scale, now / time_scale
+            )
+        self._aliases = aliases = Aliases()
+        self._abandoned = abandoned = AbandonedCalls(time_scale)
+        self.waiters = waiters = Waiters(commits, self.outbox, hosts, abandoned)
+        attempts = Attempts(
+            self.epoch, settings.grant_us, limits, commits, hosts, counters, usage, has_store
+        )
+        # A policy passes back only the calls and engines that it has received from the shard.
+        self.policy = policy = create_policy(settings, limits, cast(Dispatcher, attempts))
+        self.programs = programs = Programs(
+            settings.idle_timeout_s, self._log, policy, commits, waiters, statistics
+        )
+        self.lifecycle = lifecycle = Lifecycle(
+            limits=limits,
+            policy=policy,
+            commits=commits,
+            programs=programs,
+            attempts=attempts,
+            waiters=waiters,
+            counters=counters,
+            statistics=statistics,
+            hosts=hosts,
+            usage=usage,
+            aliases=aliases,
+            abandoned=abandoned,
+        )
+        self._enrolment = Enrolment(policy, hosts, programs, lifecycle, time_scale, now)
+        self._reports = ReportHandler(
+            policy, hosts, attempts, lifecycle, waiters, counters, self._enrolment
+        )
+        admission = Admission(
+            limits=limits,
+            policy=policy,
+            commits=commits,
+            programs=programs,
+            lifecycle=lifecycle,
+            waiters=waiters,
+            counters=counters,
+            statistics=statistics,
+            enrolment=self._enrolment,
+            aliases=aliases,
+        )
+        self._requests = RequestHandler(
+            has_store=has_store,
+            admission=admission,
+            commits=commits,
+            outbox=self.outbox,
+            programs=programs,
+            attempts=attempts,
+            lifecycle=lifecycle,
+            waiters=waiters,
+            statistics=statistics,
+            abandoned=abandoned,
+            guard=guard,
+        )
+        self._guard = guard
+        if guard is not None:
+            self._exporter = Exporter(guard, commits, self.outbox, programs, lifecycle)
+            self._importer = Importer(guard, commits, programs, self._take_over_program)
+        if replay.snapshots:
+            lifecycle.held_calls = {}
+        for key, snapshot in replay.snapshots.items():
+            self._take_over_program(key, snapshot, now)
+
+    def set_limits(self, limits: Limits) -> None:
+        """Update the shard's own copy of the limits, which its parts and its policy share."""
+        for name, value in msgspec.structs.asdict(limits).items():
+            msgspec.structs.force_setattr(self.limits, name, value)
+
+    def handle_request(self, peer: int, request: ProgramRequest, now: float) -> None:
+        self._requests.handle_request(peer, request, now)
+
+    def handle_usage_request(self, peer: int, request: GetUsage) -> None:
+        if isinstance(request, MergeUsage):
+            self._usage.merge(request.records)
+        self._commits.add_reply(peer, ShardUsage(request.request_id, self._usage.copy_records()))
+
+    def handle_resize_request(self, peer: int, request: ResizeRequest, now: float) -> None:
+        assert self._guard is not None
+        if isinstance(request, ListPrograms):
+            self._exporter.list_programs(peer, request)
+        elif not self._guard.accepts_move(request.move):
+            self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
+        elif isinstance(request, ExportProgram):
+            self._exporter.export_program(peer, request, now)
+        elif isinstance(request, ImportProgram):
+            self._importer.import_program(peer, request)
+        else:
+            self._exporter.purge_program(peer, request)
+
+    def handle_hello(self, peer: int, hello: Hello) -> None:
+        self.hosts.handle_hello(peer, hello)
+
+    def handle_frame(self, frame: ReportFrame, now: float) -> None:
+        link = self.hosts.accept_frame(frame)
+        if link is not None:
+            self._reports.handle_reports(link, frame.reports, now)
+
+    def handle_disconnect(self, peer: int) -> None:
+        self.hosts.handle_disconnect(peer)
+        self._requests.handle_disconnect(peer, self._ticked_at)
+
+    def tick(self, now: float) -> None:
+        elapsed_wall_s = (now - self._ticked_at) / self._time_scale
+        self._ticked_at = now
+        self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)
+        self._reports.drain_rebalanced_engines(now)
+        self._reports.release_drained_engines()
+        self._enrolment.tick(now)
+        self.waiters.tick(now)
+        for call in self._abandoned.take_expired(now):
+            self.lifecycle.cancel_call(call, "the client left and did not retry", now)
+        self.statistics.tick(now)
+        self.programs.retire_deferred(now)
+        # While hosts are still attaching, the engine count understates the shard's capacity.
+        engine_count = sum(1 for _ in self.hosts.iterate_usable_engines())
+        max_live_count = self.limits.live_programs_per_engine * max(engine_count, 1)
+        is_attaching = self._enrolment.is_attaching(now)
+        self.programs.evict_idle(math.inf if is_attaching else max_live_count, now)
+
+    def expire_programs(self, updated_before_unix_s: int) -> None:
+        """Delete some of the dormant programs that were last changed before the given time."""
+        read = ReadExpired(updated_before_unix_s, EXPIRY_BATCH_SIZE)
+
+        def delete_programs(result: ReadResult, now: float) -> None:
+            if self._guard and self._guard.is_resizing():
+                return  # An exported row must not change, and an imported one must not vanish.
+            has_deleted = False
+            for stored in result.programs:
+                key = stored.key
+                is_in_use = key in self.programs.by_key or key in self._requests.loading
+                if not (is_in_use or self.has_uncommitted_change(key)):
+                    self.lifecycle.delete_program(restore_dormant_program(stored, now), now)
+                    has_deleted = True
+            if has_deleted:
+                self._commits.reads.add(PendingRead("", "", read, delete_programs))
+
+        self._commits.reads.add(PendingRead("", "", read, delete_programs))
+
+    def has_uncommitted_change(self, key: str) -> bool:
+        """Return whether a row that a completed commit has read for `key` can be out of date."""
+        transactions = (*self._committing, self._commits.transaction)
+        return any(key in transaction.programs for transaction in transactions)
+
+    def take_batch(self, now: float, max_in_flight: int = 1) -> Batch | None:
+        """Run the policy and return the next commit, if one is needed and the limit allows it."""
+        if len(self._committing) >= max_in_flight:
+            return None
+        self._schedule(now)
+        assert self._log is not None
+        wall_time = now / self._time_scale
+        if not (self._commits.needs_commit() or self._log.needs_commit(wall_time)):
+            return None
+        transaction = self._commits.take_transaction()
+        transaction.started_at = now
+        self._committing.append(transaction)
+        self.statistics.commit_started_at = self._committing[0].started_at
+        shard_record = ShardRecord(self._usage.origin, self.hosts.model)
+        return self._log.build_batch(transaction, self.programs.live, shard_record, wall_time)
+
+    def complete_batch(self, results: list[ReadResult], now: float) -> None:
+        """Send what waited for the oldest batch in flight. `results` are that batch's reads."""
+        transaction = self._committing.popleft()
+        self.commit_number += 1
+        self.counters.commits += 1
+        self.statistics.record_commit_end(now)
+        if self._committing:
+            self.statistics.commit_started_at = self._committing[0].started_at
+        self._commits.reads.requeue(transaction.reads[len(results) :])
+        for pending, result in zip(transaction.reads, results, strict=False):
+            pending.on_result(result, now)
+        self._send_messages(transaction)
+
+    def commit_in_memory(self, now: float) -> None:
+        self._schedule(now)
+        if self._commits.needs_commit():
+            self._send_messages(self._commits.take_transaction())
+
+    def close(self) -> None:
+        """Break the reference cycles of the shard's state, which the collector does not track."""
+        for link in self.hosts.by_incarnation.values():
+            for engine in link.engines.values():
+                engine.policy_state = None
+        for program in self.programs.by_key.values():
+            for call in program.open_calls.values():
+                call.attempt = call.policy_state = None
+                call.waiters, call.streams = {}, ()
+            program.open_calls.clear()
+            program.attempts.clear()
+            program.deferred_calls = program.result_waiters = program.policy_state = None
+
+    def count_engines(self, is_draining: bool) -> int:
+        links = self.hosts.by_incarnation.values()
+        engines = (engine for link in links for engine in link.engines.values())
+        return sum(engine.is_enrolled and engine.is_draining == is_draining for engine in engines)
+
+    def _schedule(self, now: float) -> None:
+        if self.lifecycle.held_calls is not None:
+            links = self.hosts.by_incarnation.values()
+            if now >= self._holds_calls_until or (links and all(k.received_count for k in links)):
+                self.lifecycle.release_held_calls(now)
+        self.policy.schedule(now)
+
+    def _send_messages(self, transaction: Transaction) -> None:
+        self._commits.completed_number = transaction.number
+        self.outbox += transaction.replies
+        self.hosts.send_commands(transaction.commands)
+
+    def _take_over_program(self, key: str, snapshot: ProgramSnapshot, now: float) -> None:
+        program, record = restore_program(key, snapshot, now), snapshot.record
+        self.programs.mark_active(program, now)
+        for call_record in record.calls:
+            # Another machine's clock wrote these times. They affect only the call's priority.
+            call = OpenCall(program, call_record, runnable_at=min(call_record.admitted_at, now))
+            call.wait_started_at = min(call_record.wait_started_at, now)
+            self.lifecycle.open_call(call)
+            self._abandoned.add(call, Abandonment.TAKEOVER, now)
+        if program.session_alias:
+            self._aliases.register_session(program)
+        elif program.is_inferred and not record.calls:
+            last_call = next(iterate_newest_first(program))
+            self._aliases.register_reply(program, last_call.segments, last_call.output_segment)
+        for attempt_record in record.attempts:
+            attempt = Attempt(None, program, attempt_record, started_at=now)
+            attempt.call = program.open_calls.get(attempt_record.call_id)
+            if attempt.call is not None:
+                attempt.call.attempt, attempt.call.phase = attempt, CallPhase.BOUND
+                self.lifecycle.resolve_prompt(attempt.call)
+            link = self.hosts.get_or_create(attempt_record.host, attempt_record.incarnation)
+            link.attempts[attempt_record.attempt_id] = attempt
+            program.attempts[attempt_record.attempt_id] = attempt
+            program.scheduled_count += 1
+        unbound = [
+            c for c in program.open_calls.values() if not c.blocker_count and c.attempt is None
+        ]
+        self.lifecycle.start_calls(unbound, now)
+        self.programs.retire_if_done(program, now)

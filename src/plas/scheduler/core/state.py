@@ -1,0 +1,177 @@
+"""A shard's in-memory state: programs, their open calls and attempts, and engines."""
+
+from enum import Enum, auto
+from typing import Any
+
+import msgspec
+
+from plas.protocol.calls import PromptKey, Wait
+from plas.protocol.engines import EngineSpec, EngineStatus
+from plas.scheduler.log.records import AttemptRecord, CallRecord, CallUpdate
+
+
+class CallPhase(Enum):
+    BLOCKED = auto()  # A dependency is not final.
+    HELD = auto()  # It is runnable, but the hosts have not attached since a takeover.
+    DEFERRED = auto()  # It is runnable, but its program is at the limit on concurrent calls.
+    QUEUED = auto()  # The policy has it.
+    BOUND = auto()  # It has an open attempt.
+    FINAL = auto()
+
+
+class Waiter(msgspec.Struct, gc=False, eq=False):
+    """The origin of a request."""
+
+    peer: int
+    request_id: int
+    wait: Wait = Wait.NONE
+    program_id: str = ""
+    """Named in replies, if the call can be in another program than the request's."""
+    target: "OpenCall | Program | None" = None
+    """The call, or the program for whose result after `after_sequence`, the request waits."""
+    after_sequence: int = 0
+    commit_number: int = 0
+    """For a stream, the commit that sends its latest reply."""
+
+
+class EngineHandle(msgspec.Struct, gc=False, eq=False):
+    """An engine as its shard's owner knows it."""
+
+    spec: EngineSpec
+    incarnation: int
+    """Identifies the host process."""
+    attempt_count: int = 0
+    is_draining: bool = False
+    status: EngineStatus | None = None
+    policy_state: Any = None
+    is_enrolled: bool = False
+    """Whether the policy has received it. An engine with another model than the shard's is not."""
+
+
+class CompletedCall(msgspec.Struct, gc=False):
+    """What a follow-up needs of its parent, without decoding the program's history."""
+
+    call_id: str
+    prompt_key: PromptKey
+    prompt: bytes
+    prompt_tokens: int
+    output_segment: bytes
+
+
+class Program(msgspec.Struct, gc=False, eq=False):
+    key: str
+    tenant: str
+    program_id: str
+    admitted_at: float
+    last_active_at: float
+    call_count: int = 0
+    attained_service_us: int = 0
+    """Reported work of all attempts: the priority key."""
+    settled_service_us: int = 0
+    """Charges of closed attempts."""
+    prefill_tokens: int = 0
+    decode_tokens: int = 0
+    delay_s: float = 0.0
+    """How much longer its final calls took than they would have alone."""
+    last_engine: str = ""
+    """Name of the engine of its latest attempt. It is stored, so it survives a takeover."""
+    is_finished: bool = False
+    is_deleted: bool = False
+    is_live: bool = False
+    """Whether the policy knows it. A program that was loaded only to be read is not live."""
+    open_calls: dict[str, "OpenCall"] = {}
+    attempts: dict[int, "Attempt"] = {}
+    """Open attempts by ID. The attempt of a cancelled call stays open until its engine reports."""
+    history: dict[str, bytes] = {}
+    """The encoded `CallSummary` of each final call, in sequence order."""
+    history_bytes: int = 0
+    logged_prompts: bytearray = bytearray()
+    """The `PACKED_LOCATION` of each of its last calls. Earlier calls' prompts are archived."""
+    last_completed: CompletedCall | None = None
+    scheduled_count: int = 0
+    """Calls that the policy has queued or bound."""
+    deferred_calls: dict["OpenCall", None] | None = None
+    """Runnable calls beyond the limit on concurrent calls."""
+    result_waiters: dict[int, dict[Waiter, None]] | None = None
+    """The waiters for results, by their `after_sequence`."""
+    policy_state: Any = None
+    rejection_count: int = 0
+    rejected_s: float = 0.0
+    """From its first rejection to its admission."""
+    pending_bytes: int = 0
+    """The size of the parameters of its open calls."""
+    retains_prompts: bool = False
+    """Whether any of its calls had `Submit.retains_prompt`."""
+    dropped_prompt_count: int = 0
+    """The calls up to this `CallRecord.index` have no stored prompt text."""
+    is_inferred: bool = False
+    """Whether all of its calls had `Submit.is_inferred`."""
+    has_ended: bool = False
+    """Set by `Submit.ends_program`. The program then takes no new inferred call."""
+    session_alias: bytes = b""
+    tombstone: bytes = b""
+    """The stored state of a deleted program."""
+    redirect_id: str = ""
+    """If set, this program has no calls, and submissions go to the program with this ID."""
+
+    def expects_calls(self) -> bool:
+        return not (self.is_finished or (self.has_ended and self.is_inferred))
+
+
+class OpenCall(msgspec.Struct, gc=False, eq=False):
+    """An admitted call that is not final."""
+
+    program: Program
+    record: CallRecord
+    prompt: bytes = b""
+    """The whole prompt. It is set, with `prompt_tokens`, when the call becomes runnable."""
+    prompt_tokens: int = 0
+    parent_tokens: int = 0
+    """How many of `prompt_tokens` come from an earlier call of the program."""
+    runnable_at: float = 0.0
+    wait_started_at: float = 0.0
+    """When the call became runnable or was last known to make progress."""
+    queued_at: float | None = None
+    """Since when the call has been runnable without an attempt."""
+    shard_queue_s: float = 0.0
+    blocker_count: int = 0
+    """Dependencies that are not final."""
+    dependents: list["OpenCall"] | None = None
+    attempt: "Attempt | None" = None
+    waiters: dict[Waiter, None] = {}
+    streams: tuple[Waiter, ...] = ()
+    """The `waiters` that get previews."""
+    polls: list[Waiter] | None = None
+    """Requests for the call's state that wait for its engine's next report."""
+    is_streaming: bool = False
+    engine_name: str = ""
+    policy_state: Any = None
+    phase: CallPhase = CallPhase.BLOCKED
+    logged_state: CallUpdate | None = None
+    """The state of `record` in the log, or None before the call's first commit."""
+    error_count: int = 0
+    loss_count: int = 0
+    """Attempts that ended with the outcomes `errored` and `lost` under this owner."""
+    avoided_engines: tuple[str, ...] = ()
+    """Names of the engines on which its latest attempts failed. Placement prefers others."""
+    min_context_tokens: int = 0
+    """The call needs an engine whose `context_tokens` exceeds this."""
+
+    def record_dequeue(self, now: float) -> None:
+        assert self.queued_at is not None
+        self.shard_queue_s += now - self.queued_at
+        self.queued_at = None
+
+
+class Attempt(msgspec.Struct, gc=False, eq=False):
+    call: OpenCall | None
+    """None once the call is final and the attempt waits only for settlement."""
+    program: Program
+    record: AttemptRecord
+    engine: EngineHandle | None = None
+    """None after a takeover, until the host's snapshot arrives."""
+    scheduled_call: OpenCall | None = None
+    """The call that the policy counts as bound to `engine`."""
+    notified_service_us: int = 0
+    """The attained service that the engine was last told."""
+    started_at: float = 0.0

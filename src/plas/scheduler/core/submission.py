@@ -1,0 +1,174 @@
+"""Decides what a `Submit` means: a known call, a rejection, or a new call."""
+
+from itertools import islice
+
+from plas.protocol.calls import Error, ErrorCode, PromptKey, Submit
+from plas.protocol.segments import SEGMENT_BYTES, find_context_overflow
+from plas.protocol.settings import Limits
+from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.history import decode_summary, iterate_newest_first
+from plas.scheduler.core.state import OpenCall, Program
+from plas.scheduler.log.records import CallRecord, CallSummary
+
+# How many recent calls a full prompt can extend. A miss costs only a resend of the whole prompt.
+BASE_SEARCH_DEPTH = 64
+# A snapshot of a program holds the records of all its open calls.
+MAX_PENDING_BYTES = 4 << 20
+# A snapshot of a program holds the summaries of all its final calls, and is written in one commit.
+MAX_HISTORY_BYTES = 8 << 20
+# An empty message has no tokens, so the context limit alone does not bound the size of a prompt.
+MAX_PROMPT_MESSAGES = 1 << 16
+MAC_KEY_ID_BYTES = 4
+
+
+class RequestError(Exception):
+    def __init__(self, code: ErrorCode, message: str, retry_after_s: float = 0.0) -> None:
+        super().__init__(message)
+        self.code = code
+        self.retry_after_s = retry_after_s
+
+    def build_reply(self, request_id: int) -> Error:
+        return Error(request_id, self.code, str(self), self.retry_after_s)
+
+
+def reserve_snapshot(commits: CommitQueue, program: Program) -> None:
+    """Raise `RequestError` unless the next commit has capacity for the history of `program`."""
+    if not commits.reserve_snapshot(program):
+        message = f"the next commit has no capacity for program {program.program_id!r}"
+        raise RequestError("scheduler_overloaded", message)
+
+
+def reserve_scan(commits: CommitQueue, program: Program, length: int) -> None:
+    """Raise `RequestError` unless `CommitQueue.reserve_scan` allows a scan of `length`."""
+    if not commits.reserve_scan(program.tenant, length):
+        message = f"too many concurrent requests scan the calls of program {program.program_id!r}"
+        raise RequestError("scheduler_overloaded", message)
+
+
+def find_call(program: Program, call_id: str) -> OpenCall | CallSummary | None:
+    if call_id in program.history:
+        return decode_summary(program.history[call_id])
+    return program.open_calls.get(call_id)
+
+
+def find_submitted_call(program: Program, request: Submit) -> OpenCall | CallSummary | None:
+    """Return the admitted call that `request` repeats, if any."""
+    call = find_call(program, request.call_id)
+    if call is None:
+        return None
+    known = call.record if isinstance(call, OpenCall) else call
+    has_same_key = known.body_mac[:MAC_KEY_ID_BYTES] == request.body_mac[:MAC_KEY_ID_BYTES]
+    if known.body_hash != request.body_hash or (
+        has_same_key and known.body_mac != request.body_mac
+    ):
+        raise RequestError(
+            "call_id_reused", f"call {request.call_id!r} was already submitted with another body"
+        )
+    return call
+
+
+def find_prompt_overflow(call: OpenCall, limits: Limits) -> str | None:
+    """Return an error message if the resolved prompt of `call` is too long."""
+    if (message_count := len(call.prompt) // SEGMENT_BYTES) > MAX_PROMPT_MESSAGES:
+        return f"the prompt has {message_count} messages, and the limit is {MAX_PROMPT_MESSAGES}"
+    return find_context_overflow(call.prompt_tokens, limits.context_tokens)
+
+
+def find_program_error(program: Program, request: Submit, limits: Limits) -> RequestError | None:
+    """Return the error for a new call if `program` has ended or is full."""
+    if program.is_finished or (program.has_ended and request.is_inferred):
+        return RequestError(
+            "program_finished", f"program {program.program_id!r} is finished and takes no new call"
+        )
+    if program.history_bytes >= MAX_HISTORY_BYTES:
+        return RequestError(
+            "program_too_large",
+            f"the summaries of the {len(program.history)} final calls of program "
+            f"{program.program_id!r} have reached the limit of {MAX_HISTORY_BYTES} bytes",
+        )
+    if len(program.open_calls) >= limits.pending_calls_per_program:
+        return RequestError(
+            "too_many_pending_calls",
+            f"program {program.program_id!r} has {len(program.open_calls)} unfinished calls, "
+            f"and the limit is {limits.pending_calls_per_program}",
+        )
+    return None
+
+
+def build_call_record(program: Program, request: Submit, limits: Limits, now: float) -> CallRecord:
+    """Validate a new call against its program. The program is not changed."""
+    if error := find_program_error(program, request, limits):
+        raise error
+    parent, depends_on = request.parent, request.depends_on
+    if parent is not None and parent not in depends_on:
+        depends_on = (*depends_on, parent)
+    for dependency_id in depends_on:
+        if dependency_id not in program.history and dependency_id not in program.open_calls:
+            raise RequestError(
+                "unknown_dependency",
+                f"dependency {dependency_id!r} of call {request.call_id!r} has not been admitted",
+            )
+    if request.base_key:
+        parent = _find_base(program, request.base_key)
+    elif program.dropped_prompt_count and parent in program.history:
+        require_prompt_text(program, decode_summary(program.history[parent]))
+    record = CallRecord(
+        request.call_id,
+        program.call_count + 1,
+        request.body_hash,
+        request.prompt_key,
+        parent,
+        not request.base_key,
+        depends_on,
+        request.segments,
+        request.sampling,
+        now,
+        body_mac=request.body_mac,
+        retry_key=request.retry_key,
+        ends_program=request.ends_program,
+    )
+    if program.open_calls:
+        pending_bytes = program.pending_bytes + record.measure_parameters()
+        if pending_bytes > MAX_PENDING_BYTES:
+            raise RequestError(
+                "too_many_pending_calls",
+                f"the parameters of the unfinished calls of program {program.program_id!r} would "
+                f"take {pending_bytes} bytes, and the limit is {MAX_PENDING_BYTES}",
+            )
+    return record
+
+
+def require_prompt_text(program: Program, summary: CallSummary) -> None:
+    """Raise `RequestError` if the prompt text of the final call `summary` has been dropped."""
+    if summary.index <= program.dropped_prompt_count or program.is_finished:
+        raise build_dropped_prompt_error(summary.call_id)
+
+
+def build_dropped_prompt_error(call_id: str) -> RequestError:
+    return RequestError(
+        "unknown_dependency",
+        f"the prompt of call {call_id!r} is no longer stored, because its request did not ask for "
+        "that or its program is finished; send the whole conversation instead",
+    )
+
+
+def _find_base(program: Program, base_key: PromptKey) -> str:
+    if (last := program.last_completed) is not None and last.prompt_key == base_key:
+        return last.call_id
+    for summary in islice(iterate_newest_first(program), BASE_SEARCH_DEPTH):
+        has_text = summary.index > program.dropped_prompt_count
+        if summary.prompt_key == base_key and summary.status == "completed" and has_text:
+            return summary.call_id
+    raise RequestError("base_unknown", f"no recent call has the prompt key {base_key!r}")
+
+
+def extends_last_call(program: Program, record: CallRecord) -> bool:
+    return program.last_completed is not None and program.last_completed.call_id == record.parent
+
+
+def is_parent_completed(program: Program, record: CallRecord) -> bool:
+    """Return whether the call's whole prompt is already known."""
+    if record.parent is None or extends_last_call(program, record):
+        return True
+    parent = find_call(program, record.parent)
+    return isinstance(parent, CallSummary) and parent.status == "completed"

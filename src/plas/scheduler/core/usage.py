@@ -1,0 +1,52 @@
+"""A shard's durable totals per tenant. The commit that settles work also logs its totals."""
+
+from copy import copy
+
+from plas.protocol.calls import Call
+from plas.protocol.usage import TenantUsage, UsageRecord, select_latest
+from plas.scheduler.core.commits import CommitQueue
+
+UsageKey = tuple[int, str]
+"""The `origin` and `tenant` of a `UsageRecord`."""
+
+
+class UsageTotals:
+    def __init__(
+        self, origin: int, records: dict[UsageKey, UsageRecord], commits: CommitQueue
+    ) -> None:
+        self.origin = origin
+        self.records = records
+        self._commits = commits
+
+    def add_call(self, tenant: str, result: Call) -> None:
+        """Count a call that has ended, unless it ended before any output."""
+        if result.status == "completed" or result.output_tokens:
+            usage = self._mark_changed((self.origin, tenant)).usage
+            usage.call_count += 1
+            usage.prompt_tokens += result.prompt_tokens
+            usage.cached_tokens += result.cached_tokens
+            usage.output_tokens += result.output_tokens
+
+    def add_service(self, tenant: str, service_us: int) -> None:
+        if service_us:
+            self._mark_changed((self.origin, tenant)).usage.service_us += service_us
+
+    def merge(self, records: list[UsageRecord]) -> None:
+        """Keep the totals of other shards. Repeating a merge changes nothing."""
+        for record in records:
+            stored = self._mark_changed((record.origin, record.tenant))
+            stored.usage = select_latest(stored.usage, record.usage)
+
+    def copy_records(self) -> list[UsageRecord]:
+        """Return the current totals, which later and uncommitted work does not change."""
+        return [
+            UsageRecord(record.origin, record.tenant, copy(record.usage))
+            for record in self.records.values()
+        ]
+
+    def _mark_changed(self, key: UsageKey) -> UsageRecord:
+        record = self.records.get(key)
+        if record is None:
+            record = self.records[key] = UsageRecord(*key, TenantUsage())
+        self._commits.transaction.usage[key] = record
+        return record

@@ -1,0 +1,50 @@
+"""Checks that a shard's containers agree with each other. Only tests call this."""
+
+from plas.scheduler.core.shard import Shard
+from plas.scheduler.core.state import CallPhase, OpenCall, Program
+
+
+def validate_state(shard: Shard) -> None:
+    """Raise `AssertionError` if the state of `shard` is inconsistent between two events."""
+    programs, waiter_count = shard.programs, 0
+    assert programs.idle.keys() <= programs.live.keys() <= programs.by_key.keys()
+    assert programs.idle_bytes == sum(program.history_bytes for program in programs.idle.values())
+    for key, program in programs.by_key.items():
+        assert program.is_live == (key in programs.live)
+        is_busy = bool(program.open_calls or program.attempts)
+        assert program.is_live or not is_busy
+        assert (key in programs.idle) == (program.is_live and not is_busy)
+        _validate_program(shard, program)
+        waiter_count += sum(map(len, (program.result_waiters or {}).values()))
+        waiter_count += sum(len(call.waiters) for call in program.open_calls.values())
+    assert waiter_count == shard.waiters.count
+    for link in shard.hosts.by_incarnation.values():
+        for attempt_id, attempt in link.attempts.items():
+            assert programs.live[attempt.program.key].attempts[attempt_id] is attempt
+        for engine in link.engines.values():
+            assert engine.attempt_count == sum(a.engine is engine for a in link.attempts.values())
+
+
+def _validate_program(shard: Shard, program: Program) -> None:
+    calls = program.open_calls.values()
+    assert program.is_deleted or program.call_count == len(program.history) + len(calls)
+    assert program.pending_bytes == sum(call.record.measure_parameters() for call in calls)
+    queued_count = sum(call.phase is CallPhase.QUEUED for call in calls)
+    assert program.scheduled_count == queued_count + len(program.attempts)
+    deferred_calls = {call for call in calls if call.phase is CallPhase.DEFERRED}
+    assert deferred_calls == set(program.deferred_calls or ())
+    for call in calls:
+        _validate_call(shard, call)
+
+
+def _validate_call(shard: Shard, call: OpenCall) -> None:
+    phase, open_calls = call.phase, call.program.open_calls
+    assert phase is not CallPhase.FINAL
+    assert call.blocker_count == sum(call_id in open_calls for call_id in call.record.depends_on)
+    assert (phase is CallPhase.BLOCKED) == (call.blocker_count > 0)
+    assert (phase is CallPhase.HELD) == (call in (shard.lifecycle.held_calls or ()))
+    assert (phase is CallPhase.BOUND) == (call.attempt is not None)
+    assert (phase in (CallPhase.BLOCKED, CallPhase.BOUND)) == (call.queued_at is None)
+    assert call.attempt is None or call.attempt.call is call
+    assert all(waiter.target is call for waiter in call.waiters)
+    assert call.waiters.keys() >= set(call.streams)

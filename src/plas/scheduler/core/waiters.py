@@ -1,0 +1,208 @@
+"""Requests that wait for a call's output or for a program's next result.
+
+Each operation takes time in proportion to the waiters that it answers or removes.
+"""
+
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from plas.protocol.calls import Admitted, AnyReply, Call, CallState, Error, Results, TextDelta, Wait
+from plas.protocol.engines import TEXT_CHANNEL, OutputDelta
+from plas.scheduler.core.abandoned import AbandonedCalls, Abandonment
+from plas.scheduler.core.call_views import describe_open_call
+from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.history import measure_result
+from plas.scheduler.core.hosts import HostLinks, Outbox
+from plas.scheduler.core.state import OpenCall, Program, Waiter
+
+MAX_STREAMS_PER_CALL = 16
+"""Further streaming requests for one call get no previews, only the result."""
+MAX_IMMEDIATE_REPLIES = 16
+"""Further waiters for one result are answered over several commits."""
+
+
+class Waiters:
+    def __init__(
+        self, commits: CommitQueue, outbox: Outbox, hosts: HostLinks, abandoned: AbandonedCalls
+    ) -> None:
+        self._commits = commits
+        self._outbox = outbox
+        self._hosts = hosts
+        self._abandoned = abandoned
+        self._by_peer: dict[int, dict[int, Waiter]] = {}
+        """The waiters of calls and results, by peer and request ID."""
+        self._new_polls: list[OpenCall] = []
+        self._overdue_polls: list[OpenCall] = []
+
+    @property
+    def count(self) -> int:
+        return sum(map(len, self._by_peer.values()))
+
+    def add_call_waiter(self, call: OpenCall, waiter: Waiter, now: float) -> None:
+        record, request_id, commits = call.record, waiter.request_id, self._commits
+        if not waiter.wait:
+            self._send_call_state([waiter], describe_open_call(call, now))
+            return
+        if waiter.wait != Wait.FINAL:
+            reply = Admitted(
+                request_id, record.call_id, call.prompt_tokens, self._hosts.model, waiter.program_id
+            )
+            commits.add_reply(waiter.peer, reply)
+        waiter.target = call
+        self._register(waiter)
+        call.waiters[waiter] = None
+        if waiter.wait == Wait.STREAM and len(call.streams) < MAX_STREAMS_PER_CALL:
+            waiter.commit_number = commits.transaction.number
+            call.streams += (waiter,)
+            if record.text:
+                self._send_delta(waiter, OutputDelta(TEXT_CHANNEL, 0, record.text))
+
+    def add_poll(self, call: OpenCall, waiter: Waiter) -> None:
+        """Hold a request for the state of a running call until its engine has reported."""
+        if call.polls is None:
+            call.polls = []
+            self._new_polls.append(call)
+        call.polls.append(waiter)
+
+    def answer_polls(self, call: OpenCall, now: float) -> None:
+        if call.polls:
+            self._send_call_state(call.polls, describe_open_call(call, now))
+            call.polls = None
+
+    def tick(self, now: float) -> None:
+        """Answer from the last report if an engine has not answered a poll within a whole tick."""
+        for call in self._overdue_polls:
+            self.answer_polls(call, now)
+        self._overdue_polls, self._new_polls = self._new_polls, []
+
+    def add_result_waiter(self, program: Program, waiter: Waiter, after_sequence: int) -> None:
+        """Wait for the result after `after_sequence`, which `program` must not have yet."""
+        waiter.target, waiter.after_sequence = program, after_sequence
+        self._register(waiter)
+        if program.result_waiters is None:
+            program.result_waiters = {}
+        program.result_waiters.setdefault(after_sequence, {})[waiter] = None
+
+    def send_preview(self, call: OpenCall, delta: OutputDelta) -> None:
+        for waiter in call.streams:
+            self._send_delta(waiter, delta)
+
+    def send_result(self, call: OpenCall, result: Call) -> None:
+        if len(call.waiters) == 1 and not call.polls:  # The fast path of the usual case.
+            waiter, call.streams = call.waiters.popitem()[0], ()
+            del self._by_peer[waiter.peer][waiter.request_id]
+            reply = CallState(waiter.request_id, result, waiter.program_id)
+            self._commits.transaction.replies.append((waiter.peer, reply))
+        else:
+            self._send_call_state(self._take_call_waiters(call), result)
+        if result_waiters := call.program.result_waiters:
+            waiters = self._unregister(result_waiters.pop(result.sequence - 1, ()))
+            for index, waiter in enumerate(waiters):
+                self._reply(index, waiter, Results(waiter.request_id, [result]), result)
+
+    def end_program(self, program: Program) -> None:
+        """Answer every request that still waits on a program that has ended or was deleted."""
+        if program.is_deleted:
+            self.answer_all(program, partial(build_deleted_error, program_id=program.program_id))
+        else:
+            self.answer_all(program, partial(Results, calls=[]))
+
+    def answer_all(self, program: Program, build_reply: Callable[[int], AnyReply]) -> None:
+        """Send `build_reply(request_id)` to every request that waits on `program`."""
+        waiters = []
+        for group in (program.result_waiters or {}).values():
+            waiters += self._unregister(group)
+        program.result_waiters = None
+        for call in program.open_calls.values():
+            waiters += self._take_call_waiters(call)
+        for index, waiter in enumerate(waiters):
+            self._reply(index, waiter, build_reply(waiter.request_id), None)
+
+    def unsubscribe(self, peer: int, request_id: int, now: float) -> Program | None:
+        """Remove a waiting request and return its program, or None if the request is unknown."""
+        waiter = self._by_peer.get(peer, {}).pop(request_id, None)
+        return None if waiter is None else self._abandon(waiter, Abandonment.CLIENT_LEFT, now)
+
+    def remove_peer(self, peer: int, now: float) -> list[Program]:
+        """Remove the waiting requests of a closed connection, and return their programs."""
+        waiters = self._by_peer.pop(peer, {}).values()
+        return [self._abandon(waiter, Abandonment.GATEWAY_LOST, now) for waiter in waiters]
+
+    def _register(self, waiter: Waiter) -> None:
+        by_request_id = self._by_peer.get(waiter.peer)
+        if by_request_id is None:
+            by_request_id = self._by_peer[waiter.peer] = {}
+        elif waiter.request_id in by_request_id:  # The network has repeated the request.
+            _detach(by_request_id[waiter.request_id])
+        by_request_id[waiter.request_id] = waiter
+
+    def _unregister(self, waiters: Iterable[Waiter]) -> list[Waiter]:
+        removed = list(waiters)
+        for waiter in removed:
+            del self._by_peer[waiter.peer][waiter.request_id]
+        return removed
+
+    def _take_call_waiters(self, call: OpenCall) -> list[Waiter]:
+        waiters = self._unregister(call.waiters)
+        call.waiters.clear()
+        call.streams = ()
+        if call.polls:
+            waiters += call.polls
+            call.polls = None
+        return waiters
+
+    def _abandon(self, waiter: Waiter, cause: Abandonment, now: float) -> Program:
+        target = _detach(waiter)
+        if isinstance(target, Program):
+            return target
+        if not target.waiters:
+            self._abandoned.add(target, cause, now)
+        return target.program
+
+    def _send_delta(self, waiter: Waiter, delta: OutputDelta) -> None:
+        """A preview promises nothing, so it waits only to stay behind an earlier reply."""
+        reply = TextDelta(
+            waiter.request_id,
+            delta.offset,
+            delta.text,
+            delta.channel,
+            delta.tool_call_id,
+            delta.tool_name,
+        )
+        if waiter.commit_number <= self._commits.completed_number:
+            self._outbox.append((waiter.peer, reply))
+        else:
+            waiter.commit_number = self._commits.transaction.number
+            self._commits.add_reply(waiter.peer, reply)
+
+    def _send_call_state(self, waiters: list[Waiter], state: Call) -> None:
+        for index, waiter in enumerate(waiters):
+            self._reply(
+                index, waiter, CallState(waiter.request_id, state, waiter.program_id), state
+            )
+
+    def _reply(self, index: int, waiter: Waiter, reply: AnyReply, result: Call | None) -> None:
+        """Send `reply` to the waiter at `index` among those that one event answers."""
+        if index < MAX_IMMEDIATE_REPLIES:
+            self._commits.transaction.replies.append((waiter.peer, reply))
+        else:
+            self._commits.defer_reply(waiter.peer, reply, measure_result(result) if result else 0)
+
+
+def _detach(waiter: Waiter) -> OpenCall | Program:
+    """Remove `waiter` from the call or program for which it waits, and return that."""
+    target = waiter.target
+    if isinstance(target, OpenCall):
+        del target.waiters[waiter]
+        target.streams = tuple(stream for stream in target.streams if stream is not waiter)
+        return target
+    assert target is not None and target.result_waiters is not None
+    group = target.result_waiters[waiter.after_sequence]
+    del group[waiter]
+    if not group:
+        del target.result_waiters[waiter.after_sequence]
+    return target
+
+
+def build_deleted_error(request_id: int, program_id: str) -> Error:
+    return Error(request_id, "program_deleted", f"program {program_id!r} was deleted")

@@ -1,0 +1,1 @@
+"""The stored forms of a shard, and the writing, compaction and replay of its log."""

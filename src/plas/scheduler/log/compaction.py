@@ -1,0 +1,106 @@
+"""Decides when a shard compacts its log, how fast, and how much of the log remains afterwards.
+
+A compaction visits each program that was live at its start, a few per commit. It logs a snapshot
+of the program, and archives the program's prompts that lie before the next `log_start`. It also
+logs each usage total again.
+"""
+
+import math
+from collections.abc import Iterable
+
+import msgspec
+
+from plas.scheduler.core.usage import UsageKey
+from plas.scheduler.log.records import CompactionStart
+
+# A compaction copies as many bytes as the commits' own entries hold, and this many in addition.
+MIN_BYTES_PER_S = 256 << 10
+MAX_CREDIT_BYTES = 1 << 20
+IDLE_COMMIT_INTERVAL_S = 0.2
+
+CompactionKey = str | UsageKey
+"""The key of a live program or of a usage total."""
+
+
+class LogLimits(msgspec.Struct, frozen=True):
+    """Durations are in wall seconds. journal/store-log.md gives the reasons for the values."""
+
+    retained_s: float = 600.0
+    retained_bytes: int = 1 << 30
+    """A commit leaves the log once it is older than `retained_s`, or this many bytes follow it."""
+    compaction_interval_s: float = 60.0
+    compaction_interval_bytes: int = 1 << 20
+    """A compaction starts this many seconds, or bytes of entries, after the previous one began."""
+
+
+class Compaction:
+    """Times are wall seconds."""
+
+    def __init__(
+        self,
+        limits: LogLimits,
+        log_start: int,
+        replay_start: int,
+        starts: list[CompactionStart],
+        replayed_bytes: int,
+        now: float,
+    ) -> None:
+        self.log_start = self.next_log_start = log_start
+        self.replay_start = replay_start
+        self.starts = starts
+        """The candidates for `log_start`. They are logged, so that ages survive a takeover."""
+        for start in starts:
+            start.started_at = min(start.started_at, now)  # Another machine's clock wrote it.
+        self._limits = limits
+        self._remaining_keys: list[CompactionKey] | None = None
+        self._log_bytes = starts[-1].log_bytes if starts else 0
+        self._started_at = starts[-1].started_at if starts else -math.inf
+        self._entry_bytes = replayed_bytes
+        self._credit_bytes = 0.0
+        self._committed_at = now
+
+    def needs_commit(self, now: float) -> bool:
+        if self._remaining_keys is None:
+            return now - self._started_at >= self._limits.compaction_interval_s
+        return now - self._committed_at >= IDLE_COMMIT_INTERVAL_S
+
+    def start_if_due(self, commit_number: int, keys: Iterable[CompactionKey], now: float) -> bool:
+        if self._remaining_keys is not None or not (
+            self._entry_bytes >= self._limits.compaction_interval_bytes or self.needs_commit(now)
+        ):
+            return False
+        self.starts = [start for start in self.starts if start.commit_number > self.log_start]
+        for start in self.starts:
+            if (
+                now - start.started_at >= self._limits.retained_s
+                or self._log_bytes - start.log_bytes >= self._limits.retained_bytes
+            ):
+                self.next_log_start = start.commit_number
+        self.starts.append(CompactionStart(commit_number, now, self._log_bytes))
+        self._remaining_keys = list(keys)
+        self._started_at, self._entry_bytes = now, 0
+        return True
+
+    def add_credit(self, entry_bytes: int, prompt_bytes: int, now: float) -> None:
+        """Count a commit's own writes, which pay for its share of the compaction."""
+        self._entry_bytes += entry_bytes
+        self._log_bytes += entry_bytes + prompt_bytes
+        earned_bytes = entry_bytes + (now - self._committed_at) * MIN_BYTES_PER_S
+        self._credit_bytes = min(self._credit_bytes + earned_bytes, entry_bytes + MAX_CREDIT_BYTES)
+        self._committed_at = now
+
+    def complete_key(self, snapshot_bytes: int) -> None:
+        assert self._remaining_keys
+        self._remaining_keys.pop()
+        self._log_bytes += snapshot_bytes
+        self._credit_bytes -= snapshot_bytes
+
+    def get_next_key(self) -> CompactionKey | None:
+        """Return the next key for this commit. After the last one, end the compaction."""
+        if self._remaining_keys:
+            return self._remaining_keys[-1] if self._credit_bytes > 0 else None
+        if self._remaining_keys is not None:
+            self._remaining_keys = None
+            self.log_start, self.replay_start = self.next_log_start, self.starts[-1].commit_number
+        self._credit_bytes = min(self._credit_bytes, 0.0)
+        return None

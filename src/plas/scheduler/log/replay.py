@@ -1,0 +1,79 @@
+"""Rebuilds a shard's state from its commit records at a takeover."""
+
+from collections.abc import Iterable
+
+import msgspec
+
+from plas.protocol.usage import UsageRecord
+from plas.scheduler.core.commits import encode_record
+from plas.scheduler.core.history import decode_summary
+from plas.scheduler.core.usage import UsageKey
+from plas.scheduler.log.records import (
+    CallRecord,
+    CommitRecord,
+    CompactionStart,
+    Entry,
+    ProgramRecord,
+    ProgramSnapshot,
+    ShardRecord,
+)
+
+_NULL = msgspec.Raw(encode_record(None))
+
+# A program's states before its last self-contained entry are never decoded.
+_decode_commit_record = msgspec.msgpack.Decoder(CommitRecord[msgspec.Raw]).decode
+_decode_program_record = msgspec.msgpack.Decoder(ProgramRecord).decode
+
+
+class _LoggedProgram(msgspec.Struct, gc=False):
+    has_snapshot: bool
+    summaries: list[bytes] = []
+    entries: list[Entry[msgspec.Raw]] = []
+    """The last entry that holds all open calls, and the deltas after it."""
+
+
+class Replay:
+    """The live programs and the usage totals that `records` hold."""
+
+    def __init__(self, records: Iterable[bytes]) -> None:
+        self.compaction_starts: list[CompactionStart] = []
+        self.shard: ShardRecord | None = None
+        self.usage: dict[UsageKey, UsageRecord] = {}
+        programs: dict[str, _LoggedProgram] = {}
+        for record in map(_decode_commit_record, records):
+            self.compaction_starts = record.compaction_starts or self.compaction_starts
+            self.shard = record.shard or self.shard
+            for usage in record.usage:
+                self.usage[usage.origin, usage.tenant] = usage
+            for entry in record.changes + record.snapshots:
+                _apply_entry(programs, entry)
+        self.snapshots = {key: _build_snapshot(key, program) for key, program in programs.items()}
+
+
+def _apply_entry(programs: dict[str, _LoggedProgram], entry: Entry[msgspec.Raw]) -> None:
+    if entry.state == _NULL:
+        programs.pop(entry.key, None)
+        return
+    if entry.is_snapshot or (program := programs.get(entry.key)) is None:
+        program = programs[entry.key] = _LoggedProgram(entry.is_snapshot)
+    program.summaries += entry.summaries
+    if entry.call_updates is None:
+        program.entries = [entry]
+    else:
+        program.entries.append(entry)
+
+
+def _build_snapshot(key: str, program: _LoggedProgram) -> ProgramSnapshot:
+    assert program.has_snapshot, f"the log has no snapshot of live program {key!r}"
+    calls: dict[str, CallRecord] = {}
+    for entry in program.entries:
+        record = _decode_program_record(entry.state)
+        if entry.call_updates is not None:
+            for summary in entry.summaries:
+                calls.pop(decode_summary(summary).call_id, None)
+            for update in entry.call_updates:
+                update.apply(calls[update.call_id])
+        for call in record.calls:
+            calls[call.call_id] = call
+    record.calls = list(calls.values())
+    return ProgramSnapshot(record, program.summaries)

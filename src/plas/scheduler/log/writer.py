@@ -1,0 +1,288 @@
+"""Turns a shard's transactions into the batches of its log.
+
+A live program exists only in the log, as a snapshot and the updates after it, so a call changes no
+stored row. A program gets a row when it becomes dormant or is deleted.
+"""
+
+import math
+from itertools import chain
+
+import msgspec
+
+from plas.protocol.usage import UsageRecord
+from plas.scheduler.core.commits import Transaction, encode_record
+from plas.scheduler.core.history import iterate_newest_first
+from plas.scheduler.core.state import OpenCall, Program
+from plas.scheduler.log.compaction import Compaction, CompactionKey, LogLimits
+from plas.scheduler.log.records import (
+    PACKED_LOCATION,
+    CallRecord,
+    CallUpdate,
+    Entry,
+    ProgramRecord,
+    ProgramSnapshot,
+    ShardRecord,
+)
+from plas.scheduler.log.replay import Replay
+from plas.store.interface import Acquisition, Batch, ProgramStatus, PromptReference
+
+# Limits on what one commit copies, so that it stays short. Evictions happen only once per tick.
+MAX_COMPACTED_PROMPT_BYTES = 1 << 20
+MAX_EVICTED_BYTES = 8 << 20
+EVICTION_OVERHEAD_BYTES = 4096
+PROMPT_OVERHEAD_BYTES = 1024
+USAGE_RECORD_BYTES = 64
+CHECKPOINT_DELAY_S = 1.0
+"""Wall seconds before a first attempt's output is logged. Most of it would be repeated by the
+result at once, and it is needed only if the owner and the engine's host fail together."""
+
+
+class LogWriter:
+    """Times are wall seconds."""
+
+    def __init__(
+        self,
+        shard: int,
+        acquisition: Acquisition,
+        replay: Replay,
+        limits: LogLimits,
+        time_scale: float,
+        now: float,
+    ) -> None:
+        self._compaction = Compaction(
+            limits,
+            acquisition.log_start,
+            acquisition.replay_start,
+            replay.compaction_starts,
+            sum(map(len, acquisition.records)),
+            now,
+        )
+        self._shard = shard
+        self._time_scale = time_scale
+        self._epoch = acquisition.epoch
+        self._live_keys = dict.fromkeys(replay.snapshots)
+        """The programs that a replay would find."""
+        self._usage = replay.usage
+        self._shard_record = replay.shard
+        self._archived_prompts: list[PromptReference] = []
+        self._dropped_prompts: list[str] = []
+        self._evicted_bytes = 0
+        """These three are for the next commit."""
+
+    def needs_commit(self, now: float) -> bool:
+        """Return whether the shard must commit even if its transaction is empty."""
+        return self._evicted_bytes > 0 or self._compaction.needs_commit(now)
+
+    def prepare_eviction(self, program: Program) -> bool:
+        """Archive or drop the program's prompts. Return whether its row fits the next commit."""
+        needs_prompts = program.retains_prompts or program.open_calls
+        if needs_prompts:
+            remaining_bytes = MAX_EVICTED_BYTES - self._evicted_bytes
+            self._evicted_bytes += self._archive_prompts(program, math.inf, remaining_bytes)
+        if self._evicted_bytes >= MAX_EVICTED_BYTES:
+            return False
+        if not needs_prompts:
+            self._drop_prompts(program)
+        self._evicted_bytes += EVICTION_OVERHEAD_BYTES + program.history_bytes
+        return True
+
+    def build_batch(
+        self,
+        transaction: Transaction,
+        live: dict[str, Program],
+        shard_record: ShardRecord,
+        now: float,
+    ) -> Batch:
+        batch = Batch(self._shard, self._epoch, transaction.number)
+        batch.prompts = b"".join(transaction.prompts)
+        batch.results = [(id_, encode_record(call)) for id_, call in transaction.results]
+        batch.reads = [pending.read for pending in transaction.reads]
+        batch.archived_prompts = self._archived_prompts
+        batch.dropped_prompts = self._dropped_prompts
+        compaction = self._compaction
+        keys = chain[CompactionKey](self._live_keys, self._usage)
+        has_started = compaction.start_if_due(batch.number, keys, now)
+        changes = encode_record(self._list_changes(batch, transaction))
+        compaction.add_credit(len(changes), len(batch.prompts), now)
+        usage = list(transaction.usage.values())
+        snapshots = self._compact(live, usage, MAX_COMPACTED_PROMPT_BYTES + len(batch.prompts))
+        self._archived_prompts, self._dropped_prompts, self._evicted_bytes = [], [], 0
+        batch.log_start, batch.replay_start = compaction.log_start, compaction.replay_start
+        commit_record = (  # The fields of a `CommitRecord`, the first two already encoded.
+            msgspec.Raw(changes),
+            snapshots,
+            compaction.starts if has_started else None,
+            usage,
+            shard_record if has_started or shard_record != self._shard_record else None,
+            transaction.moved_rows.archived_prompts if transaction.moved_rows else (),
+        )
+        self._shard_record = shard_record
+        batch.record = encode_record(commit_record)
+        return batch
+
+    def _list_changes(
+        self, batch: Batch, transaction: Transaction
+    ) -> list[Entry[ProgramRecord | None]]:
+        """Return the transaction's log entries, and add the rows that they need to `batch`."""
+        entries: list[Entry[ProgramRecord | None]] = []
+        checkpoint_before = transaction.started_at - CHECKPOINT_DELAY_S * self._time_scale
+        for key, program in transaction.programs.items():
+            if not program.is_live:
+                self._live_keys.pop(key, None)
+                _write_dormant_program(batch, program)
+                entries.append(Entry(key, None, False, []))
+            elif key in self._live_keys:
+                summaries = transaction.summaries.get(key) or []
+                entries.append(_build_change_entry(program, summaries, checkpoint_before))
+            else:
+                self._live_keys[key] = None
+                if key not in transaction.admitted_keys:  # Its row must not expire now.
+                    batch.programs.append((key, ProgramStatus.LIVE, b""))
+                entries.append(_build_snapshot_entry(program))
+        if (rows := transaction.moved_rows) is not None:
+            batch.programs += [
+                (key, *row) for key, row in rows.programs.items() if key not in transaction.programs
+            ]
+            batch.archived_prompts += rows.archived_prompts
+            batch.dropped_prompts += rows.dropped_keys
+            batch.dropped_programs += rows.dropped_keys
+            batch.dropped_results += rows.dropped_results
+        return entries
+
+    def _compact(
+        self, live: dict[str, Program], usage: list[UsageRecord], prompt_bytes: int
+    ) -> list[msgspec.Raw]:
+        """Return the encoded snapshots that this commit compacts, and append totals to `usage`."""
+        compaction, snapshots = self._compaction, []
+        while (key := compaction.get_next_key()) is not None:
+            snapshot_bytes = 0
+            if isinstance(key, tuple):
+                usage.append(self._usage[key])
+                snapshot_bytes = USAGE_RECORD_BYTES
+            elif (program := live.get(key)) is not None:
+                prompt_bytes -= self._move_prompts_out_of_log(program, prompt_bytes)
+                if prompt_bytes <= 0:
+                    break
+                snapshots.append(msgspec.Raw(encode_record(_build_snapshot_entry(program))))
+                snapshot_bytes = len(snapshots[-1])
+            compaction.complete_key(snapshot_bytes)
+        return snapshots
+
+    def _move_prompts_out_of_log(self, program: Program, max_bytes: int) -> int:
+        """Archive or drop the prompts before the next `log_start`. Return the archived size."""
+        end_number, locations = self._compaction.next_log_start, program.logged_prompts
+        if program.retains_prompts or program.open_calls:
+            return self._archive_prompts(program, end_number, max_bytes)
+        if locations and PACKED_LOCATION.unpack_from(locations)[0] < end_number:
+            self._drop_prompts(program)
+        return 0
+
+    def _drop_prompts(self, program: Program) -> None:
+        """Drop all text of a program without open calls. Its client resends the whole prompt."""
+        program.logged_prompts.clear()
+        program.dropped_prompt_count = program.call_count
+        program.last_completed = None
+        self._dropped_prompts.append(program.key)
+
+    def _archive_prompts(self, program: Program, end_number: float, max_bytes: int) -> int:
+        """Archive the program's logged prompts before commit `end_number`, and return their size.
+
+        If that size reaches `max_bytes`, some may remain.
+        """
+        locations, archived_bytes = program.logged_prompts, 0
+        while locations and archived_bytes < max_bytes:
+            number, offset, length = PACKED_LOCATION.unpack_from(locations)
+            if number >= end_number:
+                break
+            del locations[: PACKED_LOCATION.size]
+            if number >= self._compaction.log_start:
+                index = program.call_count - len(locations) // PACKED_LOCATION.size
+                self._archived_prompts.append((program.key, index, number, offset, length))
+                archived_bytes += PROMPT_OVERHEAD_BYTES + length
+        return archived_bytes
+
+
+def _write_dormant_program(batch: Batch, program: Program) -> None:
+    if program.is_deleted:
+        batch.programs.append((program.key, ProgramStatus.DELETED, program.tombstone))
+        batch.dropped_results += [call.result_id for call in iterate_newest_first(program)]
+    else:
+        snapshot = ProgramSnapshot(_build_full_record(program), list(program.history.values()))
+        batch.programs.append((program.key, ProgramStatus.DORMANT, encode_record(snapshot)))
+    if program.is_finished and not program.open_calls:
+        batch.dropped_prompts.append(program.key)
+    program.open_calls.clear()  # Those of an exported program form reference cycles.
+
+
+def _build_snapshot_entry(program: Program) -> Entry[ProgramRecord | None]:
+    return Entry(program.key, _build_full_record(program), True, list(program.history.values()))
+
+
+def _build_change_entry(
+    program: Program, summaries: list[bytes], checkpoint_before: float
+) -> Entry[ProgramRecord | None]:
+    """Return an entry that holds each new call, and only what has changed of the other ones.
+
+    It omits the first attempt's output of calls admitted after the model time `checkpoint_before`.
+    """
+    if not program.open_calls:
+        return Entry(program.key, _build_record(program, []), False, summaries)
+    new_calls, updates = [], []
+    for call in program.open_calls.values():
+        record, previous = call.record, call.logged_state
+        state = _mark_logged(call)
+        if previous is None:
+            new_calls.append(record)
+            continue
+        if record.admitted_at > checkpoint_before and call.attempt and record.attempt_count == 1:
+            state.text_length, state.output_tokens = previous.text_length, previous.output_tokens
+        if state != previous:
+            new_text = record.text[previous.text_length : state.text_length]
+            updates.append(msgspec.structs.replace(state, new_text=new_text))
+    call_updates = None if len(new_calls) == len(program.open_calls) else updates
+    return Entry(program.key, _build_record(program, new_calls), False, summaries, call_updates)
+
+
+def _mark_logged(call: OpenCall) -> CallUpdate:
+    record = call.record
+    record.wait_started_at = call.wait_started_at
+    call.logged_state = state = CallUpdate(
+        record.call_id,
+        record.cancel_reason,
+        record.attempt_count,
+        record.prefill_tokens,
+        record.output_tokens,
+        record.wait_started_at,
+        len(record.text),
+    )
+    return state
+
+
+def _build_full_record(program: Program) -> ProgramRecord:
+    for call in program.open_calls.values():
+        _mark_logged(call)
+    return _build_record(program, [call.record for call in program.open_calls.values()])
+
+
+def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
+    return ProgramRecord(
+        program.admitted_at,
+        program.call_count,
+        program.attained_service_us,
+        program.settled_service_us,
+        program.prefill_tokens,
+        program.decode_tokens,
+        program.delay_s,
+        program.last_engine,
+        program.is_finished,
+        calls,
+        [attempt.record for attempt in program.attempts.values()] if program.attempts else [],
+        program.rejection_count,
+        program.rejected_s,
+        program.retains_prompts,
+        program.dropped_prompt_count,
+        program.is_inferred,
+        program.has_ended,
+        program.session_alias,
+        program.redirect_id,
+    )

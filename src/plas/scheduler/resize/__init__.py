@@ -1,0 +1,1 @@
+"""The moves of programs between shards during a resize."""

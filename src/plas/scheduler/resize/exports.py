@@ -1,0 +1,154 @@
+"""The source shard's side of a resize: it lists, exports and purges outgoing programs."""
+
+from collections.abc import Callable
+from functools import partial
+
+from plas.protocol.calls import AnyReply
+from plas.protocol.moves import (
+    ExportProgram,
+    ListPrograms,
+    MoveOutcome,
+    ProgramKeys,
+    ProgramPage,
+    PurgeProgram,
+)
+from plas.protocol.routing import split_program_key
+from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.history import decode_summary
+from plas.scheduler.core.hosts import Outbox
+from plas.scheduler.core.lifecycle import Lifecycle
+from plas.scheduler.core.programs import Programs, decode_snapshot
+from plas.scheduler.core.reads import MIN_READ_BYTES, PendingRead
+from plas.scheduler.log.records import CallRecord, CallSummary
+from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.store.interface import (
+    ProgramStatus,
+    PromptReference,
+    Read,
+    ReadProgram,
+    ReadProgramKeys,
+    ReadPrompts,
+    ReadResult,
+    ReadResults,
+)
+
+PAGE_BYTES = 4 << 20
+LISTED_KEY_COUNT = 2000
+
+
+class Exporter:
+    def __init__(
+        self,
+        guard: SlotGuard,
+        commits: CommitQueue,
+        outbox: Outbox,
+        programs: Programs,
+        lifecycle: Lifecycle,
+    ) -> None:
+        self._guard = guard
+        self._commits = commits
+        self._outbox = outbox
+        self._programs = programs
+        self._lifecycle = lifecycle
+
+    def list_programs(self, peer: int, request: ListPrograms) -> None:
+        def send_keys(keys: list[str], last_key: str | None) -> None:
+            outgoing_keys = [key for key in keys if not self._guard.owns_slot(key)]
+            self._commits.add_reply(peer, ProgramKeys(request.request_id, outgoing_keys, last_key))
+
+        def send_stored_keys(result: ReadResult, _now: float) -> None:
+            keys = [stored.key for stored in result.programs]
+            send_keys(keys, keys[-1] if keys else None)
+
+        if request.map_version > self._guard.slot_maps.current.version:
+            self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
+        elif request.after_key is None:
+            send_keys(list(self._programs.live), "")
+        else:
+            read = ReadProgramKeys(request.after_key, LISTED_KEY_COUNT)
+            self._commits.reads.add(PendingRead("", "", read, send_stored_keys))
+
+    def export_program(self, peer: int, request: ExportProgram, now: float) -> None:
+        """Make the program dormant, and send a page of what that commit has stored."""
+        key = request.move.key
+        if (program := self._programs.by_key.get(key)) is not None:
+            if program.attempts and not request.aborts_attempts:
+                self._commits.add_reply(peer, MoveOutcome(request.request_id, "running"))
+                return
+            if not self._lifecycle.hand_over_program(program, self._guard.build_redirect, now):
+                self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
+                return
+        self._read(key, ReadProgram(key), partial(self._read_page, peer, request))
+
+    def purge_program(self, peer: int, request: PurgeProgram) -> None:
+        key = request.move.key
+
+        def drop_rows(result: ReadResult, _now: float) -> None:
+            rows = self._commits.get_moved_rows()
+            for stored in result.programs:
+                rows.dropped_keys.append(key)
+                if stored.status == ProgramStatus.DORMANT:
+                    summaries = map(decode_summary, decode_snapshot(stored.state).summaries)
+                    rows.dropped_results += [summary.result_id for summary in summaries]
+            self._commits.add_reply(peer, MoveOutcome(request.request_id, "done"))
+
+        self._read(key, ReadProgram(key), drop_rows)
+
+    def _read(
+        self,
+        key: str,
+        read: Read,
+        on_result: Callable[[ReadResult, float], None],
+        expected_bytes: int = 0,
+    ) -> None:
+        expected_bytes = max(expected_bytes, MIN_READ_BYTES)
+        self._commits.reads.add(
+            PendingRead(*split_program_key(key), read, on_result, expected_bytes)
+        )
+
+    def _read_page(self, peer: int, request: ExportProgram, row: ReadResult, _now: float) -> None:
+        key, page = request.move.key, ProgramPage(request.request_id, request.offset, "absent")
+        if not row.programs or row.programs[0].status == ProgramStatus.DELETED:
+            for stored in row.programs:
+                page.status, page.snapshot = "deleted", stored.state
+            self._outbox.append((peer, page))
+            return
+        snapshot = decode_snapshot(row.programs[0].state)
+        record, summaries = snapshot.record, snapshot.summaries
+        references: list[PromptReference] = []
+        result_ids: list[int] = []
+        prompt_bytes = result_bytes = 0
+        for position in range(request.offset, record.call_count):
+            if prompt_bytes + result_bytes >= PAGE_BYTES:
+                page.status = "incomplete"
+                break
+            call: CallRecord | CallSummary
+            if position < len(summaries):
+                call = decode_summary(summaries[position])
+                result_ids.append(call.result_id)
+                result_bytes += call.result_bytes
+            else:
+                call = record.calls[position - len(summaries)]
+            # A finished program keeps its text only for its open calls.
+            if call.index > record.dropped_prompt_count and (
+                record.calls or not record.is_finished
+            ):
+                references.append((key, call.index, *call.prompt_location))
+                prompt_bytes += call.prompt_location[2]
+            page.call_count += 1
+        else:
+            page.status, page.snapshot = "stored", row.programs[0].state
+
+        def keep_prompts(result: ReadResult, _now: float) -> None:
+            indexes = (index for _, index, *_ in references)
+            page.prompts = dict(zip(indexes, result.values, strict=False))
+
+        def send_page(result: ReadResult, _now: float) -> None:
+            page.results = result.values
+            reply: AnyReply = page
+            if (len(page.prompts), len(page.results)) != (len(references), len(result_ids)):
+                reply = MoveOutcome(request.request_id, "not_ready")  # It has just been purged.
+            self._outbox.append((peer, reply))
+
+        self._read(key, ReadPrompts(references), keep_prompts, prompt_bytes)
+        self._read(key, ReadResults(result_ids), send_page, result_bytes)

@@ -1,0 +1,102 @@
+"""The target shard's side of a resize: it stores incoming programs, one page per commit."""
+
+from collections.abc import Callable
+
+import msgspec
+
+from plas.protocol.moves import ImportProgram, MoveOutcome, ProgramPage
+from plas.protocol.routing import split_program_key
+from plas.scheduler.core.commits import CommitQueue, encode_record
+from plas.scheduler.core.history import decode_call, decode_summary
+from plas.scheduler.core.programs import Programs, decode_snapshot
+from plas.scheduler.core.reads import PendingRead
+from plas.scheduler.log.records import ImportRecord, ProgramSnapshot
+from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.store.interface import ProgramStatus, ReadProgram, ReadResult, StoredProgram
+
+NO_LOCATION = (0, 0, 0)
+
+
+class Importer:
+    def __init__(
+        self,
+        guard: SlotGuard,
+        commits: CommitQueue,
+        programs: Programs,
+        take_over_program: Callable[[str, ProgramSnapshot, float], None],
+    ) -> None:
+        self._guard = guard
+        self._commits = commits
+        self._programs = programs
+        self._take_over_program = take_over_program
+        self._loading_keys: set[str] = set()
+
+    def import_program(self, peer: int, request: ImportProgram) -> None:
+        key = request.move.key
+
+        def store_page(result: ReadResult, now: float) -> None:
+            self._loading_keys.remove(key)
+            stored = result.programs[0] if result.programs else None
+            self._commits.add_reply(peer, self._store_page(request, stored, now))
+
+        if key in self._programs.by_key:
+            self._commits.add_reply(peer, MoveOutcome(request.request_id, "done"))
+        elif request.page.status == "absent":
+            self._guard.mark_absent(request.move)
+            self._commits.add_reply(peer, MoveOutcome(request.request_id, "done"))
+        elif key in self._loading_keys:
+            self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
+        else:
+            self._loading_keys.add(key)
+            self._commits.reads.add(
+                PendingRead(*split_program_key(key), ReadProgram(key), store_page)
+            )
+
+    def _store_page(
+        self, request: ImportProgram, stored: StoredProgram | None, now: float
+    ) -> MoveOutcome:
+        key, page = request.move.key, request.page
+        if stored is not None and stored.status != ProgramStatus.IMPORTING:
+            return MoveOutcome(request.request_id, "done")
+        rows = self._commits.get_moved_rows()
+        if page.status == "deleted":
+            rows.programs[key] = ProgramStatus.DELETED, page.snapshot
+            return MoveOutcome(request.request_id, "done")
+        record = (
+            msgspec.msgpack.decode(stored.state, type=ImportRecord) if stored else ImportRecord()
+        )
+        if page.offset == record.call_count:
+            self._store_calls(key, page, record)
+            if page.status == "stored":
+                self._store_program(key, decode_snapshot(page.snapshot), record, now)
+                return MoveOutcome(request.request_id, "done")
+            rows.programs[key] = ProgramStatus.IMPORTING, encode_record(record)
+        return MoveOutcome(request.request_id, "incomplete", record.call_count)
+
+    def _store_calls(self, key: str, page: ProgramPage, record: ImportRecord) -> None:
+        commits = self._commits
+        record.call_count += page.call_count
+        record.result_ids += [commits.store_result(decode_call(body)) for body in page.results]
+        for index, content in page.prompts.items():
+            location = record.prompt_locations[index] = commits.store_prompt(content)
+            commits.get_moved_rows().archived_prompts.append((key, index, *location))
+
+    def _store_program(
+        self, key: str, snapshot: ProgramSnapshot, record: ImportRecord, now: float
+    ) -> None:
+        """Point the snapshot at this shard's copies. A program with open calls becomes live."""
+        for position, result_id in enumerate(record.result_ids):
+            summary = decode_summary(snapshot.summaries[position])
+            summary.result_id = result_id
+            summary.prompt_location = record.prompt_locations.get(summary.index, NO_LOCATION)
+            snapshot.summaries[position] = encode_record(summary)
+        for call in snapshot.record.calls:
+            call.prompt_location = record.prompt_locations[call.index]
+        self._commits.get_moved_rows().programs[key] = (
+            ProgramStatus.DORMANT,
+            encode_record(snapshot),
+        )
+        if snapshot.record.calls:
+            self._take_over_program(key, snapshot, now)
+            if (program := self._programs.live.get(key)) is not None:
+                self._commits.mark_changed(program)

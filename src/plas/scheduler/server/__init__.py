@@ -1,0 +1,1 @@
+"""The process that drives shards: connections, group commit, leases and ownership."""

@@ -1,0 +1,329 @@
+"""Drives a scheduler's shards: their connections, their timers and their group commit."""
+
+import asyncio
+import logging
+import secrets
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from itertools import count
+
+from plas.policy.interface import PolicyFactory
+from plas.protocol import rpc
+from plas.protocol.calls import Error, GetStats, GetUsage, Request, ShardStats, Submit, Unsubscribe
+from plas.protocol.engines import Hello, ReportFrame
+from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.protocol.slots import SlotMap
+from plas.protocol.statistics import StoreStatus
+from plas.protocol.wire import Announcement, PeerRole, Ping, ToScheduler
+from plas.runtime.config import ClusterConfig
+from plas.runtime.pacing import pace_event_loop
+from plas.scheduler.core.shard import Shard
+from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.server.pipeline import CommitPipeline, choose_commit_interval_s
+from plas.scheduler.server.slot_maps import StoredSlotMap
+from plas.scheduler.server.stats_reply import build_stats
+from plas.store.interface import (
+    Acquisition,
+    CommitStatus,
+    Outcome,
+    Store,
+    StoreUnavailableError,
+)
+
+# Every request holds memory until its commit ends, which takes as long as an outage of the store.
+MAX_BACKLOG_BYTES = 128 << 20
+REQUEST_OVERHEAD_BYTES = 1024
+RESPONSIVE_SILENT_TICKS = 4
+MAX_SILENT_TICKS = 24
+EXPIRY_INTERVAL_TICKS = 8
+STORE_STATUS_INTERVAL_S = 5.0
+
+logger = logging.getLogger(__name__)
+
+
+class SchedulerServer:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        name: str,
+        store: Store,
+        create_policy: PolicyFactory,
+        cell: int = 0,
+    ) -> None:
+        self.shards: dict[int, Shard] = {}
+        self.scheduler_addresses: list[str] = []
+        self.store_heartbeat_at = time.monotonic()
+        """When the store last answered a heartbeat."""
+        self.store_status: StoreStatus | None = None
+        self._config = config
+        self._name = name
+        self._cell = cell
+        self._store = store
+        self._create_policy = create_policy
+        self._peers: dict[rpc.Connection, int] = {}
+        self._connections: dict[int, rpc.Connection] = {}
+        self._roles: dict[rpc.Connection, PeerRole] = {}
+        self.slot_maps = StoredSlotMap(
+            store, cell, config.build_initial_map(), self._apply_slot_map
+        )
+        self._peer_ids = count()
+        self._has_events = asyncio.Event()
+        self._pipeline = CommitPipeline(store, self._apply_outcomes)
+        self._inbox: list[tuple[rpc.Connection, list[ToScheduler]]] = []
+        self._failure: Exception | None = None
+        self._message_count = 0
+        self._commit_interval_s = 0.0
+        # Close to other machines' clocks, so that stored wait clocks carry over, but never jumping.
+        self._clock_offset_s = time.time() - time.monotonic()
+
+    def read_clock(self) -> float:
+        return (time.monotonic() + self._clock_offset_s) * self._config.time_scale
+
+    def add_shard(self, index: int, acquisition: Acquisition) -> None:
+        config = self._config
+        self.drop_shard(index)
+        self.shards[index] = Shard(
+            index,
+            config.policy,
+            config.limits,
+            config.time_scale,
+            self.read_clock(),
+            acquisition,
+            create_policy=self._create_policy,
+            usage_origin=secrets.randbits(63),
+            guard=SlotGuard((self._cell, index), self.slot_maps),
+        )
+        self._configure_shards()
+        logger.info(
+            "acquired shard %d at epoch %d with %d live programs",
+            index,
+            acquisition.epoch,
+            len(self.shards[index].programs.live),
+        )
+        self._announce()
+
+    def apply_config(self, config: ClusterConfig) -> None:
+        """Use the limits, the tenants' settings and the retention of a reloaded `config`."""
+        self._config = config
+        self._configure_shards()
+
+    def _configure_shards(self) -> None:
+        slot_counts = self.slot_maps.current.assignment.count_slots()
+        with self._stop_on_error():
+            for index, shard in self.shards.items():
+                shard_share = slot_counts[self._cell, index] / slot_counts.total()
+                shard.set_limits(self._config.limits)
+                shard.policy.set_tenants(self._config.tenants, shard_share)
+
+    @contextmanager
+    def _stop_on_error(self) -> Iterator[None]:
+        """Discard all shards after an exception, and make `run_commits` raise it.
+
+        The exception can have left a half-applied change, which must never be committed.
+        """
+        try:
+            yield
+        except Exception as error:
+            self._failure = self._failure or error
+            self.shards.clear()
+            self._has_events.set()
+
+    def drop_shard(self, index: int) -> None:
+        shard = self.shards.pop(index, None)
+        if shard is not None:
+            logger.info("lost shard %d at epoch %d", index, shard.epoch)
+            shard.close()
+
+    def _apply_slot_map(self) -> None:
+        self._configure_shards()
+        for index in self.shards.keys() - range(self.slot_maps.get_shard_count()):
+            self.drop_shard(index)
+        self._announce()
+
+    def accept_connection(self, connection: rpc.Connection) -> None:
+        peer = self._peers[connection] = next(self._peer_ids)
+        self._connections[peer] = connection
+        connection.send(self._build_announcement())
+
+    def forget_connection(self, connection: rpc.Connection) -> None:
+        self._handle_inbox()
+        peer = self._peers.pop(connection)
+        del self._connections[peer]
+        self._roles.pop(connection, None)
+        with self._stop_on_error():
+            for shard in self.shards.values():
+                shard.handle_disconnect(peer)
+
+    def count_responsive_peers(self, role: PeerRole) -> int:
+        return sum(
+            value == role and connection.silent_ticks <= RESPONSIVE_SILENT_TICKS
+            for connection, value in self._roles.items()
+        )
+
+    def close_connections(self) -> None:
+        for connection in list(self._peers):
+            connection.close()
+
+    def receive_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
+        """Queue `messages` until the next commit, because a large batch keeps CPU caches warm."""
+        self._message_count += len(messages)
+        self._inbox.append((connection, messages))
+        self._has_events.set()
+
+    def _handle_inbox(self) -> None:
+        inbox, self._inbox = self._inbox, []
+        with self._stop_on_error():
+            for connection, messages in inbox:
+                self._handle_messages(connection, messages)
+            for shard in self.shards.values():
+                self._send_outbox(shard)
+
+    def _handle_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
+        peer, now, shards = self._peers[connection], self.read_clock(), self.shards
+        pipeline = self._pipeline
+        for message in messages:
+            if isinstance(message, Ping):
+                self._handle_ping(connection, message)
+                continue
+            if isinstance(message, SlotMap):
+                self.slot_maps.offer(message)
+                continue
+            shard = shards.get(message.shard)
+            if shard is None:
+                if not isinstance(message, (ReportFrame, Hello, Unsubscribe)):
+                    text = f"scheduler {self._name} does not own shard {message.shard}"
+                    connection.send(Error(message.request_id, "not_owner", text))
+            elif isinstance(message, ReportFrame):
+                shard.handle_frame(message, now)
+            elif isinstance(message, Request):
+                if pipeline.backlog_bytes < MAX_BACKLOG_BYTES or isinstance(message, Unsubscribe):
+                    pipeline.backlog_bytes += REQUEST_OVERHEAD_BYTES
+                    if isinstance(message, Submit):
+                        pipeline.backlog_bytes += len(message.content) + len(
+                            message.sampling.options
+                        )
+                    shard.handle_request(peer, message, now)
+                else:
+                    text = f"scheduler {self._name} has {pipeline.backlog_bytes} uncommitted bytes"
+                    connection.send(Error(message.request_id, "scheduler_overloaded", text))
+            elif isinstance(message, Hello):
+                shard.handle_hello(peer, message)
+            elif isinstance(message, GetUsage):
+                shard.handle_usage_request(peer, message)
+            elif isinstance(message, GetStats):
+                connection.send(self._build_stats(shard, message, now))
+            else:
+                shard.handle_resize_request(peer, message, now)
+
+    async def run_ticks(self) -> None:
+        for tick in count():
+            initial_message_count = self._message_count
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            with self._stop_on_error():
+                self._tick_shards(expires_programs=tick % EXPIRY_INTERVAL_TICKS == 0)
+            for connection in list(self._peers):
+                connection.silent_ticks += 1
+                if connection.silent_ticks > MAX_SILENT_TICKS:
+                    connection.close()
+            self._commit_interval_s = choose_commit_interval_s(
+                (self._message_count - initial_message_count) / HEARTBEAT_INTERVAL_S
+            )
+            self._announce(includes_remote_peers=False)
+            self._has_events.set()
+
+    def _tick_shards(self, expires_programs: bool) -> None:
+        now, retention_s = self.read_clock(), self._config.retention_s
+        for shard in self.shards.values():
+            shard.tick(now)
+            self._send_outbox(shard)
+            if expires_programs and retention_s is not None:
+                shard.expire_programs(int(now / self._config.time_scale - retention_s))
+
+    async def poll_store_status(self) -> None:
+        while True:
+            status = None
+            with suppress(StoreUnavailableError):
+                status = await self._store.read_status()
+            self.store_status = status
+            await asyncio.sleep(STORE_STATUS_INTERVAL_S)
+
+    async def run_pacing(self) -> None:
+        await pace_event_loop(lambda: self._message_count, self._config.batch_pause_s)
+
+    async def run_commits(self) -> None:
+        """Run until a shard raises an exception or the store a `StorePermanentError`."""
+        try:
+            while True:
+                await self._has_events.wait()
+                self._has_events.clear()
+                deadline = time.monotonic() + self._commit_interval_s
+                self._handle_inbox()
+                if self._failure is not None:
+                    raise self._failure
+                if self._pipeline.has_capacity():
+                    with self._stop_on_error():
+                        self._pipeline.start_commit(self.shards.values(), self.read_clock())
+                await asyncio.sleep(deadline - time.monotonic())
+        finally:
+            self._pipeline.cancel_commits()
+
+    def _apply_outcomes(self) -> None:
+        now = self.read_clock()
+        with self._stop_on_error():
+            for shard, outcome in self._pipeline.take_outcomes():
+                self._apply_outcome(shard, outcome, now)
+        self._has_events.set()
+
+    def _apply_outcome(self, shard: Shard, outcome: Outcome, now: float) -> None:
+        if self.shards.get(shard.index) is not shard:
+            return
+        if outcome.status != CommitStatus.COMMITTED:
+            self.drop_shard(shard.index)
+            return
+        shard.complete_batch(outcome.reads, now)
+        self._send_outbox(shard)
+
+    def _send_outbox(self, shard: Shard) -> None:
+        connections = self._connections
+        for peer, message in shard.outbox:
+            connection = connections.get(peer)
+            if connection is not None:
+                connection.send(message)
+        shard.outbox.clear()
+
+    def _build_stats(self, shard: Shard, request: GetStats, now: float) -> ShardStats:
+        return build_stats(
+            shard,
+            request,
+            now,
+            owner=self._name,
+            store_heartbeat_age_s=time.monotonic() - self.store_heartbeat_at,
+            store_status=self.store_status,
+        )
+
+    def _build_announcement(self) -> Announcement:
+        shards = self.shards.values()
+        return Announcement(
+            [
+                (shard.index, shard.epoch, shard.count_engines(is_draining=False))
+                for shard in shards
+            ],
+            self.scheduler_addresses,
+            {shard.index: shard.count_engines(is_draining=True) for shard in shards},
+            self.slot_maps.current.version,
+            {shard.index: shard.hosts.model for shard in shards},
+        )
+
+    def _announce(self, includes_remote_peers: bool = True) -> None:
+        announcement = self._build_announcement()
+        for connection in self._peers:
+            if includes_remote_peers or self._roles.get(connection) != "remote":
+                connection.send(announcement)
+
+    def _handle_ping(self, connection: rpc.Connection, ping: Ping) -> None:
+        self._roles[connection] = ping.role
+        if ping.map_version < self.slot_maps.current.version:
+            connection.send(self.slot_maps.current)
+        if ping.role == "remote":
+            connection.send(self._build_announcement())
