@@ -250,7 +250,8 @@ class PrefixCache:
 
     def _push(self, node: Node) -> None:
         if len(self._heap) > self._heap_limit:
-            self._heap = [entry for entry in self._heap if entry[2].heap_entry_id == entry[1]]
+            # `evict` pushes nodes while it holds a reference to this list.
+            self._heap[:] = [entry for entry in self._heap if entry[2].heap_entry_id == entry[1]]
             heapq.heapify(self._heap)
             self._heap_limit = 2 * len(self._heap) + 64
         node.heap_entry_id = self._last_entry_id = self._last_entry_id + 1
