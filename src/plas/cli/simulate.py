@@ -8,6 +8,7 @@ import msgspec
 from tqdm import tqdm
 
 from plas.bench.simulator.fleet import describe_simulation, simulate_fleet
+from plas.bench.simulator.settings import EngineFailure
 from plas.bench.workload import scan_workload
 from plas.cli import options
 from plas.cli.report_options import add_report_arguments, build_scoring_window, publish_report
@@ -33,6 +34,22 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="follow plas_desired_engines, with engines that take START_S seconds to start",
     )
     parser.add_argument(
+        "--engine-failure",
+        type=_parse_engine_failure,
+        action="append",
+        default=[],
+        metavar="START_S:DURATION_S:SHARE",
+        help="stop that share of the engines, at least one, for that time; can be repeated",
+    )
+    parser.add_argument(
+        "--takeover",
+        type=options.parse_non_negative_float,
+        action="append",
+        default=[],
+        metavar="START_S",
+        help="rebuild every shard's policy as after a scheduler failure; can be repeated",
+    )
+    parser.add_argument(
         "--shards",
         type=options.parse_positive_int,
         metavar="N",
@@ -48,6 +65,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_report_arguments(parser)
 
 
+def _parse_engine_failure(text: str) -> EngineFailure:
+    fields = text.split(":")
+    if len(fields) != 3:
+        raise argparse.ArgumentTypeError(f"expected START_S:DURATION_S:SHARE, got {text!r}")
+    start_s = options.parse_non_negative_float(fields[0])
+    duration_s, share = map(options.parse_positive_float, fields[1:])
+    if share > 1:
+        raise argparse.ArgumentTypeError(f"expected a SHARE of at most 1, got {fields[2]!r}")
+    return EngineFailure(start_s, duration_s, share)
+
+
 def run(arguments: argparse.Namespace) -> int:
     summary = scan_workload(arguments.file)
     metadata = summary.metadata
@@ -58,6 +86,8 @@ def run(arguments: argparse.Namespace) -> int:
         shard_count=arguments.shards or defaults.shard_count,
         scoring=build_scoring_window(arguments, metadata.scoring),
         engine_start_s=arguments.autoscale,
+        engine_failures=tuple(arguments.engine_failure),
+        takeover_times_s=tuple(arguments.takeover),
     )
     if settings.shard_count > engine_count:
         raise ConfigError(f"--shards ({settings.shard_count}) exceeds --engines ({engine_count})")

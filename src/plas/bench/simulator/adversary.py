@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from plas.bench.simulator.settings import SimulationSettings
+from plas.bench.simulator.settings import EngineFailure, SimulationSettings
 from plas.bench.simulator.shard import ShardSimulation
 from plas.bench.workload import ScoringWindow, WorkloadCall, WorkloadProgram, write_workload
 from plas.protocol.cost_model import ENGINE_PRESETS
@@ -132,8 +132,9 @@ def run_case(case: Case) -> list[Wait]:
         engine_preset=case.engine_preset,
         engine_speeds=case.engine_speeds,
         scoring=ScoringWindow(stop_s=ADMISSION_S + DURATION_S),
-        engine_failure_times_s=tuple(
-            ADMISSION_S + time_s for time_s in case.failure_times_s[: case.engine_count - 1]
+        engine_failures=tuple(
+            EngineFailure(ADMISSION_S + time_s, DURATION_S, 1 / case.engine_count)
+            for time_s in case.failure_times_s[: case.engine_count - 1]
         ),
     )
     bounds_s = [0.0] * len(case.groups)

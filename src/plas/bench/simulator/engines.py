@@ -1,11 +1,13 @@
 """The engines of one simulated shard: their creation, their failures and an autoscaler."""
 
+import heapq
 import math
 import random
 from collections import deque
 from collections.abc import Callable
+from operator import attrgetter
 
-from plas.bench.simulator.settings import SimulationSettings
+from plas.bench.simulator.settings import EngineFailure, SimulationSettings
 from plas.bench.simulator.stock_engine import StockEngine
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S
 from plas.engine.host.group import EngineGroup
@@ -46,7 +48,9 @@ class ShardEngines:
         self._autoscaler = Autoscaler()
         self._ready_times: deque[float] = deque()
         """When each engine that is starting joins the shard."""
-        self._failure_times = deque(sorted(settings.engine_failure_times_s))
+        self._failures = deque(sorted(settings.engine_failures, key=attrgetter("start_s")))
+        self._restarts: list[tuple[float, int]] = []
+        """A heap of the restart time and the index of each failed engine."""
         for _ in range(group.shard, settings.engine_count, settings.shard_count):
             self._add_engine(0.0)
 
@@ -59,9 +63,10 @@ class ShardEngines:
         while self._ready_times and self._ready_times[0] <= now:
             self._ready_times.popleft()
             self._add_engine(now)
-        while self._failure_times and self._failure_times[0] <= now:
-            self._failure_times.popleft()
-            self._group.fail_engine(min(self._group.engines), "simulated failure")
+        while self._restarts and self._restarts[0][0] <= now:
+            self._start_engine(heapq.heappop(self._restarts)[1], now)
+        while self._failures and self._failures[0].start_s <= now:
+            self._fail_engines(self._failures.popleft(), now)
         self._group.flush(now)
 
     def follow_demand(self, desired_count: float, start_s: float, now: float) -> None:
@@ -77,20 +82,36 @@ class ShardEngines:
             else:
                 self._group.drain_engine(serving.pop())
 
+    def _fail_engines(self, failure: EngineFailure, now: float) -> None:
+        """Stop this shard's part of the failure's engines, which are spread over all shards."""
+        group, settings = self._group, self._settings
+        fleet_count = max(round(failure.share * settings.engine_count), 1)
+        shard_count = len(range(group.shard, fleet_count, settings.shard_count))
+        for index in sorted(group.engines)[:shard_count]:
+            if isinstance(engine := group.engines[index], SimulatedEngine):
+                for sequence in engine.sequences.values():
+                    if sequence.decode_event:  # `ProgramWaits` reads these two fields.
+                        sequence.decode_event, sequence.wait_started_at = 0, now
+            group.fail_engine(index, "simulated failure")
+            heapq.heappush(self._restarts, (now + failure.duration_s, index))
+
     def _add_engine(self, now: float) -> None:
+        index = self._group.shard + self._created_count * self._settings.shard_count
+        self._created_count += 1
+        self._start_engine(index, now)
+
+    def _start_engine(self, index: int, now: float) -> None:
         settings = self._settings
-        index = self._group.shard + self._created_count * settings.shard_count
         speeds = settings.engine_speeds or (1.0,)
         spec = EngineSpec(
             index,
             f"engine-{index}",
             cache_tokens=settings.cache_tokens or ENGINE_PRESETS[settings.engine_preset],
-            speed=speeds[self._created_count % len(speeds)],
+            speed=speeds[index // settings.shard_count % len(speeds)],
             cost_model=settings.policy_cost_model or settings.cost_model,
             host_tier=HOST_TIER_PRESETS.get(settings.engine_preset),
             max_num_seqs=settings.max_num_seqs,
         )
-        self._created_count += 1
         rng = random.Random(index)
         if settings.has_stock_engines:
             self._group.add_engine(StockEngine(spec, settings.policy, settings.limits, rng), now)

@@ -12,6 +12,14 @@ from plas.protocol.routing import choose_shard_count, locate_program
 from plas.protocol.settings import Limits, PolicySettings
 
 
+class EngineFailure(msgspec.Struct, frozen=True):
+    """`share` of the fleet's engines stop, and restart with empty caches after `duration_s`."""
+
+    start_s: float
+    duration_s: float
+    share: float
+
+
 class SimulationSettings(msgspec.Struct, frozen=True, kw_only=True):
     engine_count: int
     engine_preset: str = "small-cache"
@@ -39,8 +47,9 @@ class SimulationSettings(msgspec.Struct, frozen=True, kw_only=True):
     """Whether each engine is the adapter in front of a model of stock vLLM."""
     engine_start_s: float | None = None
     """If set, the fleet follows `plas_desired_engines`, and an engine takes this long to start."""
-    engine_failure_times_s: tuple[float, ...] = ()
-    """At each of these times, every shard loses one engine for good."""
+    engine_failures: tuple[EngineFailure, ...] = ()
+    takeover_times_s: tuple[float, ...] = ()
+    """At each of these times, every shard rebuilds its policy as a new owner does."""
     sends_finish: bool = True
     """Whether a client reports the end of its program, which stock clients do not."""
     probe_tenant: str | None = None

@@ -2,7 +2,9 @@
 
 import math
 import time
+from collections import deque
 from collections.abc import Callable
+from typing import cast
 
 import msgspec
 
@@ -11,6 +13,7 @@ from plas.bench.outcomes import ProgramOutcome
 from plas.bench.simulator.clients import SimulatedClients
 from plas.bench.simulator.engines import ShardEngines
 from plas.bench.simulator.settings import SimulationSettings, WorkloadSource, iterate_shard_programs
+from plas.bench.simulator.takeover import ReplaceablePolicy, create_replaceable_policy
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample
 from plas.engine.host.group import EngineGroup
 from plas.protocol.calls import CallState, Error
@@ -20,7 +23,7 @@ from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.scheduler.core.shard import Shard
 
 HOST_PEER = 1
-# Nothing fails here, so the cores get a time scale at which heartbeats are rare. The policy still
+# No link fails here, so the cores get a time scale at which heartbeats are rare. The policy still
 # runs once per real heartbeat interval.
 TIME_SCALE = SAMPLE_INTERVAL_S / HEARTBEAT_INTERVAL_S
 
@@ -38,8 +41,10 @@ class ShardSimulation:
         self._timeline: list[Sample] = []
         self._sampled_service_us = 0
         self._needs_commit = False
+        self._takeover_times = deque(sorted(settings.takeover_times_s))
+        factory = create_replaceable_policy if self._takeover_times else create_policy
         self.shard = Shard(
-            index, settings.policy, settings.limits, TIME_SCALE, 0.0, create_policy=create_policy
+            index, settings.policy, settings.limits, TIME_SCALE, 0.0, create_policy=factory
         )
         self.group = EngineGroup(index, "host", 1, TIME_SCALE, self._receive_from_host)
         programs = iterate_shard_programs(source, index, settings.shard_count)
@@ -84,6 +89,9 @@ class ShardSimulation:
                 if self._needs_commit:
                     self._exchange_messages()
         self._now = end
+        while self._takeover_times and self._takeover_times[0] <= end:
+            self._takeover_times.popleft()
+            cast(ReplaceablePolicy, self.shard.policy).take_over(self.shard, end)
         self._engines.advance(end)
         self._exchange_messages()
 

@@ -1,0 +1,47 @@
+"""A scheduler takeover in a simulation: the shard keeps its state, and its policy is rebuilt."""
+
+from typing import Any, cast
+
+from plas.bench.baselines.registry import create_policy
+from plas.policy.interface import Dispatcher, Policy
+from plas.protocol.settings import Limits, PolicySettings
+from plas.scheduler.core.shard import Shard
+from plas.scheduler.core.state import CallPhase
+
+
+class ReplaceablePolicy:
+    """Forwards every method of `Policy` to the policy of the shard's current owner."""
+
+    def __init__(self, settings: PolicySettings, limits: Limits, dispatcher: Dispatcher) -> None:
+        self._arguments = (settings, limits, dispatcher)
+        self._policy = create_policy(*self._arguments)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._policy, name)
+
+    def take_over(self, shard: Shard, now: float) -> None:
+        """Give a new policy what a new owner of `shard` would, in the same order."""
+        saved_state = self._policy.save_state()
+        self._policy = policy = create_policy(*self._arguments)
+        policy.restore_state(saved_state, now)
+        programs = sorted(shard.programs.live.values(), key=lambda item: item.attained_service_us)
+        calls = [call for program in programs for call in program.open_calls.values()]
+        for call in calls:
+            call.policy_state = None
+        for program in programs:
+            policy.add_program(program, now)
+        for engine in shard.hosts.iterate_usable_engines():
+            policy.add_engine(engine, now)
+        for program in programs:
+            for attempt in program.attempts.values():
+                if attempt.scheduled_call is not None and attempt.engine is not None:
+                    policy.adopt_call(attempt.scheduled_call, attempt.engine, now)
+        for call in calls:
+            if call.phase is CallPhase.QUEUED:
+                policy.enqueue_call(call, now)
+
+
+def create_replaceable_policy(
+    settings: PolicySettings, limits: Limits, dispatcher: Dispatcher
+) -> Policy:
+    return cast(Policy, ReplaceablePolicy(settings, limits, dispatcher))
