@@ -4,15 +4,16 @@ import pytest
 
 from plas.bench.simulator.adversary import Case, Group, run_case, search_worst_case
 from plas.policy.promotion import PromotionQueue
+from plas.protocol.settings import PolicySettings
 
 VICTIMS = Group(10, 2000, round_count=3, return_at_s=1.0)
-MASS_RETURN = Case((Group(320, 60_000), VICTIMS))
+MASS_RETURN = Case((Group(630, 36_000), VICTIMS))
 
 
 def test_mass_return_comes_within_a_factor_of_two_of_the_bound():
     large, small = run_case(MASS_RETURN)
-    assert large.bound_s / 2 <= large.wait_s <= large.bound_s <= 900
-    assert small.wait_s <= small.bound_s <= 240
+    assert large.bound_s / 2 <= large.wait_s <= large.bound_s <= 1200
+    assert small.wait_s <= small.bound_s <= PolicySettings().promotion_threshold_s + 100
 
 
 def test_small_prompts_come_within_a_factor_of_two_of_their_bound():

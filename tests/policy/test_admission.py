@@ -71,7 +71,7 @@ def test_one_tenant_cannot_take_the_whole_limit_on_active_programs():
     for tenant in "abcdefgh":
         programs = [fleet.add_program(f"{tenant}{index}", tenant) for index in range(200)]
         counts.append(0)
-        while fleet.policy.check_return(programs[counts[-1]], 0) is None:
+        while fleet.policy.check_call(programs[counts[-1]], 10, 0) is None:
             fleet.submit_call(programs[counts[-1]].program_id, 10)
             counts[-1] += 1
         assert get_reason(fleet, tenant) == "active_programs"
@@ -87,7 +87,7 @@ def test_shard_enforces_its_share_of_a_limit_on_concurrent_programs():
     assert (get_reason(fleet, "t"), get_reason(fleet, "other")) == ("tenant_program_limit", None)
     fleet.finish_call(calls[0])
     assert get_reason(fleet, "t") == "tenant_program_limit"
-    assert fleet.policy.check_return(calls[0].program, 0) is None
+    assert fleet.policy.check_call(calls[0].program, 10, 0) is None
     fleet.policy.remove_program(calls[0].program, 0)
     assert get_reason(fleet, "t") is None
 

@@ -38,7 +38,7 @@ CASES = {
 
 @pytest.mark.parametrize("case", CASES)
 def test_growing_programs_keep_the_progress_bound(tmp_path, case, request):
-    if case in ("wider", "after-four-calls", "after-a-long-pause-with-a-lower-limit"):
+    if case in ("wider", "after-four-calls"):
         reason = "admission cannot see late growth, so a call waits 246 to 294 s"
         request.applymarker(pytest.mark.xfail(reason=reason, strict=True))
     outcomes = simulate_growth(tmp_path / "growth.jsonl", **CASES[case])

@@ -5,10 +5,17 @@ import random
 import pytest
 
 from plas.bench.baselines.registry import check_policy_settings
-from plas.protocol.cost_model import ENGINE_PRESETS
+from plas.policy.promotion import PromotionCosts
+from plas.policy.slots import ActiveSlots, count_slots
+from plas.protocol.cost_model import ENGINE_PRESETS, CostModel
+from plas.protocol.engines import EngineSpec, Finished
 from plas.protocol.settings import Limits, PolicySettings
 from plas.runtime.config import ConfigError
 from tests.policy.policy_harness import LONG_PROGRAM_US, PlasFleet, build_full_fleet
+
+THRESHOLD_S = PolicySettings().promotion_threshold_s
+COMPLETED = Finished(0, 0, 1000, 0, 64, "completed", "", b"", "stop", 0, 0, 0, 0)
+ABORTED = Finished(0, 0, 1000, 0, 0, "aborted", "", b"", "stop", 0, 0, 0, 0)
 
 
 def build_blocked_fleet(engine_count=1, limits=None):
@@ -28,32 +35,61 @@ def run_until(fleet, end_s, on_bound=lambda call: None):
         fleet.run_pass(fleet.now + 1)
         for call in list(fleet.bound_engines):
             bound_at[call] = fleet.now
-            fleet.finish_call(call)
+            fleet.finish_call(call, COMPLETED)
             del fleet.bound_engines[call]
             on_bound(call)
     return bound_at
 
 
+def cancel_call(fleet, call):
+    """As in a shard, the call is final before its engine confirms the abort."""
+    del call.program.open_calls[call.record.call_id]
+    call.program.scheduled_count -= 1
+    engine = fleet.bound_engines.pop(call, None)
+    fleet.policy.release_call(call, engine, engine and ABORTED, fleet.now)
+
+
 @pytest.mark.parametrize("preset", ENGINE_PRESETS)
 @pytest.mark.parametrize("engine_count", [1, 2, 50])
-def test_default_bounds(preset, engine_count):
-    fleet = PlasFleet(0)
-    for index in range(engine_count):
-        fleet.add_engine(index, ENGINE_PRESETS[preset])
-    get_bound_s = fleet.policy.get_worst_case_bound_s
-    assert 120 < get_bound_s(2048) <= 240
-    assert get_bound_s(65_536) <= 900
-    bounds_s = [*map(get_bound_s, range(1, 262_144, 500)), get_bound_s()]
+@pytest.mark.parametrize("threshold_s", [90, 120, THRESHOLD_S, 480])
+def test_default_bounds(preset, engine_count, threshold_s):
+    costs = PromotionCosts([EngineSpec(0, "", ENGINE_PRESETS[preset])] * engine_count, 262_144)
+    slots = ActiveSlots(Limits())
+    slots.engine_count = engine_count
+    settings = PolicySettings(promotion_threshold_s=threshold_s)
+    bounds_s = [costs.compute_bound_s(settings, slots, 2**power) for power in range(19)]
+    assert threshold_s < bounds_s[11] <= threshold_s + 100
+    assert bounds_s[-1] <= 1200
     assert bounds_s == sorted(bounds_s)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_call_costs_more_than_its_slots(seed):
+    rng = random.Random(seed)
+    specs = [
+        EngineSpec(
+            index,
+            "",
+            rng.choice([20_000, 100_000, 300_000, 1_200_000]),
+            cost_model=CostModel(
+                rng.uniform(0, 0.05), *(int(10 ** rng.uniform(0, top)) for top in (8, 4, 9, 5))
+            ),
+            max_num_seqs=rng.choice([1, 16, 128]),
+        )
+        for index in range(rng.randint(1, 3))
+    ]
+    costs = PromotionCosts(specs, 262_144)
+    for tokens in range(1, 262_144, 499):
+        assert costs.compute_cost_s(tokens) <= count_slots(tokens) * costs.slot_cost_s
 
 
 @pytest.mark.parametrize("prompt_tokens", [100, 99_000])
 def test_queued_call_of_any_size_is_promoted_at_the_threshold(prompt_tokens):
     fleet, _ = build_full_fleet()
     call = fleet.submit_call("p", prompt_tokens, service_us=LONG_PROGRAM_US)
-    fleet.run_pass(119.5)
+    fleet.run_pass(THRESHOLD_S - 0.5)
     assert fleet.get_engine_index(call) is None
-    fleet.run_pass(120)
+    fleet.run_pass(THRESHOLD_S)
     assert fleet.priorities[call].overdue_in_s == pytest.approx(18)
 
 
@@ -62,7 +98,7 @@ def test_wide_fan_outs_do_not_delay_another_program():
     for index in range(5 * 64):
         fleet.submit_call(f"wide-{index // 64}", 60_000, service_us=LONG_PROGRAM_US)
     call = fleet.submit_call("p", 60_000, service_us=LONG_PROGRAM_US)
-    assert run_until(fleet, 200)[call] < 130
+    assert run_until(fleet, THRESHOLD_S + 80)[call] < THRESHOLD_S + 10
 
 
 @pytest.mark.parametrize("large_tokens", [60_000, 250_000])
@@ -71,9 +107,26 @@ def test_small_calls_overtake_a_mass_return(large_tokens):
     for index in range(300):
         fleet.submit_call(f"large-{index}", large_tokens, service_us=LONG_PROGRAM_US)
     run_until(fleet, 10)
-    calls = [fleet.submit_call(f"p{n}", n, service_us=LONG_PROGRAM_US) for n in (2000, 12_000)]
-    bound_at = run_until(fleet, 200)
-    assert max(bound_at[call] for call in calls) < 10 + 120 + 16
+    call = fleet.submit_call("p", 2000, service_us=LONG_PROGRAM_US)
+    assert run_until(fleet, THRESHOLD_S + 80)[call] < 10 + THRESHOLD_S + 16
+
+
+def test_cancelled_promotions_do_not_keep_their_programs_ahead():
+    fleet = build_blocked_fleet()
+    for index in range(40 * 64):
+        program_id = f"wide-{index // 64}"
+        fleet.submit_call(program_id, 60_000, service_us=LONG_PROGRAM_US * (index % 64 == 0))
+    fleet.run_pass(1)
+    waiting = fleet.submit_call("p", 60_000, service_us=LONG_PROGRAM_US)
+    fleet.bound_engines.clear()
+    while waiting not in fleet.bound_engines:
+        for call in list(fleet.bound_engines):
+            cancel_call(fleet, call)
+            for sibling in list(call.program.open_calls.values())[:1]:
+                if sibling not in fleet.bound_engines:
+                    cancel_call(fleet, sibling)
+        fleet.run_pass(fleet.now + 1)
+    assert fleet.now < THRESHOLD_S + 41 * 1.5
 
 
 def test_lost_promoted_call_keeps_its_position():
@@ -82,18 +135,19 @@ def test_lost_promoted_call_keeps_its_position():
     fleet.run_pass(1)
     for index in range(100):
         fleet.submit_call(f"later-{index}", 60_000, service_us=LONG_PROGRAM_US)
-    fleet.run_pass(121)
+    fleet.run_pass(THRESHOLD_S + 1)
     fleet.policy.release_call(lost, fleet.bound_engines.pop(lost), None, fleet.now)
     fleet.policy.enqueue_call(lost, fleet.now)
-    assert run_until(fleet, 130)[lost] < 125
+    assert run_until(fleet, THRESHOLD_S + 10)[lost] < THRESHOLD_S + 5
 
 
 def test_bound_counts_the_programs_of_lost_engines():
-    fleet = build_blocked_fleet(2, Limits(active_programs_per_engine=50))
-    for index in range(98):
+    fleet = build_blocked_fleet(3, Limits(active_programs_per_engine=100))
+    for index in range(147):  # Each takes two slots.
         fleet.submit_call(f"p{index}", 60_000, service_us=LONG_PROGRAM_US)
     bound_s = fleet.policy.get_worst_case_bound_s(60_000)
-    fleet.policy.remove_engine(fleet.engines[1], 0)
+    for engine in fleet.engines[1:]:
+        fleet.policy.remove_engine(engine, 0)
     assert fleet.policy.get_worst_case_bound_s(60_000) > bound_s + 90
 
 
@@ -101,24 +155,35 @@ def test_bound_counts_the_programs_of_lost_engines():
 def test_programs_that_resubmit_random_sizes_leave_the_queue_within_the_bound(seed):
     rng = random.Random(seed)
     fleet = build_blocked_fleet()
-    sizes = rng.sample([500, 2000, 8000, 19_000, 30_000, 61_000, 70_000, 260_000], 3)
+    sizes = rng.sample([500, 2000, 8000, 19_000, 36_000, 61_000, 70_000, 260_000], 3)
+    # The bound leaves an engine at least 50 s from the dispatch to the first token.
+    bounds_s = {tokens: fleet.policy.get_worst_case_bound_s(tokens) - 50 for tokens in sizes}
+    idle_programs = [
+        fleet.add_program(f"p{index}", f"t{index}", 60, attained_service_us=LONG_PROGRAM_US)
+        for index in range(Limits().active_programs_per_engine)
+    ]
     due_at = {}
 
-    def submit_call(program_id):
-        tokens = rng.choice(sizes)
-        call = fleet.submit_call(program_id, tokens, service_us=LONG_PROGRAM_US)
-        # The bound leaves an engine at least 50 s from the dispatch to the first token.
-        due_at[call] = fleet.now + fleet.policy.get_worst_case_bound_s(tokens) - 50
+    def submit_calls():
+        while idle_programs:
+            tokens = rng.choice(sizes)
+            if fleet.policy.check_call(idle_programs[-1], tokens, fleet.now) is not None:
+                return
+            call = fleet.submit_call(idle_programs.pop().program_id, tokens)
+            due_at[call] = fleet.now + bounds_s[tokens]
 
-    for index in range(Limits().active_programs_per_engine - 1):
-        submit_call(f"p{index}")
-    bound_at = run_until(fleet, 3000, lambda call: submit_call(call.program.program_id))
-    assert len(bound_at) > 200
+    def resubmit_call(call):
+        idle_programs.append(call.program)
+        submit_calls()
+
+    submit_calls()
+    bound_at = run_until(fleet, 3000, resubmit_call)
+    assert len(bound_at) > 150
     assert all(bound_at.get(call, fleet.now) <= due_at[call] for call in due_at)
 
 
 def test_progress_bound_sets_the_drain_time():
-    assert PolicySettings().get_drain_time_s() == 120
-    assert PolicySettings(progress_bound_s=150).get_drain_time_s() == 30
+    assert PolicySettings(promotion_threshold_s=120, progress_bound_s=240).get_drain_time_s() == 120
+    assert PolicySettings(promotion_threshold_s=120, progress_bound_s=150).get_drain_time_s() == 30
     with pytest.raises(ConfigError, match="progress_bound_s=100 must exceed"):
         check_policy_settings(PolicySettings(progress_bound_s=100))

@@ -15,9 +15,6 @@ from plas.policy.tenants import RECENT_S, RETRY_AFTER_S, Tenant, Tenants
 OVERLOAD_SHARE = 0.31
 """After a rejection, a tenant's limit is this share of `max_queue_load`. A burst can thus queue
 deeply, while a sustained overload wastes little time on recomputes."""
-FREE_SLOT_RATIO = 18
-"""A tenant may have this many programs with an open call for each further one that the shard can
-take. It gets new programs up to half of that."""
 RELAXATION_RANGE = (0.4, 0.51)
 """The slowdown target rises while the queue load is within these shares of `max_queue_load`."""
 
@@ -39,12 +36,7 @@ class Admission:
         self._work_ends_at = -math.inf
         """When the engines would finish the admitted programs, if each needed the mean service."""
 
-    def check_new_program(
-        self, tenant: Tenant, is_retry: bool, free_slot_count: int, now: float
-    ) -> Rejection | None:
-        """`free_slot_count` is the number of further programs that may have an open call."""
-        if 2 * tenant.active_count >= FREE_SLOT_RATIO * free_slot_count:
-            return Rejection("active_programs", RETRY_AFTER_S)
+    def check_new_program(self, tenant: Tenant, is_retry: bool, now: float) -> Rejection | None:
         tenant.offered_count += not is_retry
         work_s = max(self._work_ends_at - now, 0.0)
         if self._has_capacity(tenant, is_retry, work_s, now):
@@ -57,10 +49,6 @@ class Admission:
         has_large_share = tenant.backlog_us > self._cap_us and len(self._tenants.by_name) > 1
         exceeds_share = tenant.exceeds_share or tenant.is_dominant or has_large_share
         return Rejection("tenant_share" if exceeds_share else "backlog", RETRY_AFTER_S)
-
-    @staticmethod
-    def check_return(tenant: Tenant, free_slot_count: int) -> float | None:
-        return None if tenant.active_count < FREE_SLOT_RATIO * free_slot_count else RETRY_AFTER_S
 
     def delays_others(self, tenant: Tenant) -> bool:
         """Return whether `tenant` has a large backlog, while other tenants start most programs."""

@@ -55,7 +55,7 @@ class CallQueue:
         self.call_count -= 1
         self.require_promotion(call)
         self._not_promoted.discard(call)
-        self._promotions.remove_call(call, state.promoted_at)
+        self._promotions.remove_call(call)
         return entry
 
     def get_first(self, is_foreground: bool) -> OpenCall | None:
@@ -67,7 +67,7 @@ class CallQueue:
         """Pass the calls that have waited for `threshold_s` to the promotion queue.
 
         While its tenant `delays_others`, a program gets one call per `threshold_s`, or more up to
-        the cost of one round. Its fan-outs could otherwise take the whole fleet at top priority.
+        the cost of one slot. Its fan-outs could otherwise take the whole fleet at top priority.
         """
         while (call := self._not_promoted.peek(now - threshold_s)) is not None:
             state: ProgramState = call.program.policy_state
@@ -75,7 +75,7 @@ class CallQueue:
                 self._not_promoted.push(call, now - threshold_s + DISPATCH_WINDOW_S)
                 continue
             self._not_promoted.discard(call)
-            share = min(call.policy_state.cost_us / 1e6 / self._promotions.costs.round_cost_s, 1)
+            share = min(call.policy_state.cost_us / 1e6 / self._promotions.costs.slot_cost_s, 1)
             state.next_promotion_at = min(max(state.next_promotion_at, now - threshold_s), now)
             state.next_promotion_at += share * threshold_s
-            self._promotions.add_call(call, max(call.wait_started_at, state.promoted_at))
+            self._promotions.add_call(call)

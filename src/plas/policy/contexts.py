@@ -30,6 +30,8 @@ class ProgramState(msgspec.Struct, gc=False, eq=False):
     call_count: int = 0
     """Its queued and bound calls."""
     bound_count: int = 0
+    max_slot_count: float = 1.0
+    """The slots of its largest context since it last had no open call."""
     promoted_at: float = -math.inf
     next_promotion_at: float = -math.inf
     abandoned_call_id: str = ""

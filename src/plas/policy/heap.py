@@ -1,6 +1,7 @@
 """A priority queue from which any item can be removed."""
 
 import heapq
+from collections.abc import Callable
 from typing import Generic, TypeVar
 
 ItemT = TypeVar("ItemT")
@@ -37,3 +38,13 @@ class KeyedHeap(Generic[ItemT]):
         while heap and self._entries.get(heap[0][2]) is not heap[0]:
             heapq.heappop(heap)
         return heap[0][2] if heap and heap[0][0] <= max_key else None
+
+    def peek_current(
+        self, get_key: Callable[[ItemT], float], max_key: float = float("inf")
+    ) -> ItemT | None:
+        """Like `peek`, for items whose `get_key` can have risen since they were pushed."""
+        while (item := self.peek(max_key)) is not None:
+            if (key := get_key(item)) <= self._entries[item][0]:
+                break
+            self.push(item, key)
+        return item

@@ -2,7 +2,7 @@
 
 The shard owns durability, accounting and failure handling. A policy keeps only soft state, which
 it rebuilds from `add_engine`, `add_program`, `adopt_call` and `enqueue_call` after a takeover.
-Times are model seconds.
+Its measurements come back through `restore_state`. Times are model seconds.
 """
 
 from collections.abc import Callable, Mapping
@@ -54,8 +54,11 @@ class Policy(Protocol):
     def check_admission(self, tenant: str, is_retry: bool, now: float) -> Rejection | None:
         """Return None to admit a new program. `is_retry` says that it was rejected before."""
 
-    def check_return(self, program: Program, now: float) -> float | None:
-        """Return None to admit a call of a program with no open call, or else the retry delay."""
+    def check_call(self, program: Program, prompt_tokens: int, now: float) -> float | None:
+        """Return None to admit a further call of an admitted program, or else the retry delay.
+
+        `prompt_tokens` lacks the outputs of the calls that the call extends and that are not final.
+        """
 
     def set_tenants(self, tenants: Mapping[str, TenantSettings], shard_share: float) -> None:
         """Replace all tenants' settings. The shard gets `shard_share` of the fleet's programs."""
@@ -85,6 +88,12 @@ class Policy(Protocol):
 
     def get_worst_case_bound_s(self, prompt_tokens: int | None = None) -> float:
         """Return the proved progress bound for calls of at most `prompt_tokens`, or of any size."""
+
+    def save_state(self) -> bytes:
+        """Return the policy's measurements. The shard logs them every few seconds."""
+
+    def restore_state(self, state: bytes, now: float) -> None:
+        """Take the last `save_state` of an earlier owner, before any program or engine is added."""
 
     def get_desired_engine_count(self) -> float:
         """Return how many engines like the present ones the recent demand needs."""

@@ -19,7 +19,7 @@ from plas.policy.engines import EngineLoad, EnginePool
 from plas.policy.interface import Dispatcher, Rejection
 from plas.policy.parameters import TIERED_DEFAULTS, PlasParameters
 from plas.policy.placement import DEADLINE_SLACK_S, Placement
-from plas.policy.priority import HISTORY_S, ServiceScale, compute_priority
+from plas.policy.priority import HISTORY_S, SavedScale, ServiceScale, compute_priority
 from plas.policy.promotion import (
     DISPATCH_WINDOW_S,
     PromotionCosts,
@@ -28,6 +28,7 @@ from plas.policy.promotion import (
     estimate_overflow_us,
     estimate_promotion_us,
 )
+from plas.policy.slots import ActiveSlots, count_slots
 from plas.policy.tenants import Tenants
 from plas.policy.tiers import TieredPlacement
 from plas.policy.views import EngineHandle, OpenCall, Program
@@ -43,6 +44,15 @@ ASSUMED_SPEC = EngineSpec(0, "", ENGINE_PRESETS["small-cache"])
 """A shard without engines estimates costs and limits as if it had this one."""
 
 
+class SavedState(msgspec.Struct):
+    """The measurements that a shard's next owner gets, even if it runs a later version.
+
+    Every field therefore has a default. No field holds a time, because the clocks differ.
+    """
+
+    scale: SavedScale | None = None
+
+
 class PlasPolicy:
     def __init__(self, settings: PolicySettings, limits: Limits, dispatcher: Dispatcher) -> None:
         self._settings = settings
@@ -50,13 +60,14 @@ class PlasPolicy:
         self._dispatcher = dispatcher
         self._pool = EnginePool()
         self._contexts = ContextTracker(self._pool)
-        self._promotions = PromotionQueue(self._build_costs(), limits.active_programs_per_engine)
+        self._promotions = PromotionQueue(self._build_costs())
         self._queue = CallQueue(self._promotions)
         self._tenants = Tenants()
+        self._scale = ServiceScale(PlasParameters().foreground_share)
         self._configure(has_host_tier=False)
         self._demand = DemandEstimator()
         self._overdue_wait_s = compute_overdue_wait_s(settings)
-        self._active_count, self._active_limit = 0, limits.active_programs_per_engine
+        self._slots = ActiveSlots(limits)
         self._next_schedule_at = self._next_measure_at = self._next_scale_at = -math.inf
         self._measured_at: float | None = None
 
@@ -84,19 +95,26 @@ class PlasPolicy:
         state = self._tenants.ensure_tenant(tenant)
         if (rejection := self._tenants.check_limits(state, now)) is not None:
             return rejection
-        free_slot_count = self._active_limit - self._active_count
-        rejection = self._admission.check_new_program(state, is_retry, free_slot_count, now)
+        rejection = self._slots.check_new_program(tenant)
+        rejection = rejection or self._admission.check_new_program(state, is_retry, now)
         if rejection is None:
             self._demand.admitted_count += 1
         elif not is_retry:
             self._demand.rejected_count += 1
         return rejection
 
-    def check_return(self, program: Program, now: float) -> float | None:
-        if (free_slot_count := self._active_limit - self._active_count) > self._active_count:
+    def check_call(self, program: Program, prompt_tokens: int, now: float) -> float | None:
+        state: ProgramState | None = program.policy_state
+        if state is None or not state.call_count:
+            if state is not None and not program.open_calls:
+                state.max_slot_count = 1.0
+            return self._slots.check_call(program.tenant)
+        slot_count = count_slots(min(prompt_tokens, self._limits.context_tokens))
+        if slot_count <= state.max_slot_count:
             return None
-        tenant = self._tenants.ensure_tenant(program.tenant)
-        return self._admission.check_return(tenant, free_slot_count)
+        if (retry_after_s := self._slots.check_call(program.tenant)) is None:
+            self._raise_slots(program, slot_count)  # The call can wait for its dependencies.
+        return retry_after_s
 
     def add_program(self, program: Program, now: float) -> None:
         tenant = self._tenants.ensure_tenant(program.tenant)
@@ -152,7 +170,7 @@ class PlasPolicy:
         self._pool.prompt_tokens -= call.prompt_tokens
         if not state.call_count:
             tenant.active_count -= 1
-            self._active_count -= 1
+            self._slots.remove_program(program.tenant, state.max_slot_count)
         if engine is None:
             self._queue.remove_call(call)
             state.next_promotion_at = min(state.next_promotion_at, now)
@@ -185,9 +203,16 @@ class PlasPolicy:
             self._measure_load(now)
 
     def get_worst_case_bound_s(self, prompt_tokens: int | None = None) -> float:
-        return self._promotions.costs.compute_bound_s(
-            self._settings, self._count_competitors(), prompt_tokens or self._limits.context_tokens
-        )
+        prompt_tokens = prompt_tokens or self._limits.context_tokens
+        return self._promotions.costs.compute_bound_s(self._settings, self._slots, prompt_tokens)
+
+    def save_state(self) -> bytes:
+        return msgspec.msgpack.encode(SavedState(self._scale.save_state()))
+
+    def restore_state(self, state: bytes, now: float) -> None:
+        saved = msgspec.msgpack.decode(state, type=SavedState)
+        if saved.scale is not None:
+            self._scale.restore_state(saved.scale)
 
     def get_desired_engine_count(self) -> float:
         total_speed = self._promotions.costs.total_speed
@@ -205,7 +230,7 @@ class PlasPolicy:
         self._parameters = parameters
         self._contexts.idle_grace_s = parameters.idle_grace_s
         self._placement = (TieredPlacement if has_host_tier else Placement)(parameters, self._pool)
-        self._scale = ServiceScale(parameters.foreground_share)
+        self._scale.foreground_share = parameters.foreground_share
         self._admission = Admission(parameters, settings.get_drain_time_s(), self._tenants)
 
     def _build_costs(self) -> PromotionCosts:
@@ -218,21 +243,25 @@ class PlasPolicy:
         has_host_tier = all(spec.host_tier and not spec.is_server for spec in specs)
         if specs and has_host_tier != self._has_host_tier:
             self._configure(has_host_tier)
-        self._active_limit = self._limits.active_programs_per_engine * max(len(specs), 1)
+        self._slots.engine_count = len(specs)
         self._promotions.costs = self._build_costs()
         self._next_schedule_at = self._next_measure_at = now
 
-    def _count_competitors(self) -> int:
-        """Return the most programs with an open call. A loss of engines can leave too many."""
-        return max(self._active_limit, self._active_count)
+    def _raise_slots(self, program: Program, slot_count: float) -> None:
+        """Make `program`, which has a queued or bound call, take at least `slot_count` slots."""
+        state: ProgramState = program.policy_state
+        if slot_count > state.max_slot_count:
+            self._slots.add_slots(program.tenant, slot_count - state.max_slot_count)
+            state.max_slot_count = slot_count
 
     def _add_call(self, call: OpenCall) -> ProgramState:
         state: ProgramState = call.program.policy_state
         self._contexts.deactivate(state)
         if not state.call_count:
             state.tenant.active_count += 1
-            self._active_count += 1
+            self._slots.add_program(call.program.tenant, state.max_slot_count)
         state.call_count += 1
+        self._raise_slots(call.program, count_slots(call.prompt_tokens + call.record.output_tokens))
         self._pool.call_count += 1
         self._pool.prompt_tokens += call.prompt_tokens
         return state
@@ -260,8 +289,10 @@ class PlasPolicy:
         if report is not None and report.finish_reason == WAIT_TIMEOUT_CAUSE:
             # The checkpoint that precedes the report has restarted the call's wait.
             call.wait_started_at = min(call.wait_started_at, timed_out_from)
+        elif call.record.call_id not in call.program.open_calls:
+            return  # A promotion counts even if its call is cancelled before its first token.
         else:
-            # The program keeps its position in the round robin if its promoted call is lost.
+            # The program keeps its position in the promotion queue if its promoted call is lost.
             state.promoted_at = -math.inf
         if report is None or not report.decode_tokens:
             state.next_promotion_at = min(state.next_promotion_at, now)
@@ -296,14 +327,12 @@ class PlasPolicy:
     def _serve_promotions(self, now: float) -> None:
         """Give each engine promoted calls as fast as it serves them in the worst case."""
         promotions = self._promotions
-        promotions.program_count = self._count_competitors()
-        promotions.add_credit(now)
-        self._queue.promote_calls(
-            self._settings.promotion_threshold_s, self._admission.delays_others, now
-        )
+        threshold_s, slots = self._settings.promotion_threshold_s, self._slots
+        self._queue.promote_calls(threshold_s, self._admission.delays_others, now)
+        wait_s = promotions.costs.compute_overtaking_wait_s(threshold_s, slots.get_max_programs())
         free_before = now + DISPATCH_WINDOW_S
         while promotions and any(load.promotions_end_at < free_before for load in self._pool.loads):
-            call, cost_s = promotions.select_call(now)
+            call, cost_s = promotions.select_call(now - wait_s)
             cached = self._contexts.find_cached_engine(call)
             load = self._placement.select_for_promotion(call, cached, free_before)
             load.promotions_end_at = max(load.promotions_end_at, now) + cost_s / load.spec.speed

@@ -5,6 +5,8 @@ from bisect import bisect
 from itertools import accumulate
 from operator import mul, neg
 
+import msgspec
+
 from plas.policy.views import OpenCall
 from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
 
@@ -20,6 +22,12 @@ BIN_BOUNDS_US = [2 ** (index / BINS_PER_DOUBLING) for index in range(80, 36 * BI
 """These span 32 microseconds to 19 hours."""
 
 
+class SavedScale(msgspec.Struct, array_like=True):
+    scale_us: float
+    mean_us: float
+    differences: list[float]
+
+
 class ServiceScale:
     """Measures the attained service up to which a program counts as short."""
 
@@ -27,14 +35,22 @@ class ServiceScale:
         self.scale_us = math.inf
         self.mean_us = 0.0
         """The mean service of recent programs."""
-        self._foreground_share = foreground_share
+        self.foreground_share = foreground_share
         self._differences = [0.0] * (len(BIN_BOUNDS_US) + 1)
         """The sum up to an index is the number of recent programs that have passed that bound."""
         self._restored_us: list[int] = []
 
     def add_restored_program(self, attained_us: int) -> None:
-        """Record a program that was taken over. These set the scale until it is measured."""
+        """Record a program that was taken over. These set a scale that was not saved."""
         self._restored_us.append(attained_us)
+
+    def save_state(self) -> SavedScale:
+        return SavedScale(self.scale_us, self.mean_us, self._differences)
+
+    def restore_state(self, saved: SavedScale) -> None:
+        self.scale_us, self.mean_us = saved.scale_us, saved.mean_us
+        if len(saved.differences) == len(self._differences):
+            self._differences = saved.differences
 
     def add_service(self, earlier_us: int, attained_us: int) -> None:
         """Record that a program's attained service has risen from `earlier_us` to `attained_us`."""
@@ -48,12 +64,12 @@ class ServiceScale:
         restored_us, self._restored_us = sorted(self._restored_us), []
         if not counts[0]:
             if restored_us:
-                self.scale_us = restored_us[int(self._foreground_share * (len(restored_us) - 1))]
+                self.scale_us = restored_us[int(self.foreground_share * (len(restored_us) - 1))]
             return
         # A bin's width is proportional to its bound. Tiny programs add little to these sums.
         totals = list(accumulate(map(mul, counts, BIN_BOUNDS_US)))
         last_index = len(counts) - 1
-        quantile_index = bisect(totals, self._foreground_share * totals[-1], hi=last_index)
+        quantile_index = bisect(totals, self.foreground_share * totals[-1], hi=last_index)
         median_index = bisect(counts, -counts[0] / 2, hi=last_index, key=neg)
         self.mean_us = totals[-1] * (2 ** (1 / BINS_PER_DOUBLING) - 1) / counts[0]
         median_us = BIN_BOUNDS_US[median_index]

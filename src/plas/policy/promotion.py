@@ -6,28 +6,32 @@ docs/scheduling.md has the proof. Costs are seconds on an engine of speed 1.
 import math
 from collections.abc import Sequence
 
-import msgspec
-
 from plas.policy.batching import MIN_ATTEMPT_S, PROMOTION_QUANTUM_TOKENS
 from plas.policy.engines import EngineLoad, get_context_limit
 from plas.policy.heap import KeyedHeap
-from plas.policy.views import OpenCall, Program
+from plas.policy.slots import SLOT_TOKENS, ActiveSlots, count_slots
+from plas.policy.views import OpenCall
 from plas.protocol.cost_model import MAX_STEP_TOKENS, PS_PER_S
 from plas.protocol.engines import TRANSFER_TIMEOUT_S, EngineSpec
 from plas.protocol.settings import PolicySettings
 
-ROUND_PROMPT_TOKENS = 65_536
-"""In each round of the round robin, a program gets the cost of a call with this prompt."""
-OVERTAKING_SHARE = 1 / 6
-"""Cheap calls that overtake the round robin use at most this share of the engines' time."""
+SMALL_CALL_TOKENS = 2048 + 2 * PROMOTION_QUANTUM_TOKENS
+"""A promoted call with a context up to this size overtakes larger ones."""
+MAX_OVERTAKING_SHARE = 0.4
+"""Small calls that overtake larger ones use at most this share of the engines' time."""
+OUTPUT_ALLOWANCE = 0.1
+"""The bound allows for this share of the slots beyond the limit. Admission knows only prompts, and
+outputs enlarge the contexts afterwards."""
 PACED_DRAIN_SHARE = 0.15
-"""A promoted prefill is paced for this share of the drain time, and is overdue after it."""
+MAX_PACED_S = 18.0
+"""A promoted prefill is paced for `PACED_DRAIN_SHARE` of the drain time, but at most this long."""
 DISPATCH_WINDOW_S = 2.0
 """An engine gets promoted calls this far ahead. It covers the time between scheduling passes."""
 
 
 def compute_overdue_wait_s(settings: PolicySettings) -> float:
-    return settings.promotion_threshold_s + PACED_DRAIN_SHARE * settings.get_drain_time_s()
+    paced_s = min(PACED_DRAIN_SHARE * settings.get_drain_time_s(), MAX_PACED_S)
+    return settings.promotion_threshold_s + paced_s
 
 
 def estimate_promotion_us(spec: EngineSpec, prompt_tokens: int, cached_tokens: int) -> float:
@@ -63,7 +67,13 @@ class PromotionCosts:
         self._context_tokens = context_tokens
         self._min_speed = min(spec.speed for spec in specs)
         self.total_speed = sum(spec.speed for spec in specs)
-        self.round_cost_s = self.compute_cost_s(ROUND_PROMPT_TOKENS)
+        self._small_cost_s = self.compute_cost_s(SMALL_CALL_TOKENS)
+        # The cost per slot is highest at one end of the range of sizes, except that
+        # `compute_cost_s` rounds two step counts up.
+        sizes = {SLOT_TOKENS, *(shape[-1] for shape in self._shapes)}
+        self.slot_cost_s = max(self.compute_cost_s(size) / count_slots(size) for size in sizes)
+        """No call costs more than this per slot."""
+        self.slot_cost_s += 2 * max(spec.cost_model.step_overhead_s for spec in specs)
 
     def compute_cost_s(self, prompt_tokens: int) -> float:
         """Return the most engine time that a cold prefill and one quantum of output can take."""
@@ -80,24 +90,25 @@ class PromotionCosts:
             cost_s = max(cost_s, work_ps / PS_PER_S + step_count * cost_model.step_overhead_s)
         return cost_s
 
+    def compute_overtaking_wait_s(self, threshold_s: float, program_count: float) -> float:
+        """Return the wait after which a small call overtakes, among `program_count` programs."""
+        small_calls_s = program_count * self._small_cost_s / self.total_speed
+        return max(threshold_s, small_calls_s / MAX_OVERTAKING_SHARE)
+
     def compute_bound_s(
-        self, settings: PolicySettings, program_count: int, prompt_tokens: int
+        self, settings: PolicySettings, slots: ActiveSlots, prompt_tokens: int
     ) -> float:
-        """Return the longest wait for a token among `program_count` programs with open calls."""
+        """Return the longest wait for a token of a program with a call of `prompt_tokens`."""
         threshold_s = settings.promotion_threshold_s
-        cost_s = self.compute_cost_s(prompt_tokens)
         max_cost_s = self.compute_cost_s(self._context_tokens)
-        round_work_s = (program_count + 1) * self.round_cost_s + max_cost_s
-        round_s = round_work_s / self.total_speed / (1 - OVERTAKING_SHARE)
-        if cost_s > self.round_cost_s:
-            round_count = max_cost_s / self.round_cost_s * (1 + math.log(program_count)) + 1
-            wait_s = threshold_s + round_count * round_s
-        elif cost_s > OVERTAKING_SHARE * self.round_cost_s:
-            wait_s = threshold_s + round_s
-        else:
-            shared_s = program_count * cost_s / self.total_speed
-            eligible_s = max(threshold_s, shared_s / OVERTAKING_SHARE)
-            wait_s = eligible_s + shared_s / (1 - OVERTAKING_SHARE)
+        slot_count = (1 + OUTPUT_ALLOWANCE) * slots.get_limit() + count_slots(self._context_tokens)
+        all_calls_s = max(slot_count, slots.used_count) * self.slot_cost_s / self.total_speed
+        program_count = slots.get_max_programs()
+        small_calls_s = program_count * self._small_cost_s / self.total_speed
+        overtaking_wait_s = self.compute_overtaking_wait_s(threshold_s, program_count)
+        wait_s = (threshold_s + all_calls_s) / (1 - small_calls_s / overtaking_wait_s)
+        if prompt_tokens <= SMALL_CALL_TOKENS:
+            wait_s = min(wait_s, overtaking_wait_s + small_calls_s)
         paced_s = max(compute_overdue_wait_s(settings) - threshold_s, TRANSFER_TIMEOUT_S)
         engine_s = (max_cost_s + self._compute_residual_s()) / self._min_speed
         return wait_s + MIN_ATTEMPT_S + 2 * DISPATCH_WINDOW_S + paced_s + engine_s
@@ -114,111 +125,49 @@ class PromotionCosts:
         return residual_s
 
 
-class _Flow(msgspec.Struct, gc=False, eq=False):
-    """The promoted calls of one program. Only the first competes with other programs' calls."""
-
-    costs_s: dict[OpenCall, float]
-    cost_s: float = 0.0
-    started_at: float = 0.0
-    deadline: float = 0.0
+def _get_order_key(call: OpenCall) -> float:
+    promoted_at: float = call.program.policy_state.promoted_at
+    return max(call.wait_started_at, promoted_at)
 
 
 class PromotionQueue:
-    """A deficit round robin over programs, which cheap calls overtake once they have waited enough.
+    """Orders calls by the later of the start of their wait and their program's last promotion.
 
-    Calls that cost more than `round_cost_s` share one deficit and leave in order of arrival. With a
-    deficit each, a burst of them would all become due in the same round.
+    A program therefore passes a waiting call at most once, however many calls it has.
     """
 
-    def __init__(self, costs: PromotionCosts, program_count: int) -> None:
+    def __init__(self, costs: PromotionCosts) -> None:
         self.costs = costs
-        self.program_count = program_count
-        """The most programs that can have an open call. The owner keeps both values current."""
-        self._flows: dict[Program, _Flow] = {}
-        self._round: KeyedHeap[_Flow] = KeyedHeap()
-        self._expensive: KeyedHeap[_Flow] = KeyedHeap()
-        self._not_eligible: KeyedHeap[_Flow] = KeyedHeap()
-        self._overtaking: KeyedHeap[_Flow] = KeyedHeap()
-        self._deficit_s = 0.0
-        self._overtaking_credit_s = 0.0
-        self._credited_at = -math.inf
+        """The owner keeps this current."""
+        self._calls: KeyedHeap[OpenCall] = KeyedHeap()
+        self._small_calls: KeyedHeap[OpenCall] = KeyedHeap()
 
     def __len__(self) -> int:
-        return len(self._flows)
+        return len(self._calls)
 
-    def add_call(self, call: OpenCall, started_at: float) -> None:
-        """`started_at` is the later of the start of its wait and its program's last promotion."""
-        cost_s = self.costs.compute_cost_s(call.prompt_tokens + call.record.output_tokens)
-        if (flow := self._flows.get(call.program)) is not None:
-            flow.costs_s[call] = cost_s
-        else:
-            flow = self._flows[call.program] = _Flow({call: cost_s})
-            self._enter_round(flow, started_at)
+    def add_call(self, call: OpenCall) -> None:
+        self._calls.push(call, _get_order_key(call))
+        if call.prompt_tokens + call.record.output_tokens <= SMALL_CALL_TOKENS:
+            self._small_calls.push(call, _get_order_key(call))
 
-    def remove_call(self, call: OpenCall, promoted_at: float) -> None:
-        """Remove `call` if it is in the queue. `promoted_at` is its program's last promotion."""
-        flow = self._flows.get(call.program)
-        if flow is None or call not in flow.costs_s:
-            return
-        was_first = call is next(iter(flow.costs_s))
-        del flow.costs_s[call]
-        if was_first:
-            for heap in (self._round, self._expensive, self._not_eligible, self._overtaking):
-                heap.discard(flow)
-            if flow.costs_s:
-                self._enter_round(flow, max(flow.started_at, promoted_at))
-            else:
-                del self._flows[call.program]
+    def remove_call(self, call: OpenCall) -> None:
+        self._calls.discard(call)
+        self._small_calls.discard(call)
 
-    def select_call(self, now: float) -> tuple[OpenCall, float]:
-        """Return the next call, which the caller removes, and the engine time to reserve for it."""
-        while (flow := self._not_eligible.peek(now)) is not None:
-            self._not_eligible.discard(flow)
-            self._overtaking.push(flow, flow.deadline)
-        if (flow := self._overtaking.peek() or self._spend_credit()) is not None:
-            return next(iter(flow.costs_s.items()))
-        call, cost_s = next(iter(self._advance_round(now).costs_s.items()))
-        # A call that resumes a long output takes more of its quantum, which leaves its engine time
-        # to decode. Such calls would otherwise recompute their prompts for every few tokens.
+    def select_call(self, overtakes_before: float) -> tuple[OpenCall, float]:
+        """Return the next call, which the caller removes, and the engine time to reserve for it.
+
+        A small call overtakes if its key is at most `overtakes_before`.
+        """
+        small_call = self._small_calls.peek_current(_get_order_key, overtakes_before)
+        call = small_call or self._calls.peek_current(_get_order_key)
+        assert call is not None
+        context_tokens = call.prompt_tokens + call.record.output_tokens
+        cost_s = self.costs.compute_cost_s(context_tokens)
+        if small_call is not None:
+            return call, cost_s
+        # A call that resumes a long output takes more of its slots' time, which leaves its engine
+        # time to decode. Such calls would otherwise recompute their prompts for every few tokens.
         ratio = call.record.output_tokens / (4 * PROMOTION_QUANTUM_TOKENS)
-        return call, max(cost_s, min(ratio * cost_s, self.costs.round_cost_s))
-
-    def add_credit(self, now: float) -> None:
-        """Collect the overtaking share of the programs whose calls cost too much to overtake."""
-        costs = self.costs
-        if donor_count := len(self._flows) - len(self._not_eligible) - len(self._overtaking):
-            rate = OVERTAKING_SHARE * costs.total_speed * donor_count / self.program_count
-            credit_s = self._overtaking_credit_s + rate * (now - self._credited_at)
-            self._overtaking_credit_s = min(credit_s, costs.round_cost_s)
-        self._credited_at = now
-
-    def _spend_credit(self) -> _Flow | None:
-        flow = self._not_eligible.peek()
-        if flow is None or flow.cost_s > self._overtaking_credit_s:
-            return None
-        self._overtaking_credit_s -= flow.cost_s
-        return flow
-
-    def _enter_round(self, flow: _Flow, started_at: float) -> None:
-        flow.cost_s = cost_s = next(iter(flow.costs_s.values()))
-        flow.started_at = started_at
-        self._round.push(flow, started_at)
-        if cost_s > self.costs.round_cost_s:
-            self._expensive.push(flow, started_at)
-        elif cost_s <= OVERTAKING_SHARE * self.costs.round_cost_s:
-            shared_s = self.program_count * cost_s / self.costs.total_speed
-            eligible_at = started_at + shared_s / OVERTAKING_SHARE
-            flow.deadline = eligible_at + shared_s / (1 - OVERTAKING_SHARE)
-            self._not_eligible.push(flow, eligible_at)
-
-    def _advance_round(self, now: float) -> _Flow:
-        while True:
-            flow, oldest = self._round.peek(), self._expensive.peek()
-            assert flow is not None
-            if oldest is None or flow not in self._expensive:
-                return flow
-            self._round.push(flow, now)
-            self._deficit_s += self.costs.round_cost_s
-            if self._deficit_s >= oldest.cost_s:
-                self._deficit_s -= oldest.cost_s
-                return oldest
+        max_cost_s = count_slots(context_tokens) * self.costs.slot_cost_s
+        return call, max(cost_s, min(ratio * cost_s, max_cost_s))

@@ -3,7 +3,7 @@
 Each view has a `policy_state`, which belongs to the policy and which the shard never reads.
 """
 
-from collections.abc import Sized
+from collections.abc import Collection
 from typing import Any, Protocol
 
 from plas.protocol.engines import EngineSpec
@@ -32,7 +32,7 @@ class Program(Protocol):
     policy_state: Any
 
     @property
-    def open_calls(self) -> Sized: ...
+    def open_calls(self) -> Collection[str]: ...
 
 
 class CallRecord(Protocol):

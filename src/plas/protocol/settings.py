@@ -47,8 +47,9 @@ class Limits(Settings, frozen=True):
     """Further runnable calls of the program wait for one of these to end."""
     live_programs_per_engine: PositiveInt = 400
     """Above this many programs in memory, idle ones leave it, least recently used first."""
-    active_programs_per_engine: PositiveInt = 344
-    """The limit on programs with an open call. The proved progress bound is proportional to it."""
+    active_programs_per_engine: PositiveInt = 640
+    """The slots for programs with an open call, which set the proved progress bound. A program
+    takes one, or several for a context above 36,000 tokens."""
 
 
 class TenantSettings(Settings, frozen=True):

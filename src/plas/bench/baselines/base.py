@@ -86,8 +86,15 @@ class BaselinePolicy(ABC):
             for call in calls:
                 self._route_call(call, now)
 
-    def check_return(self, program: Program, now: float) -> float | None:
+    def check_call(self, program: Program, prompt_tokens: int, now: float) -> float | None:
         return None
+
+    def save_state(self) -> bytes:
+        """No baseline has measurements."""
+        return b""
+
+    def restore_state(self, state: bytes, now: float) -> None:
+        return
 
     def set_tenants(self, tenants: Mapping[str, TenantSettings], shard_share: float) -> None:
         """No baseline distinguishes between tenants."""

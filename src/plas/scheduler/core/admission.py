@@ -3,6 +3,7 @@
 from plas.policy.interface import Policy
 from plas.protocol.calls import Counters, Submit, Wait
 from plas.protocol.routing import hash_program
+from plas.protocol.segments import count_tokens
 from plas.protocol.settings import Limits
 from plas.scheduler.core import submission
 from plas.scheduler.core.aliases import Aliases
@@ -70,8 +71,8 @@ class Admission:
         call = self._build_call(program, request, now)
         if not program.call_count:
             self._admit_program(program, now)
-        elif not program.open_calls:
-            self._admit_returning_program(program, now)
+        else:
+            self._admit_further_call(call, now)
         program.is_inferred = request.is_inferred and (
             program.is_inferred or not program.call_count
         )
@@ -106,6 +107,9 @@ class Admission:
             self._lifecycle.resolve_prompt(call)
             if message := submission.find_prompt_overflow(call, self._limits):
                 raise RequestError("context_limit_exceeded", message)
+        elif (parent := program.open_calls.get(record.parent or "")) is not None:
+            parent_tokens = parent.prompt_tokens or parent.known_prompt_tokens
+            call.known_prompt_tokens = parent_tokens + count_tokens(record.segments)
         return call
 
     def _admit_program(self, program: Program, now: float) -> None:
@@ -125,8 +129,9 @@ class Admission:
         self._counters.programs_admitted += 1
         self._statistics.record_admission(program, now)
 
-    def _admit_returning_program(self, program: Program, now: float) -> None:
-        if (retry_after_s := self._policy.check_return(program, now)) is not None:
+    def _admit_further_call(self, call: OpenCall, now: float) -> None:
+        program, prompt_tokens = call.program, call.prompt_tokens or call.known_prompt_tokens
+        if (retry_after_s := self._policy.check_call(program, prompt_tokens, now)) is not None:
             message = (
                 "the shard is at its limit on programs with an open call, so this call of program "
                 f"{program.program_id!r} was not admitted; submit it again"

@@ -156,6 +156,8 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     """Names of the engines on which its latest attempts failed. Placement prefers others."""
     min_context_tokens: int = 0
     """The call needs an engine whose `context_tokens` exceeds this."""
+    known_prompt_tokens: int = 0
+    """While its parent is open, the size of its prompt without the outputs that are not final."""
 
     def record_dequeue(self, now: float) -> None:
         assert self.queued_at is not None

@@ -1,0 +1,75 @@
+"""The hard limit on programs with an open call, from which the progress bound follows."""
+
+import math
+
+from plas.policy.interface import Rejection
+from plas.protocol.cost_model import DEFAULT_COST_MODEL
+from plas.protocol.settings import Limits
+
+SLOT_TOKENS = 36_000
+"""A context up to this size takes one slot."""
+SLOT_FRACTIONS = 64
+"""Slot counts are multiples of 1 / `SLOT_FRACTIONS`, so that their sums have no rounding error."""
+FREE_SLOT_RATIO = 18
+"""A tenant may use this many slots for each one that is free, and gets new programs up to half of
+that. A tenant alone therefore gets new programs up to 90% of the limit, and calls up to 95%."""
+RETRY_AFTER_S = 15.0
+
+_SLOT_PREFILL_PS = DEFAULT_COST_MODEL.compute_prefill_ps(0, SLOT_TOKENS)
+
+
+def count_slots(context_tokens: int) -> float:
+    """Return the slots of a context: at least 1, and proportional to the time of its prefill."""
+    if context_tokens <= SLOT_TOKENS:
+        return 1.0
+    ratio = DEFAULT_COST_MODEL.compute_prefill_ps(0, context_tokens) / _SLOT_PREFILL_PS
+    return math.ceil(SLOT_FRACTIONS * ratio) / SLOT_FRACTIONS
+
+
+class ActiveSlots:
+    """A program with an open call takes the slots of its largest context.
+
+    A call is admitted whatever its size while any slot is free, so small calls cannot starve large
+    ones. Admission therefore exceeds the limit by less than the slots of one call.
+    """
+
+    def __init__(self, limits: Limits) -> None:
+        self.engine_count = 0
+        self.used_count = 0.0
+        self._program_count = 0
+        self._limits = limits
+        self._used_by_tenant: dict[str, float] = {}
+
+    def get_limit(self) -> int:
+        """`plas reload` can change the result."""
+        return self._limits.active_programs_per_engine * max(self.engine_count, 1)
+
+    def get_max_programs(self) -> int:
+        """Return the most programs with an open call. A loss of engines can leave too many."""
+        return max(self.get_limit(), self._program_count)
+
+    def add_program(self, tenant: str, slot_count: float) -> None:
+        self._program_count += 1
+        self.add_slots(tenant, slot_count)
+
+    def remove_program(self, tenant: str, slot_count: float) -> None:
+        self._program_count -= 1
+        self.add_slots(tenant, -slot_count)
+
+    def add_slots(self, tenant: str, slot_count: float) -> None:
+        """Take slots for `tenant`, or free them if `slot_count` is negative."""
+        self.used_count += slot_count
+        if used_count := self._used_by_tenant.pop(tenant, 0.0) + slot_count:
+            self._used_by_tenant[tenant] = used_count
+
+    def check_new_program(self, tenant: str) -> Rejection | None:
+        if self._is_within_ratio(tenant, FREE_SLOT_RATIO / 2):
+            return None
+        return Rejection("active_programs", RETRY_AFTER_S)
+
+    def check_call(self, tenant: str) -> float | None:
+        """Return None if an admitted program may take more slots, or else the retry delay."""
+        return None if self._is_within_ratio(tenant, FREE_SLOT_RATIO) else RETRY_AFTER_S
+
+    def _is_within_ratio(self, tenant: str, ratio: float) -> bool:
+        return self._used_by_tenant.get(tenant, 0.0) < ratio * (self.get_limit() - self.used_count)
