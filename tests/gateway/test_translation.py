@@ -292,6 +292,14 @@ def test_rejection_by_the_server_is_a_client_error(server, openai_client):
         ("responses", {"include": ["message.output_text.logprobs"]}, "include"),
         ("responses", {"input": [{"type": "reasoning", "encrypted_content": "x"}]}, "encrypted"),
         ("messages", {"tools": [{"type": "web_search_20250305", "name": "web"}]}, "tools[0]"),
+        ("responses", {"context_management": [{"type": "compaction"}]}, "context_management"),
+        ("responses", {"reasoning": {"mode": "pro"}}, "reasoning.mode"),
+        ("responses", {"truncation": "middle"}, "truncation"),
+        ("chat/completions", {"return_prompt_text": True}, "return_prompt_text"),
+        ("messages", {"context_management": {"edits": [{"type": "compact"}]}}, "context_man"),
+        ("messages", {"output_config": {"task_budget": {"total": 9}}}, "task_budget"),
+        ("messages", {"thread": {"type": "create"}}, "thread"),
+        ("messages", {"resumption": {"type": "enabled"}}, "resumption"),
         ("messages", {"n": 2}, "`n`"),
         ("messages", {"mcp_servers": [{"name": "a"}]}, "mcp_servers"),
     ],
@@ -307,6 +315,22 @@ def test_unsupported_field_that_is_disabled_is_accepted(server, http):
     body = {"messages": [USER], "logprobs": False, "best_of": 1, "functions": None}
     assert http.post("/v1/chat/completions", json=body).is_success
     assert "logprobs" not in server.requests[-1]
+
+
+def test_fields_of_claude_code_are_accepted_and_tool_changes_reach_the_model(server, http):
+    tool = {"name": "run", "input_schema": SCHEMA, "input_examples": [{"answer": 1}]}
+    removal = {"type": "tool_removal", "tool": {"type": "tool_reference", "name": "run"}}
+    body = {
+        "messages": [USER, {"role": "system", "content": [removal]}],
+        "tools": [tool | {"defer_loading": True}],
+        "thinking": {"type": "adaptive", "display": "omitted"},
+        "context_management": {"edits": [{"type": "clear_thinking_20251015", "keep": "all"}]},
+        "resumption": {"type": "disabled"},
+    }
+    assert http.post("/v1/messages", json=body).is_success
+    request = server.requests[-1]
+    assert request["tools"][0]["function"]["description"].endswith('[{"answer":1}]')
+    assert request["messages"][1]["content"] == "The tool run is no longer available."
 
 
 @pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])

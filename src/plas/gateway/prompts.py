@@ -15,7 +15,6 @@ from xxhash import xxh3_64_intdigest
 from plas.gateway.errors import build_request_error, decode_json
 from plas.gateway.hashing import KEY_BYTES, EncodedMessage, KeyedHash
 from plas.gateway.http.exchange import HttpError
-from plas.gateway.identifiers import remove_program_tag
 from plas.gateway.sampling import (
     JsonObject,
     Parameters,
@@ -24,6 +23,7 @@ from plas.gateway.sampling import (
     decode_tools_message,
     encode_canonical_options,
 )
+from plas.gateway.tool_call_ids import remove_program_tags
 from plas.protocol.calls import Submit
 from plas.protocol.chat import TOOLS_ROLE, ChatMessage, build_message_segment
 from plas.protocol.segments import build_namespace_segment, count_tokens, find_context_overflow
@@ -108,7 +108,7 @@ class PromptEncoder:
             if message.role == "assistant":
                 call.last_output = message
             if message.tool_calls or message.tool_call_id:
-                encoded_messages[index] = remove_program_tag(message, encoded_messages[index])
+                encoded_messages[index] = remove_program_tags(message, encoded_messages[index])
         if call.tools_message and not (call.has_parent_tools or submit.base_key):
             messages.insert(0, _decode_tools(call.tools_message))
             encoded_messages.insert(0, call.tools_message)

@@ -18,22 +18,27 @@ _UNSUPPORTED_FIELDS = {
         "a call has one output": "n n_cmpl best_of use_beam_search",
         "a result holds only text, reasoning and tool calls": (
             "logprobs top_logprobs prompt_logprobs n_probs echo return_token_ids return_tokens "
-            "return_hidden_states return_routed_experts audio image moderation"
+            "return_hidden_states return_routed_experts audio image moderation logprob_token_ids "
+            "return_token_offsets return_prompt_text return_weight_versions "
+            "enable_response_messages"
         ),
         "use `tools` and `tool_choice`": "functions function_call",
-        "this API has another field for it": "input_ids max_completion_tokens n_predict",
+        "this API has another field for it": (
+            "input_ids max_completion_tokens n_predict previous_input_messages"
+        ),
         "the scheduler places and orders calls": (
             "priority id_slot kv_transfer_params data_parallel_rank routed_dp_rank rid request_id "
-            "bootstrap_host bootstrap_port bootstrap_room session_params"
+            "bootstrap_host bootstrap_port bootstrap_room session_params ec_transfer_params"
         ),
         "a fleet serves one model and chat template": "chat_template lora lora_path",
         "it needs a service of the vendor": (
-            "web_search_options mcp_servers container compaction background conversation prompt"
+            "web_search_options mcp_servers container compaction background conversation prompt "
+            "thread resumption"
         ),
     }.items()
     for name in names.split()
 }
-_DISABLED_VALUES = (b"null", b"false", b"0", b"[]")
+_DISABLED_VALUES = (b"null", b"false", b"0", b"[]", b'{"type":"disabled"}')
 
 _fields_decoder = msgspec.json.Decoder(dict[str, msgspec.Raw])
 _value_decoder = msgspec.json.Decoder()
@@ -60,13 +65,20 @@ class BodyDecoder(Generic[BodyT]):
             value = fields.pop(name)
             if name not in _UNSUPPORTED_FIELDS:
                 extensions[name] = decode_json(_value_decoder, value, f"`{name}`")
-            elif not _is_disabled(name, bytes(value)):
+            elif not _is_disabled(name, bytes(value).replace(b" ", b"")):
                 raise build_unsupported_error(name, _UNSUPPORTED_FIELDS[name])
         return decode_json(self._decoder, msgspec.json.encode(fields), "request body"), extensions
 
 
 def build_unsupported_error(field: str, reason: str) -> HttpError:
     return build_request_error(f"`{field}` is not supported: {reason}")
+
+
+def reject_vendor_fields(values: dict[str, object]) -> None:
+    """Reject the first of `values` that is set. Each would change the answer of its vendor."""
+    for field, value in values.items():
+        if value:
+            raise build_unsupported_error(field, "it needs a model or a service of the vendor")
 
 
 def check_vendor_tool(index: int, tool_type: str, tool_count: int) -> None:

@@ -11,7 +11,11 @@ from plas.gateway.compatible.content import (
     build_image_part,
     join_parts,
 )
-from plas.gateway.compatible.extensions import build_unsupported_error, check_vendor_tool
+from plas.gateway.compatible.extensions import (
+    build_unsupported_error,
+    check_vendor_tool,
+    reject_vendor_fields,
+)
 from plas.gateway.compatible.history import ASSISTANT_FIELD, HistorySearch
 from plas.gateway.compatible.models import DEFAULT_MODEL, ModelName
 from plas.gateway.compatible.turns import ItemFormat, ItemT
@@ -44,6 +48,11 @@ class Source(msgspec.Struct, gc=False):
     url: str = ""
 
 
+class ToolChange(msgspec.Struct, gc=False):
+    type: str
+    name: str = ""
+
+
 class Block(msgspec.Struct, gc=False):
     """This has the fields of the types `text`, `image`, `document`, `thinking` and `tool_*`."""
 
@@ -55,6 +64,7 @@ class Block(msgspec.Struct, gc=False):
     input: JsonObject | None = None
     tool_use_id: str = ""
     tool_name: str = ""
+    tool: ToolChange | None = None
     thinking: str = ""
     is_error: bool | None = None
     title: str | None = None
@@ -74,6 +84,7 @@ class MessagesTool(msgspec.Struct, gc=False):
     description: str | None = None
     input_schema: JsonObject | None = None
     strict: bool | None = None
+    input_examples: list[JsonObject] | None = None
 
 
 class MessagesToolChoice(msgspec.Struct, gc=False):
@@ -89,12 +100,20 @@ class OutputFormat(msgspec.Struct, gc=False):
 class OutputConfig(msgspec.Struct, gc=False):
     format: OutputFormat | None = None
     effort: str | None = None
+    task_budget: Any = None
 
 
 class Thinking(msgspec.Struct, gc=False):
-    """`budget_tokens` is a target that the API does not enforce, and is not forwarded."""
-
     type: str
+    budget_tokens: TokenCount | None = None
+
+
+class ContextEdit(msgspec.Struct, gc=False):
+    type: str
+
+
+class ContextManagement(msgspec.Struct, gc=False):
+    edits: list[ContextEdit] = []
 
 
 class MessagesRequest(msgspec.Struct, Generic[ItemT], gc=False):
@@ -117,11 +136,11 @@ class MessagesRequest(msgspec.Struct, Generic[ItemT], gc=False):
     thinking: Thinking | None = None
     output_format: OutputFormat | None = None
     chat_template_kwargs: JsonObject | None = None
-    # These fields are ignored.
+    context_management: ContextManagement | None = None
+    # These fields do not affect the output, and are ignored.
     metadata: Any = None
     service_tier: Any = None
     cache_control: Any = None
-    context_management: Any = None
 
 
 def translate_request(
@@ -131,6 +150,7 @@ def translate_request(
 
     No translation includes `cache_control`, which clients move from request to request.
     """
+    _check_vendor_fields(request)
     preamble = []
     if system := request.system:
         if isinstance(system, list):
@@ -141,7 +161,7 @@ def translate_request(
         if tool.input_schema is None:
             check_vendor_tool(index, tool.type or "custom", len(request.tools or ()))
             continue
-        function = Function(tool.name, tool.description, tool.input_schema, tool.strict)
+        function = Function(tool.name, _describe_tool(tool), tool.input_schema, tool.strict)
         tools.append(Tool("function", function))
     parameters = _build_parameters(request)
     if ends_with_output:
@@ -154,6 +174,26 @@ def translate_request(
         extensions=extensions,
         merges_system_messages=True,
     )
+
+
+def _check_vendor_fields(request: MessagesRequest[msgspec.Raw]) -> None:
+    edits = request.context_management.edits if request.context_management else []
+    reject_vendor_fields(
+        {
+            # Claude Code always sends a `clear_thinking` edit.
+            "context_management": any(not edit.type.startswith("clear_thinking") for edit in edits),
+            "output_config.task_budget": request.output_config
+            and request.output_config.task_budget,
+        }
+    )
+
+
+def _describe_tool(tool: MessagesTool) -> str | None:
+    """Chat completions have no field for `input_examples`, so the description states them."""
+    if not tool.input_examples:
+        return tool.description
+    examples = msgspec.json.encode(tool.input_examples).decode()
+    return f"{tool.description or ''}\n\nExamples of the input: {examples}".lstrip()
 
 
 def _add_reasoning_options(request: MessagesRequest[msgspec.Raw], extensions: JsonObject) -> None:
@@ -223,6 +263,10 @@ def _translate_block(block: Block) -> Part:
         return block.text
     if block.type == "tool_reference":  # The result of a client's tool search.
         return f"The tool {block.tool_name} is available."
+    if block.tool is not None and block.tool.type == "tool_reference":
+        # The tools of a prompt precede its messages, so a change would discard its cached prefix.
+        state = "no longer available" if block.type == "tool_removal" else "available"
+        return f"The tool {block.tool.name} is {state}."
     if block.type in ("image", "document") and isinstance(source := block.source, Source):
         if source.type == "text":
             return source.data

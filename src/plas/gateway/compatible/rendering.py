@@ -5,7 +5,7 @@ from abc import ABC, abstractmethod
 import msgspec
 
 from plas.gateway.http.exchange import HttpError
-from plas.gateway.identifiers import build_program_tag
+from plas.gateway.tool_call_ids import tag_tool_call_id
 from plas.protocol.calls import Admitted, Call, TextDelta
 from plas.protocol.chat import ToolCall, decode_tool_calls
 from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
@@ -100,7 +100,7 @@ class Renderer(ABC):
         return tool_calls
 
     def _tag_tool_call_id(self, tool_call_id: str) -> str:
-        return (build_program_tag(self.program_id) if self.is_inferred else "") + tool_call_id
+        return tag_tool_call_id(self.program_id, tool_call_id) if self.is_inferred else tool_call_id
 
     def _can_switch_channel(self, channel: int) -> bool:
         """Clients take a switch for the end of a tool call, so its arguments must be complete."""

@@ -16,7 +16,11 @@ from plas.gateway.compatible.custom_tools import (
     build_custom_function,
     encode_custom_input,
 )
-from plas.gateway.compatible.extensions import build_unsupported_error, check_vendor_tool
+from plas.gateway.compatible.extensions import (
+    build_unsupported_error,
+    check_vendor_tool,
+    reject_vendor_fields,
+)
 from plas.gateway.compatible.history import ASSISTANT_FIELD, HistorySearch
 from plas.gateway.compatible.models import DEFAULT_MODEL, ModelName
 from plas.gateway.compatible.turns import ItemFormat, ItemT
@@ -95,7 +99,11 @@ class TextConfig(msgspec.Struct, gc=False):
 
 
 class Reasoning(msgspec.Struct, gc=False):
+    """`summary` and `context` are ignored, because Codex sends them."""
+
     effort: str | None = None
+    mode: str | None = None
+    experimental: Any = None
 
 
 class ResponsesRequest(msgspec.Struct, Generic[ItemT], gc=False):
@@ -120,7 +128,9 @@ class ResponsesRequest(msgspec.Struct, Generic[ItemT], gc=False):
     include: list[str] | None = None
     ignore_eos: bool = False
     simulation: Simulation | None = None
-    # These fields are ignored.
+    truncation: Literal["auto", "disabled"] | None = None
+    context_management: Any = None
+    # These fields do not affect the output, and are ignored.
     messages: Any = None
     user: Any = None
     metadata: Any = None
@@ -128,8 +138,6 @@ class ResponsesRequest(msgspec.Struct, Generic[ItemT], gc=False):
     service_tier: Any = None
     safety_identifier: Any = None
     stream_options: Any = None
-    truncation: Any = None
-    context_management: Any = None
 
 
 class OfferedTool(msgspec.Struct, gc=False):
@@ -156,8 +164,7 @@ def translate_request(
     request: ResponsesRequest[msgspec.Raw], tools: dict[str, OfferedTool], extensions: JsonObject
 ) -> CallInput:
     """Return the call without the items of `request.input`."""
-    if "message.output_text.logprobs" in (request.include or ()):
-        raise build_unsupported_error("include", "a result holds no log probabilities")
+    _check_fields(request)
     instructions = [ChatMessage("system", request.instructions)] if request.instructions else []
     functions = [_translate_tool(name, tool.definition) for name, tool in tools.items()]
     parameters = _build_parameters(request)
@@ -170,6 +177,19 @@ def translate_request(
         extensions=extensions,
         retains_prompt=request.store is not False,
         merges_system_messages=True,
+    )
+
+
+def _check_fields(request: ResponsesRequest[msgspec.Raw]) -> None:
+    if "message.output_text.logprobs" in (request.include or ()):
+        raise build_unsupported_error("include", "a result holds no log probabilities")
+    reasoning = request.reasoning or Reasoning()
+    reject_vendor_fields(
+        {
+            "context_management": request.context_management,
+            "reasoning.mode": reasoning.mode not in (None, "standard"),
+            "reasoning.experimental": reasoning.experimental,
+        }
     )
 
 

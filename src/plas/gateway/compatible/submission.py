@@ -29,15 +29,14 @@ from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import (
     CALL_ID_HEADERS,
     PROGRAM_ID_HEADERS,
-    decode_program_tag,
     find_header_id,
-    find_program_tag,
     generate_call_id,
     is_sdk_retry,
     is_valid_id,
 )
 from plas.gateway.pending import Resubmitter
 from plas.gateway.prompts import CallInput, PromptEncoder
+from plas.gateway.tool_call_ids import decode_program_tag, find_program_tag
 from plas.protocol import calls
 from plas.protocol.calls import ErrorCode, Submit, Wait
 
