@@ -1,6 +1,7 @@
 """What `Store` promises, on both back ends."""
 
 import asyncio
+import itertools
 import random
 import sqlite3
 import time
@@ -127,15 +128,16 @@ async def test_only_archived_prompts_outlive_the_log(store: Store) -> None:
     assert (await store.commit([batch]))[0].reads == [ReadResult(values=[b"aa"])]
 
 
+def read_rows(store: Store, request: pytest.FixtureRequest, tmp_path: Path, query: str) -> list:
+    if isinstance(store, PostgresStore):
+        return request.getfixturevalue("postgres").execute("SET search_path = plas_cell_0", query)
+    with closing(sqlite3.connect(tmp_path / DATABASE_FILE_NAME)) as connection:
+        return connection.execute(query).fetchall()
+
+
 async def test_heartbeats_remove_the_log_of_an_idle_shard(
     store: Store, request: pytest.FixtureRequest, tmp_path: Path
 ) -> None:
-    def list_commits() -> list[tuple[int]]:
-        if isinstance(store, PostgresStore):
-            return request.getfixturevalue("postgres").execute("SELECT number FROM plas_cell_0.log")
-        with closing(sqlite3.connect(tmp_path / DATABASE_FILE_NAME)) as connection:
-            return connection.execute("SELECT number FROM log").fetchall()
-
     for number in range(1, 101):
         await store.commit([build_batch(number, prompts=b"text")])
     if isinstance(store, PostgresStore):
@@ -143,7 +145,7 @@ async def test_heartbeats_remove_the_log_of_an_idle_shard(
             await connection.execute("CALL trim_log(0, 0, 0)")  # Start the next partition.
     await store.commit([build_batch(101, log_start=101, replay_start=101)])
     async with asyncio.timeout(WAIT_TIMEOUT_S):
-        while list_commits() != [(101,)]:
+        while read_rows(store, request, tmp_path, "SELECT number FROM log") != [(101,)]:
             await store.send_heartbeat(SchedulerRow("s", 1, "h:1", False))
             await asyncio.sleep(0.1)
 
@@ -321,6 +323,41 @@ async def test_only_a_higher_version_replaces_the_slot_map(store: Store) -> None
     assert (membership.map_version, membership.schedulers[0].round_trip_us) == (3, 7)
     batch = build_batch(1, 11, 0, prompts=b"a", archived_prompts=[("p", 1, 1, 0, 1)])
     assert await store.commit([batch]) == [Outcome(CommitStatus.COMMITTED)]
+
+
+async def test_removed_shard_loses_its_log_and_can_be_added_again(
+    store: Store, request: pytest.FixtureRequest, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Shard 8 shares its PostgreSQL segments with shard 0, and shard 5 with no remaining shard."""
+    monkeypatch.setattr("plas.store.postgres.client.TRIM_INTERVAL_S", 0.0)
+    monkeypatch.setattr("plas.store.postgres.client.MAX_SEGMENT_S", 0.0)
+    removed_shards = (5, 8)
+    for shard in removed_shards:
+        await store.acquire_shard(shard, 0, 1)
+        references = [("moved", 1, 1, 0, 1)]
+        await store.commit([build_batch(1, shard, prompts=b"a", archived_prompts=references)])
+        await store.commit([build_batch(2, shard, dropped_prompts=["moved"])])
+    await store.commit([build_batch(1)])
+    await store.exchange_slot_map(1, b"nine shards", 9)
+    await store.exchange_slot_map(1, b"a proposal that lost", 1)
+    assert await store.commit([build_batch(3, 8)]) == [Outcome(CommitStatus.COMMITTED)]
+
+    for _ in range(2):
+        await store.exchange_slot_map(2, b"two shards", 2)
+    assert await store.commit([build_batch(4, 8)]) == [Outcome(CommitStatus.FENCED)]
+    async with asyncio.timeout(WAIT_TIMEOUT_S):
+        for number in itertools.count(2):
+            await store.send_heartbeat(SchedulerRow("s", 1, "h:1", False))
+            await store.commit([build_batch(number, log_start=number, replay_start=number)])
+            if read_rows(store, request, tmp_path, "SELECT DISTINCT shard FROM log") == [(0,)]:
+                break
+    assert read_rows(store, request, tmp_path, "SELECT key FROM archived_prompts") == []
+
+    await store.exchange_slot_map(3, b"nine shards again", 9)
+    acquisition = await store.acquire_shard(8, 2, 1)
+    assert (acquisition.commit_number, acquisition.records) == (3, [])
+    await store.commit([build_batch(4, 8, 3, log_start=4, replay_start=4, record=b"new")])
+    assert (await store.acquire_shard(8, 3, 1)).records == [b"new"]
 
 
 async def test_stop_rejects_every_write_until_it_is_cleared(store: Store) -> None:

@@ -20,6 +20,7 @@ from plas.runtime.reload import reload_on_hangup
 from plas.runtime.security import build_credentials, check_listen_address, is_wildcard
 from plas.scheduler.server.driver import SchedulerServer
 from plas.scheduler.server.ownership import Ownership
+from plas.scheduler.server.upgrade import MigrationGuard
 from plas.store.connect import create_store
 from plas.store.interface import Layout, Store, StorePermanentError, StoreUnavailableError
 
@@ -64,10 +65,15 @@ def resolve_advertised_address(address: str) -> str:
     return join_address(socket.gethostname() if is_wildcard(host) else host, port)
 
 
-async def _open_store(store: Store, layout: Layout, server: SchedulerServer) -> None:
+async def _open_store(
+    config: ClusterConfig, arguments: argparse.Namespace, store: Store, server: SchedulerServer
+) -> None:
+    layout = Layout(arguments.cell, config.get_initial_cell_count(), config.shard_count)
+    guard = MigrationGuard(config, arguments.cell, arguments.listen, store)
     last_message = ""
     while True:
         try:
+            await guard.wait_until_safe()
             await store.open(layout)
             return await server.slot_maps.synchronize()
         except StoreUnavailableError as error:
@@ -107,11 +113,7 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     listener = None
     tasks: list[asyncio.Task[None]] = []
     try:
-        await _open_store(
-            store,
-            Layout(arguments.cell, config.get_initial_cell_count(), config.shard_count),
-            server,
-        )
+        await _open_store(config, arguments, store, server)
         # Not earlier: a refused connection tells peers that the previous process has ended.
         listener = await _listen(config, arguments, server)
         coroutines = (

@@ -91,7 +91,9 @@ class Coordinator:
                 resize_id = resize.resize_id
             try:
                 if resize_id is not None and (resize is None or resize.resize_id != resize_id):
-                    if resize is not None or slot_map.cells != self._cells:
+                    if resize is not None or list_shards(slot_map.cells) != list_shards(
+                        self._cells
+                    ):
                         raise ConfigError("another `plas resize` has given the fleet another size")
                     return await self._spread_map(slot_map)
                 if resize is None or (resize.target is None and resize_id is None):

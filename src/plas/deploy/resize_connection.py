@@ -8,7 +8,7 @@ from plas.deploy.resize import Coordinator, ShardUnavailableError
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.owners import UNAVAILABLE_RETRY_AFTER_S, Owners
 from plas.protocol.calls import AnyReply
-from plas.protocol.slots import CellEntry, SlotMap
+from plas.protocol.slots import SlotMap
 from plas.protocol.wire import ShardRequest
 from plas.runtime.config import ClusterConfig, ConfigError
 
@@ -51,11 +51,7 @@ class FleetConnection:
 
 async def resize_fleet(config: ClusterConfig, engine_counts: dict[int, int] | None = None) -> int:
     """Give each cell the shards that `config` states. Return the number of moved programs."""
-    cells = {
-        index: CellEntry(config.get_shard_count(index), cell.schedulers, cell.gateways)
-        for index, cell in enumerate(config.cells)
-        if config.get_shard_count(index)
-    }
+    cells = {index: cell for index, cell in config.build_cell_entries().items() if cell.shard_count}
     if not cells:
         raise ConfigError("every cell has shard_count = 0; a fleet needs at least one shard")
     owners = Owners(config, min(cells), role="remote")

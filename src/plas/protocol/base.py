@@ -2,7 +2,9 @@
 
 import msgspec
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
+"""Also raised by a release that only changes the store's schema: a migration waits for every node
+of another protocol version to stop."""
 
 
 class Message(msgspec.Struct, array_like=True, gc=False, tag=True):

@@ -26,7 +26,12 @@ _HOST_PATTERN = re.compile(r"([\w:%-]{1,63}(\.|\Z))+")
 
 
 class HandshakeError(Exception):
-    """The peer has another secret, protocol version or layout."""
+    """The peer has another secret, protocol version, fleet ID or layout."""
+
+    def __init__(self, reason: str, peer_layout: bytes) -> None:
+        super().__init__(reason)
+        self.peer_layout = peer_layout
+        """Empty if the peer has stated none. It is not authenticated."""
 
 
 class Credentials(msgspec.Struct, frozen=True):
@@ -48,6 +53,7 @@ class Connection(asyncio.Protocol):
         on_messages: Callable[["Connection", list[Any]], None],
         on_close: Callable[["Connection"], None],
         on_open: Callable[["Connection"], None],
+        on_rejection: Callable[["Connection"], None] | None = None,
     ) -> None:
         self._credentials = credentials
         self._decoder = decoder
@@ -55,9 +61,11 @@ class Connection(asyncio.Protocol):
         self._on_messages = on_messages
         self._on_close = on_close
         self._on_open = on_open
+        self._on_rejection = on_rejection
         self._loop = asyncio.get_running_loop()
         self._nonce = os.urandom(NONCE_BYTES)
         self._peer_nonce: bytes | None = None
+        self._peer_layout = b""
         self._buffer = bytearray()
         self._outbox: list[Any] = []
         self.is_open = False
@@ -103,6 +111,9 @@ class Connection(asyncio.Protocol):
         if messages and not self._transport.is_closing():
             self._write_frame(_encoder.encode(messages))
 
+    def get_peer_host(self) -> str:
+        return str((self._transport.get_extra_info("peername") or ("unknown",))[0])
+
     def close(self) -> None:
         self._transport.abort()
 
@@ -132,6 +143,7 @@ class Connection(asyncio.Protocol):
     def _continue_handshake(self, frame: bytes) -> None:
         if self._peer_nonce is None:
             self._peer_nonce, layout = frame[:NONCE_BYTES], frame[NONCE_BYTES:]
+            self._peer_layout = layout
             if layout != self._credentials.layout.encode():
                 self._fail_handshake(f"peer has {layout!r}, expected {self._credentials.layout!r}")
             else:
@@ -147,8 +159,10 @@ class Connection(asyncio.Protocol):
             self._fail_handshake("peer has another cluster secret")
 
     def _fail_handshake(self, reason: str) -> None:
-        self.handshake_error = HandshakeError(reason)
+        self.handshake_error = HandshakeError(reason, self._peer_layout)
         logger.warning("closing connection: %s", reason)
+        if self._on_rejection is not None:
+            self._on_rejection(self)
         self._transport.close()
 
 
@@ -197,10 +211,13 @@ async def serve(
     on_messages: Callable[[Connection, list[Any]], None],
     on_close: Callable[[Connection], None],
     on_open: Callable[[Connection], None] = _ignore,
+    on_rejection: Callable[[Connection], None] = _ignore,
 ) -> asyncio.Server:
     decoder = msgspec.msgpack.Decoder(list[message_type])
     return await asyncio.get_running_loop().create_server(
-        lambda: Connection(credentials, decoder, True, on_messages, on_close, on_open),
+        lambda: Connection(
+            credentials, decoder, True, on_messages, on_close, on_open, on_rejection
+        ),
         *split_address(address),
         ssl=credentials.server_tls,
         backlog=1024,

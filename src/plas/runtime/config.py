@@ -118,6 +118,9 @@ class ClusterConfig(Settings, frozen=True):
     """The number of cells with which the fleet was created, if cells have been added since."""
     secret: str = ""
     """Authenticates nodes to each other."""
+    fleet_id: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_.-]{0,64}\Z")] = ""
+    """Nodes reject peers with another value. It tells apart a fleet and its restored copy, which
+    must keep the `secret`."""
     time_scale: PositiveFloat = 1.0
     retention_s: PositiveFloat | None = None
     """Wall seconds for which a finished or idle program is kept. Unlimited if unset."""
@@ -149,6 +152,12 @@ class ClusterConfig(Settings, frozen=True):
         """Return the number of shards that `cell` has once the fleet matches this file."""
         shard_count = self.cells[cell].shard_count
         return self.shard_count if shard_count is None else shard_count
+
+    def build_cell_entries(self) -> dict[int, CellEntry]:
+        return {
+            index: CellEntry(self.get_shard_count(index), cell.schedulers, cell.gateways)
+            for index, cell in enumerate(self.cells)
+        }
 
     def build_initial_map(self) -> SlotMap:
         cells = self.cells[: self.get_initial_cell_count()]

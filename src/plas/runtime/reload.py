@@ -9,7 +9,15 @@ import msgspec
 
 from plas.runtime.config import ClusterConfig, ConfigError
 
-RESTART_KEYS = ("secret", "tls", "time_scale", "batch_pause_s", "policy", "postgres_parameters")
+RESTART_KEYS = (
+    "secret",
+    "fleet_id",
+    "tls",
+    "time_scale",
+    "batch_pause_s",
+    "policy",
+    "postgres_parameters",
+)
 """Keys of the configuration that a running process cannot change."""
 
 logger = logging.getLogger(__name__)

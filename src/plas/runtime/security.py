@@ -1,6 +1,7 @@
 """Credentials of a node, and the rule for binding beyond loopback."""
 
 import ipaddress
+import re
 import ssl
 
 from plas.protocol.base import PROTOCOL_VERSION
@@ -56,6 +57,12 @@ def build_credentials(config: ClusterConfig, cell: int) -> Credentials:
     """Return the credentials for connections within, or into, `cell`."""
     layout = (
         f"protocol {PROTOCOL_VERSION}, cell {cell} of {config.get_initial_cell_count()}, "
-        f"{config.shard_count} initial shards"
+        f"{config.shard_count} initial shards, fleet_id {config.fleet_id!r}"
     )
     return Credentials(config.secret, layout, *build_tls_contexts(config.tls) if config.tls else ())
+
+
+def parse_protocol_version(layout: bytes) -> int | None:
+    """Return the version in a peer's `Credentials.layout`, which every release puts first."""
+    match = re.match(rb"protocol (\d{1,9}),", layout)
+    return int(match[1]) if match else None

@@ -9,9 +9,7 @@ from plas.runtime.security import build_credentials
 from plas.store.interface import Store, StoreUnavailableError
 from plas.store.postgres.client import PostgresStore
 from plas.store.postgres.replicated import ReplicatedStore
-from plas.store.postgres.replication import (
-    REPLICATED_STORE,
-)
+from plas.store.postgres.replication import REPLICATED_STORE, derive_credential
 from plas.store.rollback import RETRY_INTERVAL_S, RollbackDetector
 from plas.store.sqlite.client import SqliteClient
 
@@ -46,7 +44,8 @@ def create_back_end(config: ClusterConfig, cell: int) -> Store:
     if url == REPLICATED_STORE:
         return ReplicatedStore(config, cell)
     if url.startswith(POSTGRES_SCHEMES):
-        return PostgresStore(url, cell)
+        fleet_tag = derive_credential(config, cell, f"fleet {config.fleet_id}")[:16]
+        return PostgresStore(url, cell, fleet_tag=fleet_tag)
     return SqliteClient(get_sqlite_address(config, cell), build_credentials(config, cell))
 
 

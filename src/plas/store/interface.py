@@ -154,6 +154,10 @@ class ShardRow(Row):
     """0 if the shard has no owner."""
     commit_number: int
 
+    def is_maintained_by(self, incarnation: int) -> bool:
+        """The heartbeats of every scheduler trim the log of a shard that a resize has removed."""
+        return self.commit_number > 0 and self.owner_incarnation in (incarnation, 0)
+
 
 class Membership(Row):
     schedulers: list[SchedulerRow]
@@ -175,6 +179,12 @@ class Acquisition(Row):
             self.records += await read_page(number)
 
 
+class PendingMigration(Row):
+    stored_version: int
+    heartbeat_counts: dict[str, int]
+    """By scheduler name. Only a scheduler of `stored_version` can raise its count."""
+
+
 class Store(Protocol):
     """Every method returns only after its write is durable, or raises `StoreUnavailableError`.
 
@@ -182,6 +192,9 @@ class Store(Protocol):
     A client that is paused or cut off in mid-operation holds no lock. Methods can run concurrently,
     and a heartbeat does not wait behind a commit or an acquisition.
     """
+
+    async def read_pending_migration(self) -> PendingMigration | None:
+        """Return None unless `open` would migrate existing data. This changes nothing."""
 
     async def open(self, layout: Layout) -> None:
         """Create, migrate or verify the schema."""
@@ -210,7 +223,8 @@ class Store(Protocol):
         """Return the body of the cell's slot map, which initially is empty and has version 0.
 
         If `version` is higher than the stored one, first store it with `body`, and create the
-        missing shards below `shard_count`.
+        missing shards below `shard_count`. If `body` is then the stored map, the other shards are
+        removed: each loses its owner and its whole log, and gets the next epoch.
         """
 
     async def set_stop_reason(self, reason: str | None, min_epoch: int = 0) -> None:

@@ -34,6 +34,7 @@ class RollbackDetector:
         self._positions: dict[int, Position] = {}
         self._last_commit_end = asyncio.Event()
         self._last_commit_end.set()
+        self.read_pending_migration = store.read_pending_migration
         self.open = store.open
         self.remove_scheduler = store.remove_scheduler
         self.exchange_slot_map = store.exchange_slot_map

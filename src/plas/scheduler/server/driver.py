@@ -64,9 +64,7 @@ class SchedulerServer:
         self._peers: dict[rpc.Connection, int] = {}
         self._connections: dict[int, rpc.Connection] = {}
         self._roles: dict[rpc.Connection, PeerRole] = {}
-        self.slot_maps = StoredSlotMap(
-            store, cell, config.build_initial_map(), self._apply_slot_map
-        )
+        self.slot_maps = StoredSlotMap(store, cell, config, self._apply_slot_map)
         self._peer_ids = count()
         self._has_events = asyncio.Event()
         self._pipeline = CommitPipeline(store, self._apply_outcomes)

@@ -48,6 +48,7 @@ class LeaseTable:
         self.membership = Membership([], [])
         self._heartbeat_ages_s: dict[int, float] = {}
         self._dead_incarnations: set[int] = set()
+        self._renewed_incarnations: set[int] = set()
         self._degraded_incarnations: set[int] = set()
         self._transitions_s: dict[int, float] = {}
         """For how long each scheduler's counts have contradicted `_degraded_incarnations`."""
@@ -68,6 +69,12 @@ class LeaseTable:
             for incarnation, age_s in self._heartbeat_ages_s.items()
             if age_s > LEASE_S or (age_s and incarnation in self._dead_incarnations)
         }
+        self._renewed_incarnations = {
+            row.incarnation
+            for row in membership.schedulers
+            if row.incarnation in self._renewed_incarnations
+            or previous_counts.get(row.incarnation, row.heartbeat_count) != row.heartbeat_count
+        }
         self.membership = membership
         self._observe_connectivity(elapsed_s)
 
@@ -83,6 +90,13 @@ class LeaseTable:
     def list_live(self) -> list[SchedulerRow]:
         rows = self.membership.schedulers
         return [row for row in rows if row.incarnation not in self._dead_incarnations]
+
+    def list_addresses(self) -> list[str]:
+        """Return the addresses of the live schedulers that were seen to renew their lease.
+
+        Any other row can be as old as a backup, and its address can belong to another fleet.
+        """
+        return [r.address for r in self.list_live() if r.incarnation in self._renewed_incarnations]
 
     def list_suspected(self) -> list[SchedulerRow]:
         return [

@@ -54,7 +54,7 @@ class Ownership:
                     observed_at = self._server.store_heartbeat_at = now
                     self._drop_lost_shards()
                     live = self._leases.list_live()
-                    self._server.scheduler_addresses = [row.address for row in live]
+                    self._server.scheduler_addresses = self._leases.list_addresses()
                     if self.is_stopping:
                         if not (self._server.shards and self._plan_owners()):
                             break

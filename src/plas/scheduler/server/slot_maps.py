@@ -4,22 +4,52 @@ import asyncio
 from collections.abc import Callable
 
 import msgspec
+from msgspec.structs import replace
 
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
-from plas.protocol.slots import SlotMap, SlotMapCache
+from plas.protocol.slots import CellEntry, SlotMap, SlotMapCache
+from plas.runtime.config import ClusterConfig
 from plas.store.interface import Store, StoreUnavailableError
+
+
+def replace_addresses(
+    slot_map: SlotMap, configured: dict[int, CellEntry], own_cell: int
+) -> SlotMap:
+    """Give a map from before this process's start the addresses of the `configured` cells.
+
+    The store can be a copy, whose map names the nodes of the original fleet. A cell that is not
+    configured keeps its addresses only if the map names a configured scheduler of `own_cell`.
+    """
+    own_addresses = slot_map.cells.get(own_cell, CellEntry(0)).schedulers
+    is_same_fleet = not set(own_addresses).isdisjoint(configured[own_cell].schedulers)
+
+    def replace_cells(cells: dict[int, CellEntry]) -> dict[int, CellEntry]:
+        return {
+            cell: replace(
+                configured.get(cell, entry if is_same_fleet else CellEntry(0)),
+                shard_count=entry.shard_count,
+            )
+            for cell, entry in cells.items()
+        }
+
+    if (resize := slot_map.resize) is not None:
+        resize = replace(resize, target_cells=replace_cells(resize.target_cells))
+    return replace(slot_map, cells=replace_cells(slot_map.cells), resize=resize)
 
 
 class StoredSlotMap(SlotMapCache):
     """A map is used only once it is stored, so no later owner of a shard has an earlier one."""
 
     def __init__(
-        self, store: Store, cell: int, initial: SlotMap, on_change: Callable[[], None]
+        self, store: Store, cell: int, config: ClusterConfig, on_change: Callable[[], None]
     ) -> None:
-        super().__init__(initial, on_change)
+        super().__init__(config.build_initial_map(), on_change)
+        self._configured_cells = config.build_cell_entries()
+        self._has_loaded = False
         self._store = store
         self._cell = cell
-        self._offered = initial
+        self._offered = self.current
+        self._stored_body = b""
         self._has_offer = asyncio.Event()
 
     def get_shard_count(self) -> int:
@@ -32,12 +62,19 @@ class StoredSlotMap(SlotMapCache):
 
     async def synchronize(self) -> None:
         """Store the offered map if it is later, and use the stored one."""
-        offered = self._offered
+        slot_map, body = self.current, self._stored_body
+        if self._offered.version > slot_map.version:
+            slot_map, body = self._offered, msgspec.msgpack.encode(self._offered)
         body = await self._store.exchange_slot_map(
-            offered.version, msgspec.msgpack.encode(offered), offered.get_shard_count(self._cell)
+            slot_map.version, body, slot_map.get_shard_count(self._cell)
         )
-        if body:
-            self.update(msgspec.msgpack.decode(body, type=SlotMap))
+        stored = msgspec.msgpack.decode(body, type=SlotMap) if body else self.current
+        if not self._has_loaded:
+            self._has_loaded = True
+            stored = replace_addresses(stored, self._configured_cells, self._cell)
+        if stored.version > self.current.version:
+            self._stored_body = body
+            self.update(stored)
 
     async def store_offers(self) -> None:
         while await self._has_offer.wait():

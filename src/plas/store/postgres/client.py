@@ -21,16 +21,18 @@ from plas.store.interface import (
     Layout,
     Membership,
     Outcome,
+    PendingMigration,
     ProgramStatus,
     ReadResult,
     ReadResults,
     SchedulerRow,
+    ShardRow,
     StoredProgram,
     StorePermanentError,
     StoreUnavailableError,
 )
 from plas.store.postgres.compression import compress_value, decompress_value
-from plas.store.postgres.migration import migrate_schema
+from plas.store.postgres.migration import migrate_schema, read_pending_migration
 from plas.store.postgres.pool import PrimaryPool
 from plas.store.postgres.replication import check_postgres_version
 
@@ -48,6 +50,11 @@ SELECT pg_database_size(current_database()), count(*),
     max(pg_current_wal_flush_lsn() - flush_lsn)::bigint
 FROM pg_stat_replication WHERE application_name <> 'pg_basebackup'
 """
+_OTHER_FLEET_QUERY = """
+SELECT array_agg(pid) FROM pg_stat_activity
+WHERE datname = current_database() AND starts_with(application_name, $1)
+    AND application_name <> current_setting('application_name')
+"""
 
 logger = logging.getLogger(__name__)
 
@@ -59,13 +66,20 @@ def get_schema_name(cell: int) -> str:
 class PostgresStore:
     """Keeps each cell in a schema of its own, so several cells can share a database."""
 
-    def __init__(self, url: str, cell: int, password: str | None = None) -> None:
+    def __init__(
+        self, url: str, cell: int, password: str | None = None, fleet_tag: str = ""
+    ) -> None:
+        """`open` fails while a client with another `fleet_tag` is connected for the same cell."""
         self._schema = get_schema_name(cell)
-        self._pool = PrimaryPool(url, self._schema, password)
+        self._pool = PrimaryPool(url, self._schema, password, f"{self._schema}:{fleet_tag}")
         self._layout: Layout | None = None
         self._maintenance: asyncio.Task[None] | None = None
         self._next_trim_at = time.monotonic() + TRIM_INTERVAL_S
         self._archive_deadline = math.inf
+
+    async def read_pending_migration(self) -> PendingMigration | None:
+        async with self._pool.use_connection() as connection:
+            return await read_pending_migration(connection)
 
     async def open(self, layout: Layout) -> None:
         self._layout = layout
@@ -76,6 +90,11 @@ class PostgresStore:
             encoding = await connection.fetchval("SHOW server_encoding")
             if encoding not in ("UTF8", "SQL_ASCII"):
                 raise StorePermanentError(f"the database has encoding {encoding}, expected UTF8")
+            if pids := await connection.fetchval(_OTHER_FLEET_QUERY, f"{self._schema}:"):
+                raise StorePermanentError(
+                    f"a scheduler with another `secret` or `fleet_id` uses schema {self._schema}, "
+                    f"in the PostgreSQL sessions with the process IDs {pids}"
+                )
             await migrate_schema(connection, self._schema, layout)
             if risk := await connection.fetchval("SELECT find_durability_risk()"):
                 raise StorePermanentError(f"cannot use this PostgreSQL server: {risk}")
@@ -117,8 +136,8 @@ class PostgresStore:
         if self._maintenance is None or self._maintenance.done():
             if self._maintenance is not None:
                 self._maintenance.result()  # Raises its permanent error.
-            owned = [r for r in membership.shards if r.owner_incarnation == scheduler.incarnation]
-            self._maintenance = asyncio.create_task(self._maintain_logs([r.shard for r in owned]))
+            rows = [r for r in membership.shards if r.is_maintained_by(scheduler.incarnation)]
+            self._maintenance = asyncio.create_task(self._maintain_logs(rows))
         return membership
 
     async def remove_scheduler(self, name: str, incarnation: int) -> None:
@@ -157,14 +176,14 @@ class PostgresStore:
             await asyncio.gather(self._maintenance, return_exceptions=True)
         await self._pool.close()
 
-    async def _maintain_logs(self, shards: list[int]) -> None:
+    async def _maintain_logs(self, rows: list[ShardRow]) -> None:
         """Runs beside the heartbeats, which must not wait while a segment's files are removed."""
         limits = (MAX_SEGMENT_S, MAX_SEGMENT_BYTES_PER_SHARD)
         if is_trim_due := time.monotonic() >= self._next_trim_at:
             self._next_trim_at = time.monotonic() + TRIM_INTERVAL_S
         self._archive_deadline = min(self._archive_deadline, time.monotonic() + MAX_ARCHIVE_LAG_S)
         is_complete = True
-        for shard in shards:
+        for shard in (row.shard for row in rows if row.owner_incarnation or is_trim_due):
             try:
                 async with self._use_schema() as connection:
                     if is_trim_due:

@@ -5,7 +5,7 @@ from importlib.resources import files
 
 import asyncpg
 
-from plas.store.interface import SCHEMA_VERSION, Layout
+from plas.store.interface import SCHEMA_VERSION, Layout, PendingMigration
 from plas.store.migrations.catalog import (
     FIRST_SCHEMA_VERSION,
     check_layout,
@@ -15,6 +15,7 @@ from plas.store.migrations.catalog import (
 
 BACKFILL_KEY_COUNT = 1000
 
+_HAS_LAYOUT_QUERY = "SELECT to_regclass('layout') IS NOT NULL"
 _DROP_ROUTINES = """
 DO $$ BEGIN
     EXECUTE (
@@ -43,10 +44,20 @@ BACKFILLS = {8: fill_archive_shards}
 """Idempotent steps that need Python. Each runs before the migration with its version."""
 
 
+async def read_pending_migration(connection: asyncpg.Connection) -> PendingMigration | None:
+    if not await connection.fetchval(_HAS_LAYOUT_QUERY):
+        return None
+    stored_version = await connection.fetchval("SELECT schema_version FROM layout")
+    if stored_version >= SCHEMA_VERSION:
+        return None
+    rows = await connection.fetch("SELECT name, heartbeat_count FROM schedulers")
+    return PendingMigration(stored_version, {row[0]: row[1] for row in rows})
+
+
 async def migrate_schema(connection: asyncpg.Connection, schema: str, layout: Layout) -> None:
     """Run each missing migration of `schema`, which is the connection's `search_path`."""
     stored_version = None
-    if await connection.fetchval("SELECT to_regclass('layout') IS NOT NULL"):
+    if await connection.fetchval(_HAS_LAYOUT_QUERY):
         query = "SELECT schema_version, cell, cell_count, shard_count FROM layout"
         [(stored_version, *stored_layout)] = await connection.fetch(query)
         check_layout(Layout(*stored_layout), layout)

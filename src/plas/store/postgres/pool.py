@@ -40,7 +40,6 @@ _CONFIGURATION_ERRORS = (
     ValueError,  # A malformed URL, or a certificate that fails verification.
 )
 _SESSION_SETTINGS = {
-    "application_name": "plas",
     "plas.schema_version": str(SCHEMA_VERSION),
     "client_min_messages": "warning",
     "default_transaction_isolation": "read committed",
@@ -79,11 +78,14 @@ class PrimaryPool:
     connections are closed as soon as its successor is seen, which fails the waiting operations.
     """
 
-    def __init__(self, url: str, schema: str, password: str | None) -> None:
+    def __init__(
+        self, url: str, schema: str, password: str | None, application_name: str = "plas"
+    ) -> None:
         self.host_urls = split_hosts(url)
         self._password = password
         self._settings = {
             **_SESSION_SETTINGS,
+            "application_name": application_name,
             "search_path": schema,
             "plas.host_count": str(len(self.host_urls)),
         }

@@ -82,6 +82,25 @@ BEGIN
         SELECT generate_series((SELECT count(*) FROM archive_positions), shard_count - 1);
 END $$;
 
+-- No owner advances the `log_start` of a removed shard, whose rows would keep the segments of its
+-- whole group from being truncated.
+CREATE FUNCTION discard_logs(first_removed_shard integer) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    removed record;
+BEGIN
+    FOR removed IN
+        SELECT shard, commit_number FROM shards
+        WHERE shard >= first_removed_shard AND log_start <= commit_number ORDER BY shard FOR UPDATE
+    LOOP
+        PERFORM apply_archive_changes(removed.shard, removed.commit_number);
+        UPDATE shards SET
+            epoch = epoch + 1, owner_incarnation = 0,
+            log_start = commit_number + 1, replay_start = commit_number + 1
+        WHERE shard = removed.shard;
+        UPDATE archive_positions SET log_start = commit_number + 1 WHERE shard = removed.shard;
+    END LOOP;
+END $$;
+
 CREATE FUNCTION get_slice(data bytea, bounds jsonb) RETURNS bytea IMMUTABLE
     RETURN substr(data, (bounds -> 0)::integer, (bounds -> 1)::integer);
 
@@ -414,6 +433,9 @@ BEGIN
         PERFORM create_shards(new_shard_count);
     END IF;
     UPDATE layout SET map_version = map_version RETURNING slot_map INTO stored_body;
+    IF stored_body = new_body AND new_body <> '' THEN
+        PERFORM discard_logs(new_shard_count);
+    END IF;
     COMMIT;
 END $$;
 

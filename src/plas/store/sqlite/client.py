@@ -14,6 +14,7 @@ from plas.store.interface import (
     Layout,
     Membership,
     Outcome,
+    PendingMigration,
     SchedulerRow,
     StorePermanentError,
     StoreUnavailableError,
@@ -27,6 +28,7 @@ from plas.store.sqlite.messages import (
     Operation,
     RaiseEpoch,
     ReadLog,
+    ReadPendingMigration,
     ReadStatus,
     RemoveScheduler,
     Request,
@@ -50,13 +52,11 @@ class SqliteClient:
         self._request_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[Success | Failure]] = {}
 
+    async def read_pending_migration(self) -> PendingMigration | None:
+        return (await self._call_at_start(ReadPendingMigration())).pending_migration
+
     async def open(self, layout: Layout) -> None:
-        try:
-            await self._call(Open(layout))
-        except StoreUnavailableError as error:
-            if isinstance(error.__cause__, rpc.HandshakeError):
-                raise StorePermanentError(str(error)) from error
-            raise
+        await self._call_at_start(Open(layout))
 
     async def commit(self, batches: list[Batch]) -> list[Outcome]:
         return (await self._call(Commit(batches))).outcomes
@@ -93,6 +93,15 @@ class SqliteClient:
         if self._connection is not None:
             self._connection.close()
             await asyncio.sleep(0)  # The transport closes its socket in the next iteration.
+
+    async def _call_at_start(self, operation: Operation) -> Success:
+        """A failed handshake is a mistake in the configuration only before the first success."""
+        try:
+            return await self._call(operation)
+        except StoreUnavailableError as error:
+            if isinstance(error.__cause__, rpc.HandshakeError):
+                raise StorePermanentError(str(error)) from error
+            raise
 
     async def _call(self, operation: Operation) -> Success:
         connection = await self._get_connection()

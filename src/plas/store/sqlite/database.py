@@ -14,12 +14,14 @@ from plas.protocol.statistics import StoreStatus
 from plas.store.interface import (
     LOG_PAGE_BYTES,
     MAX_READ_BYTES,
+    SCHEMA_VERSION,
     Acquisition,
     Batch,
     CommitStatus,
     Layout,
     Membership,
     Outcome,
+    PendingMigration,
     ProgramStatus,
     PromptReference,
     Read,
@@ -35,7 +37,7 @@ from plas.store.interface import (
     StorePermanentError,
     StoreUnavailableError,
 )
-from plas.store.sqlite.migration import migrate_database
+from plas.store.sqlite.migration import migrate_database, read_schema_version
 
 # A checkpoint delays the commit that triggers it, so checkpoints are small.
 _PRAGMAS = """
@@ -106,6 +108,12 @@ class SqliteDatabase:
             self._execute("BEGIN")
             yield
 
+    def read_pending_migration(self, layout: Layout) -> PendingMigration | None:
+        """It has no heartbeats, because the server accepts only schedulers of its own version."""
+        with _translate_errors():
+            version = read_schema_version(self._connection, layout) or SCHEMA_VERSION
+        return PendingMigration(version, {}) if version < SCHEMA_VERSION else None
+
     def open(self, layout: Layout) -> None:
         with _translate_errors():
             migrate_database(self._connection, layout)
@@ -130,6 +138,13 @@ class SqliteDatabase:
                 )
             self._force_flush(0)
             [(stored_body,)] = self._execute("SELECT slot_map FROM layout")
+            if body and stored_body == body:
+                self._execute(
+                    """UPDATE shards SET epoch = epoch + 1, owner_incarnation = 0,
+                           log_start = commit_number + 1, replay_start = commit_number + 1
+                       WHERE shard >= ? AND log_start <= commit_number""",
+                    (shard_count,),
+                )
             return bytes(stored_body)
 
     def write_batches(self, batches: list[Batch]) -> list[CommitStatus]:
@@ -163,7 +178,7 @@ class SqliteDatabase:
             query = "SELECT shard, epoch, owner_incarnation, commit_number FROM shards ORDER BY 1"
             shards = [ShardRow(*row) for row in self._execute(query)]
             for row in shards:
-                if row.owner_incarnation == scheduler.incarnation:
+                if row.is_maintained_by(scheduler.incarnation):
                     self._trim_log(row.shard, _TRIMMED_ROWS_PER_HEARTBEAT)
             [(map_version,)] = self._execute("SELECT map_version FROM layout")
             return Membership(schedulers, shards, map_version)

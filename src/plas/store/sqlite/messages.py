@@ -5,7 +5,19 @@ import msgspec
 from plas.protocol.base import Message
 from plas.protocol.statistics import StoreStatus
 from plas.protocol.wire import Ping
-from plas.store.interface import Acquisition, Batch, Layout, Membership, Outcome, SchedulerRow
+from plas.store.interface import (
+    Acquisition,
+    Batch,
+    Layout,
+    Membership,
+    Outcome,
+    PendingMigration,
+    SchedulerRow,
+)
+
+
+class ReadPendingMigration(Message):
+    pass
 
 
 class Open(Message):
@@ -53,7 +65,8 @@ class ReadStatus(Message):
 
 
 Operation = (
-    Open
+    ReadPendingMigration
+    | Open
     | Commit
     | SendHeartbeat
     | RemoveScheduler
@@ -68,8 +81,7 @@ Operation = (
 class Request(Message):
     request_id: int
     operation: Operation
-    schema_version: int = 6
-    """The default is the version of the schedulers that do not send this field."""
+    schema_version: int
 
 
 class Success(Message):
@@ -82,6 +94,7 @@ class Success(Message):
     records: list[bytes] = msgspec.field(default_factory=list)
     slot_map: bytes = b""
     status: StoreStatus | None = None
+    pending_migration: PendingMigration | None = None
 
 
 class Failure(Message):

@@ -11,14 +11,19 @@ from plas.store.migrations.catalog import (
 )
 
 
+def read_schema_version(connection: sqlite3.Connection, layout: Layout) -> int | None:
+    """Return None for a new store. Raises `StorePermanentError` if it has another layout."""
+    if not connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'layout'").fetchall():
+        return None
+    query = "SELECT schema_version, cell, cell_count, shard_count FROM layout"
+    [(stored_version, *stored_layout)] = connection.execute(query)
+    check_layout(Layout(*stored_layout), layout)
+    return int(stored_version)
+
+
 def migrate_database(connection: sqlite3.Connection, layout: Layout) -> None:
     """Run each missing migration in its own transaction. None may be open if one is missing."""
-    stored_version = None
-    if connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'layout'").fetchall():
-        query = "SELECT schema_version, cell, cell_count, shard_count FROM layout"
-        [(stored_version, *stored_layout)] = connection.execute(query)
-        check_layout(Layout(*stored_layout), layout)
-    for version, script in list_migrations("sqlite", stored_version):
+    for version, script in list_migrations("sqlite", read_schema_version(connection, layout)):
         if version == FIRST_SCHEMA_VERSION:
             script += f"""
                 INSERT INTO layout

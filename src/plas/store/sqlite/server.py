@@ -25,6 +25,7 @@ from plas.store.sqlite.messages import (
     Open,
     RaiseEpoch,
     ReadLog,
+    ReadPendingMigration,
     ReadStatus,
     RemoveScheduler,
     Request,
@@ -48,16 +49,24 @@ class SqliteServer:
 
     A heartbeat therefore waits for the running transaction at most, and never for a read of
     prompts, results or the log.
+
+    Data of an earlier release is migrated at the first request that needs the current schema. A
+    scheduler sends none until the nodes of that release have stopped.
     """
 
     def __init__(
         self,
+        layout: Layout,
         writer: SqliteDatabase,
         readers: list[SqliteDatabase],
         write_executor: ThreadPoolExecutor,
         read_executor: ThreadPoolExecutor,
     ) -> None:
+        self._layout = layout
         self._writer = writer
+        self._pending_migration = writer.read_pending_migration(layout)
+        if self._pending_migration is None:
+            writer.open(layout)
         self._idle_readers: SimpleQueue[SqliteDatabase] = SimpleQueue()
         for reader in readers:
             self._idle_readers.put(reader)
@@ -93,6 +102,9 @@ class SqliteServer:
 
     def _write_group(self, requests: list[Request]) -> list[WriteResult]:
         try:
+            if self._pending_migration is not None and any(map(_needs_current_schema, requests)):
+                self._writer.open(self._layout)
+                self._pending_migration = None
             with self._writer.transaction():
                 return [self._write(request) for request in requests]
         except StoreUnavailableError as error:
@@ -111,9 +123,11 @@ class SqliteServer:
                 f"the store has schema version {SCHEMA_VERSION}, but the scheduler has version "
                 f"{request.schema_version}; run the same release of plas on both"
             )
-        if not isinstance(request.operation, SetStopReason):
+        if _needs_current_schema(request):
             writer.check_writable()
         match request.operation:
+            case ReadPendingMigration():
+                return Success(request_id, pending_migration=self._pending_migration)
             case Commit(batches):
                 statuses = writer.write_batches(batches)
                 # Each new program needs one lookup, which costs less than a change of thread.
@@ -159,6 +173,12 @@ class SqliteServer:
             self._idle_readers.put(reader)
 
 
+def _needs_current_schema(request: Request) -> bool:
+    return request.schema_version == SCHEMA_VERSION and not isinstance(
+        request.operation, ReadPendingMigration | SetStopReason
+    )
+
+
 @asynccontextmanager
 async def serve_sqlite(
     data_directory: Path, address: str, credentials: rpc.Credentials, layout: Layout
@@ -177,11 +197,10 @@ async def serve_sqlite(
         )
     async with AsyncExitStack() as stack:
         writer = stack.enter_context(closing(SqliteDatabase(path)))
-        writer.open(layout)
         readers = [stack.enter_context(closing(SqliteDatabase(path))) for _ in range(READER_COUNT)]
         write_executor = stack.enter_context(ThreadPoolExecutor(1))
         read_executor = stack.enter_context(ThreadPoolExecutor(READER_COUNT))
-        server = SqliteServer(writer, readers, write_executor, read_executor)
+        server = SqliteServer(layout, writer, readers, write_executor, read_executor)
         listener = await rpc.serve(
             address,
             credentials,
