@@ -21,13 +21,34 @@ TOOL_CALL_DELTAS = [
 ]
 
 
-def build_text(start: int, end: int) -> str:
-    return "".join(f" w{index}" for index in range(start, end))
+def build_text(start: int, end: int, letter: str = "w") -> str:
+    return "".join(f" {letter}{index}" for index in range(start, end))
 
 
 def count_prompt_tokens(body: dict[str, Any]) -> int:
     """Count one token per byte, the most that a tokenizer can produce."""
     return sum(8 + len(str(message.get("content") or "").encode()) for message in body["messages"])
+
+
+def merge_events(events: list[dict[str, Any]]) -> dict[str, Any]:
+    """Return the unstreamed response that has the output of the chat completion chunks `events`."""
+    response, merged_choice, message, tool_calls = {}, {}, {"content": None}, {}
+    for event in events:
+        response |= {name: value for name, value in event.items() if value}
+        for choice in event.get("choices", ()):
+            merged_choice |= {name: value for name, value in choice.items() if value}
+            delta = merged_choice.pop("delta", {})
+            for name in ("content", "reasoning"):
+                if delta.get(name):
+                    message[name] = (message.get(name) or "") + delta[name]
+            for part in delta.get("tool_calls") or ():
+                function = {"name": "", "arguments": ""}
+                tool_call = tool_calls.setdefault(part.get("index"), {"function": function})
+                tool_call["id"] = tool_call.get("id") or part.get("id")
+                for name in function:
+                    tool_call["function"][name] += (part.get("function") or {}).get(name) or ""
+    message["tool_calls"] = list(tool_calls.values())
+    return response | {"choices": [merged_choice | {"message": message}]}
 
 
 class MockServer:
@@ -47,6 +68,8 @@ class MockServer:
         """The bodies and headers of all completion requests except the adapter's canaries."""
         self.models_status = self.completion_status = 200
         self.bytes_per_token = 1
+        self.letter = "w"
+        """Starts each word of the responses that begin from now on."""
         self.token_interval_s = POLL_INTERVAL_S
         self.token_limit: int | None = None
         """While set, every response pauses before the token with this index."""
@@ -110,24 +133,29 @@ class MockServer:
             message = f"This model's maximum context length is {context_tokens} tokens."
             return web.json_response({"error": {"message": message}}, status=400)
         response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
+        events = self._generate_events(body, instruction, is_repeated)
         self.open_request_count += 1
         try:
+            if not body.get("stream"):
+                return web.json_response(merge_events([event async for event in events]))
             await response.prepare(request)
-            if instruction == "abort" and not is_repeated:
-                await response.write(b'data: {"choices": [{"finish_reason": "abort"}]}\n\n')
-            elif instruction == "unavailable" and not is_repeated:
-                await response.write(b'data: {"error": {"message": "full", "code": 503}}\n\n')
-            else:
-                await self._stream_output(response, body, instruction)
+            async for event in events:
+                await response.write(f"data: {json.dumps(event)}\n\n".encode())
+            await response.write(b"data: [DONE]\n\n")
         except ConnectionError:
             pass  # The adapter has aborted the request.
         finally:
             self.open_request_count -= 1
+            await events.aclose()
         return response
 
-    async def _stream_output(
-        self, response: web.StreamResponse, body: dict[str, Any], instruction: str
-    ) -> None:
+    async def _generate_events(self, body: dict[str, Any], instruction: str, is_repeated: bool):
+        if instruction == "abort" and not is_repeated:
+            yield {"choices": [{"finish_reason": "abort"}]}
+            return
+        if instruction == "unavailable" and not is_repeated:
+            yield {"error": {"message": "full", "code": 503}}
+            return
         partial_text = body["messages"][-1]["content"] if body.get("continue_final_message") else ""
         first_index = len(partial_text.split())
         usage = {
@@ -135,10 +163,9 @@ class MockServer:
             "completion_tokens": 0,
         }
 
-        async def send_event(choices: list[dict[str, Any]]) -> None:
-            has_usage = not choices or body["stream_options"].get("continuous_usage_stats")
-            event = {"choices": choices, "usage": usage if has_usage else None}
-            await response.write(f"data: {json.dumps(event)}\n\n".encode())
+        def build_event(choices: list[dict[str, Any]]) -> dict[str, Any]:
+            has_usage = not choices or body.get("stream_options", {}).get("continuous_usage_stats")
+            return {"choices": choices, "usage": usage if has_usage else None}
 
         deltas = self._build_deltas(instruction, first_index, body["max_tokens"])
         for index, delta in enumerate(deltas, first_index):
@@ -146,12 +173,11 @@ class MockServer:
             while self.token_limit is not None and index >= self.token_limit:
                 await asyncio.sleep(POLL_INTERVAL_S)
             usage["completion_tokens"] += 1
-            await send_event([{"delta": delta}])
+            yield build_event([{"delta": delta}])
         finish_reason = "tool_calls" if instruction == "tool" else "length"
-        await send_event([{"delta": {}, "finish_reason": finish_reason, **self.final_choice}])
+        yield build_event([{"delta": {}, "finish_reason": finish_reason, **self.final_choice}])
         usage["prompt_tokens_details"] = {"cached_tokens": CACHED_TOKENS}
-        await send_event([])
-        await response.write(b"data: [DONE]\n\n")
+        yield build_event([])
 
     def _build_deltas(self, instruction: str, first_index: int, count: int) -> list[dict[str, Any]]:
         if self.scripted_deltas:
@@ -160,7 +186,8 @@ class MockServer:
         suffix = [{"tool_calls": [{"index": 0, **part}]} for part in TOOL_CALL_DELTAS]
         suffix *= instruction == "tool"
         indexes = range(first_index, first_index + count - len(prefix) - len(suffix))
-        return [*prefix, *({"content": build_text(index, index + 1)} for index in indexes), *suffix]
+        words = ({"content": build_text(index, index + 1, self.letter)} for index in indexes)
+        return [*prefix, *words, *suffix]
 
 
 @contextmanager

@@ -70,6 +70,7 @@ class Harness:
             attained_service_us=service_us,
             ceiling_us=LARGE_CEILING_US,
             waited_s=0.0,
+            is_streaming=True,
         )
         self.engine.handle_command(msgspec.structs.replace(command, **fields), self.now)
         dispatch = self._loading.pop(attempt_id)

@@ -193,16 +193,26 @@ def test_final_assistant_message_is_continued_across_a_crash(
     assert [len(request["messages"]) for request in server.requests] == [2, 2]
 
 
-@pytest.mark.parametrize("victim", ["server", "engine", "scheduler"])
+@pytest.mark.parametrize(
+    ("victim", "letter", "expected_max_tokens"),
+    [
+        ("server", "w", [30, 30]),
+        ("server", "v", [30, 30, 20]),
+        ("engine", "v", [30, 30, 20]),
+        ("scheduler", "w", [30]),
+    ],
+)
 def test_stream_continues_after_a_crash(
-    server: MockServer, cluster: LocalCluster, client: Client, victim: str
+    server, cluster, client, victim, letter, expected_max_tokens
 ):
+    """With another `letter`, the server samples another output after the crash."""
     server.token_limit = 10
     body = {"messages": [{"role": "user", "content": "count"}], "max_tokens": 30}
     text = ""
     for chunk in stream_chat(cluster.url, body):
         text += get_chunk_text(chunk)
         if text == build_text(0, 10) and server.token_limit:
+            server.letter = letter
             if victim == "server":
                 server.stop()
                 wait_until(lambda: client.get_cluster().engine_count == 0)
@@ -210,9 +220,8 @@ def test_stream_continues_after_a_crash(
             else:
                 os.kill(cluster.read_processes(victim)[0]["pid"], signal.SIGKILL)
             server.token_limit = None
-    assert text == build_text(0, 30)
+    assert text == build_text(0, 10) + build_text(10, 30, letter)
     call = client.get_call("p", "c0")
     assert (call.text, call.usage.output_tokens) == (text, 30)
-    expected_max_tokens = [30] if victim == "scheduler" else [30, 20]
-    assert call.attempt_count == len(expected_max_tokens)
+    assert call.attempt_count == (1 if victim == "scheduler" else 2)
     assert [request["max_tokens"] for request in server.requests] == expected_max_tokens

@@ -7,7 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from plas.engine.adapter.attempt import compute_call_service_us
-from plas.engine.adapter.chunks import Delta, FunctionDelta, ToolCallDelta, Usage
+from plas.engine.adapter.chunks import Choice, Chunk, Delta, FunctionDelta, ToolCallDelta, Usage
 from plas.engine.adapter.open_requests import (
     QUEUE_TIMEOUT_S,
     SLOT_INCREASE_DELAY_S,
@@ -29,7 +29,13 @@ from plas.protocol.engines import (
     Stream,
 )
 from plas.protocol.priority import WAIT_TIMEOUT_CAUSE, Priority
-from tests.engine.server_harness import CONTEXT_TOKENS, PROMPT_TOKENS, THRESHOLD_S, Harness
+from tests.engine.server_harness import (
+    CONTEXT_TOKENS,
+    PROMPT_PARTS,
+    PROMPT_TOKENS,
+    THRESHOLD_S,
+    Harness,
+)
 
 PROMOTED = Priority(overdue_in_s=10.0)
 
@@ -85,29 +91,77 @@ def test_call_without_an_output_limit_sends_none():
     assert "max_tokens" not in harness.open_requests[0]
 
 
-def test_promoted_call_preempts_after_a_quantum_and_the_output_continues_exactly():
+def test_promoted_call_interrupts_no_request_and_gets_the_next_slot():
     harness = Harness()
     harness.dispatch_call(0)
-    harness.dispatch_call(1, 9_000_000, priority=PROMOTED)
-    harness.generate_tokens(0, QUANTUM_TOKENS - 1)
+    harness.dispatch_call(1)
+    harness.dispatch_call(2, 9_000_000, priority=PROMOTED)
+    harness.generate_tokens(0, 2 * QUANTUM_TOKENS)
     harness.advance_time(1.0)
-    assert list(harness.open_requests) == [0]
-    harness.send_delta(0, Delta("):"))
-    harness.send_delta(0, Delta("\n   "))
-    harness.advance_time(1.0)
-    assert list(harness.open_requests) == [1]
-    assert harness.complete_request(1, Usage(10, 1)).was_promoted
+    assert harness.complete_request(0).text == "x" * 2 * QUANTUM_TOKENS
+    assert list(harness.open_requests) == [2]
+    assert harness.complete_request(2, Usage(10, 1)).was_promoted
 
-    checkpoint = "x" * (QUANTUM_TOKENS - 1) + "):"
+
+@pytest.mark.parametrize("is_streaming", [False, True])
+def test_request_is_streamed_only_if_the_client_streams(is_streaming):
+    harness = Harness()
+    harness.dispatch_call(0, is_streaming=is_streaming)
+    body = harness.open_requests[0]
+    assert (body["stream"], "stream_options" in body) == (is_streaming, is_streaming)
+    assert "stream_interval" not in body
+
+
+def test_retry_repeats_the_request_if_the_server_repeats_the_checkpoint():
+    harness = Harness()
+    harness.dispatch_call(0, resumed_text="a b", resumed_tokens=2)
+    body = harness.open_requests[0]
+    assert (len(body["messages"]), body["max_tokens"]) == (1, 1000)
+    harness.send_delta(0, Delta("a"))
+    assert take_progress(harness) == ("", [])
+    harness.send_delta(0, Delta(" bc"))
+    assert take_progress(harness) == ("c", [])
+    result = harness.complete_request(0)
+    assert (result.text, result.output_tokens, result.unconfirmed_service_us) == ("a bc", 2, 0)
+
+
+@pytest.mark.parametrize(
+    "choice", [Choice(Delta(" c")), Choice(Delta(reasoning="hmm")), Choice(Delta(), "stop")]
+)
+def test_retry_continues_a_checkpoint_that_the_server_contradicts(choice):
+    harness = Harness()
+    harness.dispatch_call(0, resumed_text="a b", resumed_tokens=2)
+    harness.send_delta(0, Delta("a"))
+    harness.engine.accept_chunk(0, Chunk([choice], Usage(PROMPT_TOKENS, 2)), 0.0)
+    harness.advance_time(0.0)
     continuation = harness.open_requests[0]
-    assert continuation["messages"][-1] == {"role": "assistant", "content": checkpoint}
-    assert continuation["max_tokens"] == 1000 - QUANTUM_TOKENS
+    assert continuation["messages"][-1] == {"role": "assistant", "content": "a b"}
+    assert continuation["max_tokens"] == 1000 - 2
     harness.send_delta(0, Delta("\n    pass"), 2)
-    result = harness.complete_request(0, Usage(PROMPT_TOKENS + QUANTUM_TOKENS, 2))
-    assert (result.text, result.output_tokens) == (checkpoint + "\n    pass", QUANTUM_TOKENS + 2)
-    assert (result.prompt_tokens, result.decode_tokens) == (PROMPT_TOKENS, QUANTUM_TOKENS + 3)
+    assert take_progress(harness) == ("\n    pass", [])
+    result = harness.complete_request(0, Usage(PROMPT_TOKENS + 2, 2))
+    assert (result.text, result.reasoning, result.output_tokens) == ("a b\n    pass", "", 4)
+    assert (result.prompt_tokens, result.decode_tokens) == (PROMPT_TOKENS, 4)
     bound_us = compute_call_service_us(PROMPT_TOKENS, 0, 1000)
     assert result.service_us < bound_us < result.service_us + result.unconfirmed_service_us
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.lists(st.lists(st.sampled_from(["a", "b", " ", "ab "]), max_size=5), max_size=5))
+def test_reported_text_is_a_prefix_of_the_result_after_any_failures(outputs):
+    harness, reported_text = Harness(), ""
+    harness.dispatch_call(0)
+    for tokens in outputs:
+        for token in tokens:
+            harness.send_delta(0, Delta(token))
+            harness.advance_time(0.0)
+            reported_text += take_progress(harness)[0]
+        harness.engine.fail_request(0, "unknown", 0.0)
+        harness.engine.retry_request(0, 0.0)
+    for _ in range(2):
+        harness.send_delta(0, Delta("end"))
+        harness.advance_time(0.0)
+    assert harness.complete_request(0).text.startswith(reported_text + "end")
 
 
 @pytest.mark.parametrize(
@@ -116,10 +170,13 @@ def test_promoted_call_preempts_after_a_quantum_and_the_output_continues_exactly
         ("generic", {}, 1),
         ("vllm", {"response_format": {"type": "json_object"}}, 1),
         ("vllm", {"structured_outputs": {"regex": "x+"}}, 1),
+        ("vllm", {"stop": "END"}, 1),
         ("vllm", {}, None),
     ],
 )
-def test_output_that_cannot_be_continued_is_streamed_and_not_preempted(kind, options, token_count):
+def test_output_that_cannot_be_continued_is_streamed_and_not_checkpointed(
+    kind, options, token_count
+):
     harness = Harness(kind)
     sampling = Sampling(1000, options=json.dumps(options).encode())
     harness.dispatch_call(0, sampling=sampling, is_streaming=True)
@@ -152,7 +209,7 @@ def test_reasoning_and_tool_arguments_are_streamed_and_repeated_for_a_new_reader
     harness.engine.handle_command(Stream(0, 0), 0.0)
     assert [delta.text for delta in take_progress(harness)[1]] == ["hmm", "text", "{}"]
     result = harness.complete_request(0)
-    assert (result.reasoning, result.text, result.finish_reason) == ("hmm", "text", "tool_calls")
+    assert (result.reasoning, result.text, result.finish_reason) == ("hmm", "text", "stop")
     assert json.loads(result.tool_calls)[0]["id"] == tool.tool_call_id != ""
 
 
@@ -165,13 +222,14 @@ def test_checkpoint_is_the_output_without_trailing_whitespace(tokens):
         harness.send_delta(0, Delta(token))
     harness.engine.abandon_attempts("down", 0.0)
     token_count = max((index + 1 for index, token in enumerate(tokens) if token.strip()), default=0)
-    assert harness.get_result(0).output_tokens == token_count
+    assert sum(item.output_tokens for item in harness.list_reports(Progress)[-1:]) == token_count
     assert take_progress(harness) == ("".join(tokens).rstrip(), [])
 
 
-def test_checkpoint_at_max_tokens_needs_no_request():
+def test_checkpoint_at_max_tokens_needs_no_continuation():
     harness = Harness()
     harness.dispatch_call(0, resumed_text="whole", resumed_tokens=1000)
+    harness.send_delta(0, Delta("other"))
     result = harness.get_result(0)
     assert (result.outcome, result.text, result.finish_reason) == ("completed", "whole", "length")
     assert not harness.open_requests
@@ -259,6 +317,32 @@ def test_slot_count_is_measured_from_the_requests_that_get_tokens():
     harness.generate_tokens(6, 1)
     harness.advance_time(1.0)
     assert harness.engine.spec.max_num_seqs == 5
+
+
+@pytest.mark.parametrize(
+    ("kind", "is_streaming"), [("vllm", True), ("vllm", False), ("generic", True)]
+)
+def test_withheld_tool_call_keeps_its_attempt_and_the_slots(kind, is_streaming):
+    harness = Harness(kind, max_num_seqs=8)
+    harness.dispatch_call(0)
+    harness.prompt_parts = [PromptPart(b'[{"role":"tools","content":[{}]}]', None), *PROMPT_PARTS]
+    harness.dispatch_call(1, is_streaming=is_streaming)
+    if kind == "vllm" and is_streaming:
+        harness.engine.accept_chunk(1, Chunk([Choice(Delta(""))], Usage(PROMPT_TOKENS, 0)), 0.0)
+    for _ in range(60):
+        harness.generate_tokens(0, 10)
+        harness.advance_time(1.0)
+    assert (list(harness.open_requests), harness.engine.requests.slot_count) == ([0, 1], 8)
+
+
+def test_unstreamed_request_has_time_for_its_output_limit():
+    harness = Harness()
+    harness.dispatch_call(0, is_streaming=False, sampling=Sampling(50_000))
+    harness.advance_time(2 * TOKEN_TIMEOUT_S)
+    assert harness.engine.requests.can_be_full_and_silent(harness.now)
+    assert list(harness.open_requests) == [0]
+    harness.advance_time(2 * TOKEN_TIMEOUT_S)
+    assert harness.get_result(0).outcome == "errored"
 
 
 def test_faulty_server_keeps_its_open_requests_and_returns_new_calls():

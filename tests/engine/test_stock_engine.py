@@ -13,9 +13,12 @@ from plas.protocol.priority import Priority
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits, PolicySettings
 
+pytestmark = pytest.mark.parametrize("is_streaming", [True, False])
+
 
 class Run:
-    def __init__(self, speed=1.0, cost_model=DEFAULT_COST_MODEL):
+    def __init__(self, is_streaming, speed=1.0, cost_model=DEFAULT_COST_MODEL):
+        self.is_streaming = is_streaming
         self.true_spec = EngineSpec(0, "engine", 1_200_000, speed, cost_model)
         self.engine = StockEngine(self.true_spec, PolicySettings(), Limits(), random.Random(0))
         self.now = 0.0
@@ -36,6 +39,7 @@ class Run:
             attained_service_us=0,
             ceiling_us=10**10,
             waited_s=0.0,
+            is_streaming=self.is_streaming,
             priority=Priority(**priority_fields),
         )
         self.engine.handle_command(dispatch, self.now)
@@ -68,8 +72,8 @@ def predict_durations_s(spec):
         (1.0, CostModel(prefill_token_ps=4_000_000, decode_context_ps=16_000)),
     ],
 )
-def test_fitted_cost_model_predicts_the_server(speed, cost_model):
-    run, rng = Run(speed, cost_model), random.Random(1)
+def test_fitted_cost_model_predicts_the_server(is_streaming, speed, cost_model):
+    run, rng = Run(is_streaming, speed, cost_model), random.Random(1)
     for _ in range(300):
         run.dispatch_call(rng.randint(1000, 40_000), rng.randint(50, 1500))
         run.advance_time(rng.expovariate(speed))
@@ -77,18 +81,18 @@ def test_fitted_cost_model_predicts_the_server(speed, cost_model):
     assert predict_durations_s(run.engine.spec) == pytest.approx(expected, rel=0.15)
 
 
-def test_slow_server_is_measured_in_its_first_call_and_the_measurement_expires():
-    run = Run(speed=0.05)
+def test_slow_server_is_measured_in_its_first_call_and_the_measurement_expires(is_streaming):
+    run = Run(is_streaming, speed=0.05)
     run.dispatch_call(100, 20)
-    run.advance_time(2.0)
-    assert not run.get_results()
+    run.advance_time(2.0 if is_streaming else 4.0)
+    assert bool(run.get_results()) != is_streaming
     assert predict_durations_s(run.engine.spec)[0] > 10 * DEFAULT_COST_MODEL.step_overhead_s
     run.advance_time(5 * IDLE_INTERVAL_S)
     assert predict_durations_s(run.engine.spec)[0] < 2 * DEFAULT_COST_MODEL.step_overhead_s
 
 
-def test_background_prefills_are_held_to_keep_a_foreground_call_on_target():
-    run = Run()
+def test_background_prefills_are_held_to_keep_a_foreground_call_on_target(is_streaming):
+    run = Run(is_streaming)
     run.dispatch_call(1000, 1000, slowdown_target=2.0)
     run.advance_time(0.1)
     for _ in range(60):
@@ -101,8 +105,8 @@ def test_background_prefills_are_held_to_keep_a_foreground_call_on_target():
     assert results[0].engine_s / alone_s == pytest.approx(2.0, rel=0.1)
 
 
-def test_held_promoted_call_delays_no_foreground_call_and_starts_when_overdue():
-    run = Run()
+def test_held_promoted_call_delays_no_foreground_call_and_starts_when_overdue(is_streaming):
+    run = Run(is_streaming)
     run.dispatch_call(1000, 2000, slowdown_target=1.01)
     run.advance_time(0.1)
     run.dispatch_call(200_000, 10, overdue_in_s=3.0)

@@ -220,6 +220,8 @@ class Call(msgspec.Struct, array_like=True, gc=False):
     """The HTTP status with which a real server rejected the call."""
     model: str = ""
     """The model that generated the output, or empty if it is unknown."""
+    details: bytes = b""
+    """The JSON of a real server's `AnswerDetails`, or empty."""
 
 
 class Reply(Message):

@@ -43,6 +43,15 @@ class ChatMessage(msgspec.Struct, gc=False, omit_defaults=True):
     """The name of `reasoning_content` in vLLM."""
 
 
+class AnswerDetails(msgspec.Struct, gc=False, omit_defaults=True):
+    """The parts of a real server's response that only clients read."""
+
+    prompt_tokens_details: dict[str, Any] | None = None
+    completion_tokens_details: dict[str, Any] | None = None
+    has_null_content: bool = False
+
+
+_details_decoder = msgspec.json.Decoder(AnswerDetails)
 _tool_calls_decoder = msgspec.json.Decoder(list[ToolCall])
 _decompress = zstandard.ZstdDecompressor().decompress
 _canonical_encoder = msgspec.json.Encoder(order="sorted")
@@ -55,6 +64,27 @@ def decompress_content(content: bytes) -> bytes:
 
 def decode_tool_calls(tool_calls: bytes) -> list[ToolCall]:
     return _tool_calls_decoder.decode(tool_calls) if tool_calls else []
+
+
+def decode_details(details: bytes, cached_tokens: int) -> AnswerDetails:
+    """Decode `Call.details`. If it is empty, the engine has reported only `cached_tokens`."""
+    if details:
+        return _details_decoder.decode(details)
+    return AnswerDetails({"cached_tokens": cached_tokens})
+
+
+def get_token_count(usage_details: dict[str, Any] | None, name: str) -> int | None:
+    """Return the count `name` of a server's usage details, or None if it is missing or invalid."""
+    token_count = usage_details.get(name) if usage_details else None
+    return token_count if type(token_count) is int and token_count >= 0 else None
+
+
+def is_json(text: str) -> bool:
+    try:
+        msgspec.json.decode(text, type=msgspec.Raw)
+    except (msgspec.DecodeError, RecursionError):
+        return False
+    return True
 
 
 def build_message_segment(message: ChatMessage) -> bytes:

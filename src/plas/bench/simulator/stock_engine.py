@@ -6,14 +6,17 @@ import random
 import msgspec
 
 from plas.bench.standalone.server import UNLIMITED_CEILING_US, RequestPriorityPolicy
-from plas.engine.adapter.chunks import Choice, Chunk, Delta, PromptTokensDetails, Usage
+from plas.engine.adapter.chunks import Choice, Chunk, Delta, Usage
 from plas.engine.adapter.conversation import Conversation
-from plas.engine.adapter.engine import CHUNK_INTERVAL_S, ServerEngine
+from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.requests import Request
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.simulated.engine import SimulatedEngine
 from plas.protocol.engines import Abort, Dispatch, EngineSpec, Finished, Progress
 from plas.protocol.settings import Limits, PolicySettings
+
+CHUNK_INTERVAL_S = 0.32
+"""Model seconds between the chunks of a stream. One chunk per token would slow the simulation."""
 
 
 class StockEngine(ServerEngine):
@@ -43,7 +46,7 @@ class StockEngine(ServerEngine):
             attained_service_us=request.rank,
             ceiling_us=UNLIMITED_CEILING_US,
             waited_s=0.0,
-            is_streaming=True,
+            is_streaming=request.is_streamed,
             resumed_text=request.partial_text,
             resumed_tokens=self._attempts[dispatch.attempt_id].output.earlier_tokens,
         )
@@ -68,14 +71,15 @@ class StockEngine(ServerEngine):
         self._deliver_output(now)
         self._is_delivering = False
         super().advance(now)
-        next_chunk_at = self._next_chunk_at if self._sent else math.inf
+        has_stream = any(command.is_streaming for command in self._sent.values())
+        next_chunk_at = self._next_chunk_at if has_stream else math.inf
         self.next_event_at = min(self.next_event_at, backend.next_event_at, next_chunk_at)
 
     def _deliver_output(self, now: float) -> None:
         backend = self._backend
         for attempt_id in list(self.requests.prefilling):
             sequence = backend.sequences.get(attempt_id)
-            if sequence is not None and sequence.is_context_complete:
+            if sequence is not None and sequence.is_streaming and sequence.is_context_complete:
                 self.accept_chunk(attempt_id, Chunk([], self._build_usage(attempt_id, 1)), now)
         if now >= self._next_chunk_at:
             self._next_chunk_at = now + CHUNK_INTERVAL_S
@@ -95,9 +99,9 @@ class StockEngine(ServerEngine):
         if attempt_id not in self._sent:
             return
         usage = self._build_usage(attempt_id, report.decode_tokens)
-        usage.prompt_tokens_details = PromptTokensDetails(report.cached_tokens)
-        del self._sent[attempt_id]
+        usage.prompt_tokens_details = {"cached_tokens": report.cached_tokens}
         if report.outcome == "failed":
+            del self._sent[attempt_id]
             self.fail_request(attempt_id, "none", now)
             self.end_attempt(attempt_id, "failed", report.finish_reason, now, status=400)
             return
@@ -105,7 +109,8 @@ class StockEngine(ServerEngine):
         self.accept_chunk(
             attempt_id, Chunk([Choice(Delta(text), report.finish_reason)], usage), now
         )
-        self.complete_request(attempt_id, now)
+        if self._sent.pop(attempt_id, None) is not None:  # A contradiction cancels the request.
+            self.complete_request(attempt_id, now)
 
     def _build_usage(self, attempt_id: int, output_tokens: int) -> Usage:
         command = self._sent[attempt_id]

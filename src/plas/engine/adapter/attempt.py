@@ -43,6 +43,9 @@ class Attempt:
         self.attained_service_us = dispatch.attained_service_us
         self.ceiling_us = dispatch.ceiling_us
         self.is_streaming = dispatch.is_streaming
+        """A client waits for previews."""
+        self.is_streamed = dispatch.is_streaming or bool(dispatch.resumed_text)
+        """The server is asked for a stream."""
         self.conversation: Conversation | None = None
         self.output = Output(dispatch)
         self.arrived_at = self.queued_at = self.reported_at = now
@@ -71,6 +74,9 @@ class Attempt:
 
     def count_remaining_tokens(self) -> int:
         return self.dispatch.sampling.max_tokens - self.output.earlier_tokens
+
+    def count_max_output_tokens(self) -> int:
+        return min(self.count_remaining_tokens(), self._context_tokens)
 
     def prepare_request(self) -> None:
         """Bound the service of the next request. The conversation must be loaded."""
@@ -127,9 +133,10 @@ class Attempt:
         self._unconfirmed_us += max(0, bound_us - service_us)
         self._decode_tokens += token_count
         self._bound_us, self.last_extent = 0, extent
-        if usage is not None and self._prompt_tokens is None:
+        if usage is not None:
             # The prompt of a continuation ends with the earlier output.
-            self._prompt_tokens = max(1, prompt_tokens - self.output.earlier_tokens)
+            own_tokens = max(1, prompt_tokens - self.output.earlier_tokens)
+            self._prompt_tokens = self._prompt_tokens or own_tokens
             self._cached_tokens = min(reported_tokens or 0, self._prompt_tokens)
 
     def build_work(self) -> Work:
@@ -145,9 +152,9 @@ class Attempt:
         output = self.output
         if from_start:
             output.rewind_deltas()
-        progress = Progress(*self._get_totals(), *output.take_checkpoint(from_start))
+        offset, text, output_tokens = output.take_checkpoint(from_start)
+        progress = Progress(*self._get_totals(), offset, text, output_tokens=output_tokens)
         self._reported_tokens, self.reported_at = progress.decode_tokens, now
-        progress.output_tokens = output.earlier_tokens + output.completion.checkpoint_tokens
         if self.is_streaming:
             progress.deltas = output.take_deltas() or None
         if self.needs_grant():
@@ -167,7 +174,7 @@ class Attempt:
             outcome=outcome,
             text=text,
             output_segment=build_output_segment(text, tool_calls),
-            finish_reason="tool_calls" if tool_calls and reason == "stop" else reason,
+            finish_reason=reason,
             cached_tokens=self._cached_tokens,
             engine_s=now - self.arrived_at,
             queue_s=self._queue_s,
@@ -175,7 +182,7 @@ class Attempt:
             was_promoted=self.dispatch.priority.overdue_in_s is not None,
             tool_calls=tool_calls,
             prompt_tokens=self._prompt_tokens,
-            stop_sequence=None if tool_calls else self._get_stop_sequence(),
+            stop_sequence=self._get_stop_sequence(),
             reasoning=output.completion.reasoning,
             unconfirmed_service_us=self._unconfirmed_us,
             first_token_s=self._first_token_s,
@@ -184,8 +191,7 @@ class Attempt:
 
     def _bound_service_us(self, prompt_tokens: int) -> int:
         """Return the service if nothing is cached and the output reaches its limit."""
-        output_tokens = min(self.count_remaining_tokens(), self._context_tokens)
-        return compute_call_service_us(prompt_tokens, 0, output_tokens)
+        return compute_call_service_us(prompt_tokens, 0, self.count_max_output_tokens())
 
     def _get_totals(self) -> tuple[int, int, int, int, int]:
         """Return the fields of `Work`, with a lower bound for the open request."""
@@ -205,8 +211,8 @@ class Attempt:
         )
 
     def _get_stop_sequence(self) -> str | None:
-        """Return the matched string if it is one of `stop`, and not the chat template's own."""
+        """Return the string of `stop` that ended the output, unless a whole tool call did."""
         matched = self.output.completion.stop_sequence
-        if matched is None or self.conversation is None:
+        if matched is None or self.conversation is None or self.output.ends_with_whole_tool_call():
             return None
         return matched if matched in self.conversation.list_stop_sequences() else None

@@ -40,8 +40,8 @@ class Mark(msgspec.Struct, gc=False):
     time: float
     output_tokens: int
     prefill_ps: int
-    decode_tokens: int
-    decode_context_tokens: int
+    sequence_s: float
+    context_token_s: float
 
 
 class Calibration:
@@ -54,8 +54,8 @@ class Calibration:
 
     def __init__(self, spec: EngineSpec, time_scale: float) -> None:
         self.speed = spec.speed
-        self.decode_tokens = self.decode_context_tokens = 0
-        """The output tokens of all requests, and the sum of their contexts. The caller adds."""
+        self.sequence_s = self.context_token_s = 0.0
+        """Integrals over time of the decoding requests and of their prompts. The caller adds."""
         self.next_sample_at = 0.0
         self._initial_model, self._initial_speed = spec.cost_model, spec.speed
         self._time_scale = time_scale
@@ -70,9 +70,7 @@ class Calibration:
         return self.timing_model.compute_prefill_ps(cached_tokens, new_tokens) / PS_PER_S
 
     def build_mark(self, output_tokens: int, now: float) -> Mark:
-        return Mark(
-            now, output_tokens, self._prefill_ps, self.decode_tokens, self.decode_context_tokens
-        )
+        return Mark(now, output_tokens, self._prefill_ps, self.sequence_s, self.context_token_s)
 
     def record_prefill(self, cached_tokens: int, new_tokens: int) -> None:
         self._prefill_ps += self._initial_model.compute_prefill_ps(cached_tokens, new_tokens)
@@ -112,15 +110,21 @@ class Calibration:
         interval_ratio = PREFILLING_INTERVAL_RATIO if is_prefilling else 1
         if now - start.time < interval_ratio * self._get_interval_s():
             return start
-        end = self.build_mark(output_tokens, now)
-        terms = self._compute_terms(
-            end.output_tokens - start.output_tokens,
-            end.prefill_ps - start.prefill_ps,
-            end.decode_tokens - start.decode_tokens,
-            end.decode_context_tokens - start.decode_context_tokens,
-        )
-        self._add_sample(terms, now - start.time, now)
-        self.next_sample_at = now + self._get_interval_s()
+        return self.sample_interval(start, output_tokens, now)
+
+    def sample_interval(self, start: Mark, output_tokens: int, now: float) -> Mark:
+        """Add the interval from `start`, with one step for each new token, and return its end."""
+        end, duration_s = self.build_mark(output_tokens, now), now - start.time
+        step_count = end.output_tokens - start.output_tokens
+        if duration_s > 0 and step_count > 0:
+            terms = self._compute_terms(
+                step_count,
+                end.prefill_ps - start.prefill_ps,
+                step_count * (end.sequence_s - start.sequence_s) / duration_s,
+                step_count * (end.context_token_s - start.context_token_s) / duration_s,
+            )
+            self._add_sample(terms, duration_s, now)
+            self.next_sample_at = now + self._get_interval_s()
         return end
 
     def record_idleness(self, now: float) -> None:

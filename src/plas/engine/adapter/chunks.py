@@ -1,11 +1,11 @@
-"""The chunks of a streamed chat completion, and the output that they add up to."""
+"""The chunks of a chat completion, and their sum. An unstreamed response is one chunk."""
 
 from typing import Annotated, Any
 
 import msgspec
 
 from plas.engine.vllm.protocol import TransferParameters, WorkReport
-from plas.protocol.chat import FunctionCall, ToolCall
+from plas.protocol.chat import FunctionCall, ToolCall, get_token_count
 
 TokenCount = Annotated[int, msgspec.Meta(ge=0, le=1 << 26)]
 
@@ -35,23 +35,20 @@ class Choice(msgspec.Struct, gc=False):
     # The stop string or the stop token's ID, as vLLM and as SGLang name it.
     stop_reason: Any = None
     matched_stop: Any = None
-
-
-class PromptTokensDetails(msgspec.Struct, gc=False):
-    cached_tokens: TokenCount | None = None
+    message: Delta | None = None
+    """An unstreamed response has this in place of `delta`."""
 
 
 class Usage(msgspec.Struct, gc=False):
     prompt_tokens: TokenCount
     completion_tokens: TokenCount
-    prompt_tokens_details: PromptTokensDetails | None = None
+    prompt_tokens_details: dict[str, Any] | None = None
+    completion_tokens_details: dict[str, Any] | None = None
 
     def get_cached_tokens(self) -> int | None:
         """Return the cached part of the prompt, or None if the server does not report it."""
-        details = self.prompt_tokens_details
-        if details is None or details.cached_tokens is None:
-            return None
-        return min(self.prompt_tokens, details.cached_tokens)
+        cached_tokens = get_token_count(self.prompt_tokens_details, "cached_tokens")
+        return None if cached_tokens is None else min(self.prompt_tokens, cached_tokens)
 
 
 class Timings(msgspec.Struct, gc=False):
@@ -80,6 +77,7 @@ class Completion(msgspec.Struct):
     reasoning: str = ""
     tool_calls: list[ToolCall] = []
     has_output: bool = False
+    has_null_content: bool = False
     token_count: int = 0
     """The server's count. Without one it is the number of deltas, which is a lower bound."""
     is_continuable: bool = True
@@ -105,6 +103,10 @@ class Completion(msgspec.Struct):
             self.token_count = reported_tokens
         for choice in chunk.choices:
             delta = choice.delta
+            if choice.message is not None:
+                delta, self.has_null_content = choice.message, choice.message.content is None
+                for index, tool_call_delta in enumerate(delta.tool_calls or ()):
+                    tool_call_delta.index = index
             reasoning = delta.reasoning or delta.reasoning_content
             if delta.content or reasoning or delta.tool_calls:
                 self.has_output = True
@@ -137,5 +139,7 @@ class Completion(msgspec.Struct):
             self.tool_calls.append(tool_call)
         tool_call.id = tool_call.id or delta.id or ""
         if delta.function is not None:
-            tool_call.function.name = delta.function.name or tool_call.function.name
+            # A name arrives in fragments, or whole in one or in every delta.
+            if delta.function.name and delta.function.name != tool_call.function.name:
+                tool_call.function.name += delta.function.name
             tool_call.function.arguments += delta.function.arguments or ""

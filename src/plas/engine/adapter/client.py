@@ -69,17 +69,19 @@ class _Buffer:
             raise ServerError(f"a response or event exceeds {MAX_BUFFER_BYTES} bytes")
 
 
-class _EventParser(_Buffer):
-    """Splits a response into server-sent events. `data` is an incomplete line or an error body."""
+class _ResponseParser(_Buffer):
+    """Splits a response into chunks. `data` is an incomplete event or a JSON document."""
 
     def __init__(self, on_chunk: Callable[[Chunk], None]) -> None:
         super().__init__()
-        self.is_finished = False
-        self._has_output = False
+        self.is_finished = self.is_stream = self._has_output = False
         self._on_chunk = on_chunk
 
     def parse(self, status: int, data: bytes) -> None:
-        if status != 200 or b"\n" not in data:
+        if not (self.is_stream or self.data) and status == 200:
+            data = data.lstrip()
+            self.is_stream = data[:1] not in (b"", b"{")
+        if not self.is_stream or b"\n" not in data:
             self.append(status, data)
             return
         if self.data:
@@ -89,6 +91,11 @@ class _EventParser(_Buffer):
         for line in lines:
             if line.startswith(b"data:") and line[5:14].strip() != b"[DONE]":
                 self._deliver_chunk(_decode_chunk(line[5:]))
+
+    def parse_document(self) -> None:
+        """Deliver an unstreamed response, which has ended."""
+        if not self.is_stream:
+            self._deliver_chunk(_decode_chunk(self.data))
 
     def _deliver_chunk(self, chunk: Chunk) -> None:
         if chunk.error is not None:
@@ -130,19 +137,22 @@ class ServerClient:
     async def stream_completion(
         self, body: bytes, on_chunk: Callable[[Chunk], None], headers: dict[str, str] | None = None
     ) -> None:
-        """Pass each chunk to `on_chunk`, and return at the end of a complete stream."""
-        parser = _EventParser(on_chunk)
+        """Pass each chunk to `on_chunk`, and return at the end of a complete response."""
+        parser = _ResponseParser(on_chunk)
         path = "/v1/chat/completions"
         try:
             status = await self.pool.send_request(path, parser.parse, body, headers)
+            if status == 200:
+                parser.parse_document()
         except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-            raise ServerError(f"an event of the stream is not valid: {error}") from error
+            part = "an event of the stream" if parser.is_stream else "the response"
+            raise ServerError(f"{part} is not valid: {error}") from error
         except OSError as error:
             raise ServerError(str(error)) from error
         if status != 200:
             raise _build_status_error(status, parser.data)
         if not parser.is_finished:
-            raise ServerError("the stream ended without a finish_reason")
+            raise ServerError("the response ended without a finish_reason")
 
 
 def _build_status_error(status: int, body: bytearray) -> ServerError:

@@ -25,7 +25,6 @@ CONTINUABLE_OPTIONS = frozenset(
         "parallel_tool_calls",
         "reasoning_effort",
         "repetition_penalty",
-        "stop",
         "temperature",
         "top_k",
         "top_p",
@@ -33,7 +32,7 @@ CONTINUABLE_OPTIONS = frozenset(
     }
 )
 """These options act on a continuation as on the uninterrupted output. Any other option can have
-state that a new request would reset, as a grammar, a seed and `min_tokens` do."""
+state that a new request would reset, as a grammar, a seed, `stop` and `min_tokens` do."""
 CONTINUABLE_VALUES = {
     "tool_choice": (b'"auto"', b'"none"'),
     "response_format": (b'{"type":"text"}',),
@@ -66,8 +65,9 @@ class Conversation(msgspec.Struct, gc=False):
     max_prompt_tokens: int | None = None
     """An upper bound of the server's count, or None if the prompt has a media part."""
 
-    def has_continuable_options(self) -> bool:
-        return all(
+    def is_continuable(self) -> bool:
+        """A tool parser would read the start of a continuation as the start of the output."""
+        return self.tools is None and all(
             name in CONTINUABLE_OPTIONS or bytes(value) in CONTINUABLE_VALUES.get(name, ())
             for name, value in self.options.items()
         )

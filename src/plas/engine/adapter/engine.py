@@ -38,11 +38,6 @@ from plas.protocol.settings import Limits, PolicySettings
 
 PACING_INTERVAL_S = 0.1
 """Model seconds between the decisions about a request that pacing holds."""
-CHUNK_INTERVAL_S = 0.32
-STREAMED_CHUNK_INTERVAL_S = 0.05
-"""Model seconds between the chunks that a server is asked for, without and with a streaming client.
-Chunks take most of the CPU time of the adapter and of vLLM's API server."""
-MAX_CHUNK_TOKENS = 32
 REVIEW_INTERVAL_S = 1.0
 """Wall seconds between the checks of timeouts."""
 
@@ -88,7 +83,7 @@ class ServerEngine:
         self._server = server
         self._settings = settings
         self._time_scale = time_scale
-        self._can_continue = info.kind != "generic"
+        self._is_generic = info.kind == "generic"
         self._context_tokens = info.context_tokens or limits.context_tokens
         self._attempts: dict[int, Attempt] = {}
         self._waiting: dict[int, Attempt] = {}
@@ -122,7 +117,7 @@ class ServerEngine:
     def accept_conversation(self, attempt_id: int, conversation: Conversation, now: float) -> None:
         attempt = self._attempts[attempt_id]
         attempt.conversation = conversation
-        if not (self._can_continue and conversation.has_continuable_options()):
+        if self._is_generic or not (attempt.is_streamed and conversation.is_continuable()):
             attempt.output.disable_continuation()
         self._enqueue_attempt(attempt, now)
         self.advance(now)
@@ -134,9 +129,20 @@ class ServerEngine:
         completion = attempt.output.completion
         earlier_tokens, had_output = completion.token_count, completion.has_output
         completion.add_chunk(chunk)
-        if completion.token_count > earlier_tokens:
+        if attempt.output.contradicts_checkpoint():
+            self._cancel_operation(attempt, now)
+            self._enqueue_attempt(attempt, now)
+            self.next_event_at = now
+            return True
+        # The known servers send their first chunk at the first token, even if a parser holds that.
+        is_start = request.first_step is None and bool(chunk.choices) and not self._is_generic
+        if completion.token_count > earlier_tokens or is_start:
+            if not attempt.is_streamed:
+                decode_s = completion.token_count * self.requests.predict_decode_step_s()
+                attempt.record_progress(max(request.sent_at, now - decode_s))
+                attempt.progressed_at = now
             attempt.record_progress(now)
-            self.requests.record_tokens(request, completion.token_count - earlier_tokens, now)
+            self.requests.record_tokens(request, now)
         if had_output or not completion.has_output:
             return False
         if attempt.is_streaming:  # The first token does not wait for the host's stream interval.
@@ -162,10 +168,8 @@ class ServerEngine:
             return
         attempt = self._attempts.pop(attempt_id)
         self._settle_request(request, "complete", now)
-        reason = completion.finish_reason
-        finished = attempt.build_finished(
-            "completed", reason if reason in ("length", "content_filter") else "stop", now
-        )
+        self.requests.record_completion(request, now)
+        finished = attempt.build_finished("completed", completion.finish_reason or "stop", now)
         finished.shared_tokens = request.shared_tokens
         self.requests.remove_request(request, finished.output_segment, now)
         if finished.prompt_tokens is not None:
@@ -184,7 +188,7 @@ class ServerEngine:
     def end_attempt(
         self, attempt_id: int, outcome: Outcome, reason: str, now: float, status: int | None = None
     ) -> None:
-        """End an attempt without a result. `status` is that of the server's rejection."""
+        """End an attempt without a result. `status` is that of the server's error."""
         self._finish_attempt(self._attempts[attempt_id], outcome, reason, now, status)
         self.advance(now)
 
@@ -203,6 +207,7 @@ class ServerEngine:
         self.next_event_at = math.inf
         if self._is_suspended:
             return
+        self.requests.update_predictions(now)
         if is_review_due := now >= self._next_review_at:
             self._review_timeouts(now)
         if self._waiting and not self._is_faulty:
@@ -257,11 +262,10 @@ class ServerEngine:
         for attempt in sorted(self._waiting.values(), key=_get_rank):
             if attempt.conversation is None or attempt.needs_grant():
                 continue
-            is_promoted = attempt.scheduling.level == batching.PROMOTED_LEVEL
             if self._plugin is not None:
                 self._send_request(attempt, attempt.conversation, now)
                 continue
-            if not (requests.has_free_slot() or (is_promoted and self._preempt_request(now))):
+            if not requests.has_free_slot():
                 return
             if self._pacer.admit_request(attempt, now, is_behind_held=is_holding):
                 self._send_request(attempt, attempt.conversation, now)
@@ -272,7 +276,11 @@ class ServerEngine:
         dispatch = attempt.dispatch
         del self._waiting[dispatch.attempt_id]
         attempt.start_request(now)
-        self.requests.add_request(attempt, now, is_paced=self._plugin is not None)
+        # An unknown server can withhold a tool call without a chunk that shows its start.
+        is_opaque = not attempt.is_streamed or (self._is_generic and conversation.tools is not None)
+        self.requests.add_request(
+            attempt, now, is_paced=self._plugin is not None, is_opaque=is_opaque
+        )
         is_limited = dispatch.sampling.max_tokens < self._context_tokens
         request = Request(
             conversation=conversation,
@@ -281,31 +289,11 @@ class ServerEngine:
             ignore_eos=dispatch.sampling.ignore_eos,
             rank=attempt.scheduling.level - batching.PROMOTED_LEVEL,
             session_id=self.requests.cache.open_session(dispatch),
-            chunk_tokens=self._count_chunk_tokens(attempt),
+            is_streamed=attempt.is_streamed,
         )
         if self._plugin is not None:
             request.plugin_arguments = self._plugin.build_arguments(attempt, now)
         self._server.send_request(dispatch, request)
-
-    def _count_chunk_tokens(self, attempt: Attempt) -> int:
-        interval_s = STREAMED_CHUNK_INTERVAL_S if attempt.is_streaming else CHUNK_INTERVAL_S
-        return min(math.ceil(interval_s / self.requests.predict_decode_step_s()), MAX_CHUNK_TOKENS)
-
-    def _preempt_request(self, now: float) -> bool:
-        """Free the slot of the most-served attempt whose output can be continued later."""
-        candidates = [
-            request.attempt
-            for request in self.requests.by_attempt.values()
-            if (completion := request.attempt.output.completion).is_continuable
-            and completion.checkpoint_tokens >= batching.PROMOTION_QUANTUM_TOKENS
-            and completion.finish_reason is None
-        ]
-        if not candidates:
-            return False
-        victim = max(candidates, key=Attempt.update_level)
-        self._cancel_operation(victim, now)
-        self._enqueue_attempt(victim, now)
-        return True
 
     def _review_timeouts(self, now: float) -> None:
         requests = self.requests

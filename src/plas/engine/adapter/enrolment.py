@@ -189,7 +189,7 @@ class Enrolment:
             self._end_operation(attempt_id, partial(self.engine.retry_request, attempt_id))
         else:
             outcome: Outcome = "errored" if is_healthy and not is_blameless else "aborted"
-            self._end_attempt(attempt_id, outcome, f"the server failed: {error}")
+            self._end_attempt(attempt_id, outcome, f"the server failed: {error}", error.status)
 
     def _get_tenant_salt(self, tenant: str) -> str | None:
         if not self._config.auth.api_keys:

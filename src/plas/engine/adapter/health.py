@@ -23,6 +23,7 @@ CANARY_TIMEOUT_S = 8.0
 SOLE_SERVER_STALL_RATIO = 16
 """The calls of a cell's only server have nowhere to move, so it gets this many stall timeouts. A
 server with one slot and a slow prefill looks the same as one that hangs."""
+TOKEN_COUNTER_PREFIX = b"vllm:generation_tokens_total"
 
 logger = logging.getLogger(__name__)
 
@@ -107,6 +108,7 @@ class CircuitBreaker:
     async def _send_canary(self) -> ServerError | None:
         """Return the server's fault, if it has one."""
         started_at = self._host.clock.get_time()
+        token_counters = asyncio.ensure_future(self._fetch_token_counters())
         try:
             async with asyncio.timeout(CANARY_TIMEOUT_S):
                 await send_probe(self._client, self._info)
@@ -114,9 +116,32 @@ class CircuitBreaker:
             return error
         except TimeoutError:
             # A server whose slots are all in use queues the canary.
-            if self._engine.requests.received_at < started_at:
+            if not await self._is_working(started_at, await token_counters):
                 return StallError(f"no token for a test request in {CANARY_TIMEOUT_S:g} s")
+        finally:
+            token_counters.cancel()
         return None
+
+    async def _is_working(self, started_at: float, earlier_counters: list[bytes]) -> bool:
+        """Return whether the server has generated tokens since `started_at`, or can have."""
+        requests = self._engine.requests
+        if requests.received_at >= started_at:
+            return True
+        if earlier_counters:
+            return await self._fetch_token_counters() not in (earlier_counters, [])
+        try:
+            await fetch_model(self._client, self._info.model)
+        except ServerError:
+            return False
+        return requests.can_be_full_and_silent(self._host.clock.get_time())
+
+    async def _fetch_token_counters(self) -> list[bytes]:
+        """Return the lines of vLLM's metrics that count output tokens, if it has any."""
+        lines = []
+        if self._info.kind == "vllm":
+            with contextlib.suppress(ServerError):
+                lines = (await self._client.fetch("/metrics")).splitlines()
+        return [line for line in lines if line.startswith(TOKEN_COUNTER_PREFIX)]
 
     def _is_stalled(self, timeout_s: float) -> bool:
         clock = self._host.clock

@@ -1,4 +1,7 @@
-"""The requests that a server holds, and what their chunks show of its capacity and its health."""
+"""The requests that a server holds, and what their chunks show of its capacity and its health.
+
+An opaque request shows no token before it ends, so the cost model predicts its progress.
+"""
 
 import math
 
@@ -38,8 +41,13 @@ class OpenRequest(msgspec.Struct):
     """The predicted time of all prefills that the server had completed at `sent_at`."""
     is_first_prefill: bool
     """No other request was waiting for its first token when this one was sent."""
-    mark: Mark | None = None
-    """None until the first token."""
+    is_opaque: bool
+    mark: Mark
+    """The start of the next sample: the latest one's end, the first token or `sent_at`."""
+    first_token_at: float = math.inf
+    """The prediction for an opaque request."""
+    first_step: float | None = None
+    """The predicted count of the server's decode steps at the first token, or None before it."""
 
 
 class OpenRequests:
@@ -54,7 +62,11 @@ class OpenRequests:
         self.received_at = -math.inf
         """The time of the latest token of any request."""
         self.prompt_tokens = 0
-        self._total_prefill_s = 0.0
+        self._decoding_prompt_tokens = 0
+        self._total_prefill_s = self._step_count = self._updated_at = 0.0
+        self._predicted: dict[int, OpenRequest] = {}
+        """The opaque part of `prefilling`, in the order of `first_token_at`."""
+        self._initial_slot_count = spec.max_num_seqs
         self._last_sent: OpenRequest | None = None
         self._max_slot_count = max_slot_count or math.inf
         self._time_scale = time_scale
@@ -67,8 +79,9 @@ class OpenRequests:
     def has_free_slot(self) -> bool:
         return len(self.by_attempt) < self.slot_count
 
-    def add_request(self, attempt: Attempt, now: float, *, is_paced: bool = False) -> None:
+    def add_request(self, attempt: Attempt, now: float, *, is_paced: bool, is_opaque: bool) -> None:
         """If the server paces the prefill (`is_paced`), its duration is not a sample."""
+        self.update_predictions(now)
         dispatch, ratio = attempt.dispatch, self.cache.token_ratio
         cached_tokens, pinned_tokens = self.cache.match_prefix(dispatch)
         prompt_tokens = math.ceil(ratio * dispatch.prompt_tokens) or 1
@@ -82,31 +95,72 @@ class OpenRequests:
             received_at=now,
             earlier_prefill_s=self._total_prefill_s,
             is_first_prefill=not (self.prefilling or is_paced),
+            is_opaque=is_opaque,
+            mark=self.calibration.build_mark(0, now),
         )
+        if is_opaque:
+            previous = next(reversed(self._predicted.values()), None)
+            started_at = now if previous is None else previous.first_token_at
+            request.first_token_at = started_at + self.predict_prefill_s(request)
+            self._predicted[dispatch.attempt_id] = request
         self.by_attempt[dispatch.attempt_id] = self.prefilling[dispatch.attempt_id] = request
         self.prompt_tokens += prompt_tokens
         self._last_sent = request
         if self._silence_started_at is None:
             self._silence_started_at = now
 
-    def record_tokens(self, request: OpenRequest, new_tokens: int, now: float) -> None:
-        completion, calibration = request.attempt.output.completion, self.calibration
-        output_tokens = completion.token_count
+    def record_tokens(self, request: OpenRequest, now: float) -> None:
+        """Record a chunk with new tokens, or with the first ones that a parser withholds."""
         self.received_at = self._silence_started_at = request.received_at = now
-        calibration.decode_tokens += new_tokens
-        calibration.decode_context_tokens += new_tokens * (request.prompt_tokens + output_tokens)
-        if request.mark is None:
-            self._record_first_tokens(request, output_tokens, now)
+        if request.is_opaque:
+            return
+        output_tokens, calibration = request.attempt.output.completion.token_count, self.calibration
+        if request.first_step is None:
+            self._record_first_tokens(request, max(output_tokens, 1), now)
         elif now >= calibration.next_sample_at:
+            self.update_predictions(now)
             request.mark = calibration.sample_decode(
                 request.mark, output_tokens, now, is_prefilling=bool(self.prefilling)
             )
 
+    def record_completion(self, request: OpenRequest, now: float) -> None:
+        """Take the only sample of an opaque request: its whole duration."""
+        if not request.is_opaque:
+            return
+        self.update_predictions(now)
+        if request.first_step is None:
+            self._start_decoding(request)
+        if now >= self.calibration.next_sample_at:
+            output_tokens = request.attempt.output.completion.token_count
+            self.calibration.sample_interval(request.mark, output_tokens, now)
+        # It can have waited inside the server, so it only undoes a decrease.
+        self._increase_slots(max(self.slot_count, self._initial_slot_count), now)
+
+    def update_predictions(self, now: float) -> None:
+        """Start the decodes of opaque requests that are due, and integrate the load up to `now`."""
+        while self._predicted:
+            request = next(iter(self._predicted.values()))
+            if request.first_token_at > now:
+                break
+            self._integrate_load(request.first_token_at)
+            self._start_decoding(request)
+        self._integrate_load(now)
+
+    def get_progress(self, request: OpenRequest) -> tuple[int, float]:
+        """Return the output tokens of a decoding request, and the time at which it had them."""
+        assert request.first_step is not None
+        if request.is_opaque:
+            return 1 + int(self._step_count - request.first_step), self._updated_at
+        return request.attempt.count_decode_tokens(), request.received_at
+
     def remove_request(self, request: OpenRequest, output_segment: bytes, now: float) -> None:
         """`output_segment` is empty unless the output is complete."""
         dispatch = request.attempt.dispatch
+        self.update_predictions(now)
         del self.by_attempt[dispatch.attempt_id]
-        self.prefilling.pop(dispatch.attempt_id, None)
+        self._predicted.pop(dispatch.attempt_id, None)
+        if self.prefilling.pop(dispatch.attempt_id, None) is None:
+            self._decoding_prompt_tokens -= request.prompt_tokens
         self.prompt_tokens -= request.prompt_tokens
         self.cache.unpin_prompt(dispatch, request.node, output_segment, now)
         if self.by_attempt:
@@ -125,6 +179,15 @@ class OpenRequests:
         prefill_s = max(map(self.predict_prefill_s, self.prefilling.values()), default=0.0)
         return now - self._silence_started_at >= timeout_s + PREFILL_MARGIN * prefill_s
 
+    def can_be_full_and_silent(self, now: float) -> bool:
+        """Return whether opaque requests that are not overdue can be using all of the slots."""
+        if len(self.by_attempt) < self._max_slot_count < math.inf:
+            return False
+        return any(
+            request.is_opaque and now - request.sent_at < self._bound_silence_s(request)
+            for request in self.by_attempt.values()
+        )
+
     def detect_queued_requests(self, now: float) -> list[OpenRequest]:
         """Return the requests that the server queues while it runs others, and lower the slots."""
         if not self.prefilling or not self.count_decoding():
@@ -135,7 +198,7 @@ class OpenRequests:
         for request in self.prefilling.values():
             prefill_s = partial_s + self._total_prefill_s - request.earlier_prefill_s
             timeout_s = self.get_queue_timeout_s(request.attempt) + PREFILL_MARGIN * prefill_s
-            if self.received_at - request.sent_at > timeout_s:
+            if not request.is_opaque and self.received_at - request.sent_at > timeout_s:
                 queued.append(request)
         if queued:
             self.limit_slots(self.count_decoding(), now)
@@ -145,13 +208,13 @@ class OpenRequests:
         self.slot_count, self._slots_decreased_at = max(1, min(slot_count, self.slot_count)), now
 
     def list_silent_requests(self, now: float) -> list[OpenRequest]:
-        """Return the requests that have had no token for `TOKEN_TIMEOUT_S` beyond their prefill."""
+        """Return the requests that have been silent for `TOKEN_TIMEOUT_S` longer than expected."""
         timeout_s = TOKEN_TIMEOUT_S * self._time_scale
         return [
             request
             for request in self.by_attempt.values()
             if (excess_s := now - request.received_at - timeout_s) > 0
-            and excess_s > PREFILL_MARGIN * self.predict_prefill_s(request)
+            and excess_s > self._bound_silence_s(request)
         ]
 
     def get_queue_timeout_s(self, attempt: Attempt) -> float:
@@ -170,7 +233,22 @@ class OpenRequests:
             cached_tokens, request.prompt_tokens - cached_tokens
         )
 
+    def _bound_silence_s(self, request: OpenRequest) -> float:
+        step_count = request.attempt.count_max_output_tokens() if request.is_opaque else 0
+        decode_s = step_count * self.predict_decode_step_s()
+        return PREFILL_MARGIN * (self.predict_prefill_s(request) + decode_s)
+
+    def _integrate_load(self, now: float) -> None:
+        if (duration_s := now - self._updated_at) <= 0:
+            return
+        self._updated_at = now
+        self.calibration.sequence_s += duration_s * self.count_decoding()
+        self.calibration.context_token_s += duration_s * self._decoding_prompt_tokens
+        if self.by_attempt and not self.prefilling:  # A prefill takes few steps, and long ones.
+            self._step_count += duration_s / self.predict_decode_step_s()
+
     def _record_first_tokens(self, request: OpenRequest, output_tokens: int, now: float) -> None:
+        self.update_predictions(now)
         calibration, new_tokens = self.calibration, request.prompt_tokens - request.cached_tokens
         is_only_prefill = request.is_first_prefill and self._last_sent is request
         # A request that is sent into the last slots can have waited inside the server.
@@ -184,14 +262,24 @@ class OpenRequests:
                 duration_s=now - request.sent_at,
                 now=now,
             )
-        self._total_prefill_s += self.predict_prefill_s(request)
-        calibration.record_prefill(request.cached_tokens, new_tokens)
+        self._start_decoding(request)
         request.mark = calibration.build_mark(output_tokens, now)
-        del self.prefilling[request.attempt.dispatch.attempt_id]
+        self._increase_slots(math.inf, now)
+
+    def _start_decoding(self, request: OpenRequest) -> None:
+        attempt_id, cached_tokens = request.attempt.dispatch.attempt_id, request.cached_tokens
+        del self.prefilling[attempt_id]
+        self._predicted.pop(attempt_id, None)
+        self._total_prefill_s += self.predict_prefill_s(request)
+        self._decoding_prompt_tokens += request.prompt_tokens
+        self.calibration.record_prefill(cached_tokens, request.prompt_tokens - cached_tokens)
         self.cache.record_prefill(request.node)
+        request.first_step = self._step_count
+
+    def _increase_slots(self, limit: float, now: float) -> None:
         if (
             self.count_decoding() >= self.slot_count
             and now - self._slots_decreased_at >= SLOT_INCREASE_DELAY_S * self._time_scale
         ):
             slot_count = math.ceil(SLOT_INCREASE_RATIO * self.slot_count)
-            self.slot_count = int(min(slot_count, self._max_slot_count))
+            self.slot_count = int(min(slot_count, self._max_slot_count, limit))

@@ -4,34 +4,55 @@ import msgspec
 from xxhash import xxh3_64_hexdigest
 
 from plas.engine.adapter.chunks import Completion
-from plas.protocol.chat import ToolCall
+from plas.protocol.chat import AnswerDetails, ToolCall, is_json
 from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL, Dispatch, OutputDelta
 
 
 class Output:
-    """Text that a retry can continue is the checkpoint. All other output is only streamed."""
+    """Streamed text that a retry can continue is the checkpoint. Other output is only streamed.
+
+    A retry repeats the client's request, because a continuation is tokenized differently and can
+    change the answer. Only a server that contradicts the checkpoint, and so has no single answer,
+    is asked to continue it.
+    """
 
     def __init__(self, dispatch: Dispatch) -> None:
         self.completion = Completion()
         """The output of the current request."""
-        self.earlier_text = dispatch.resumed_text
-        self.earlier_tokens = dispatch.resumed_tokens
+        self.earlier_text, self.earlier_tokens = "", 0
         """The checkpoint that the current request continues."""
+        self._expected_text, self._expected_tokens = dispatch.resumed_text, dispatch.resumed_tokens
+        """The checkpoint that the current request must repeat."""
         self._dispatch = dispatch
         self._can_continue = True
-        self._reported_length = len(self.earlier_text)
+        self._reported_length = len(dispatch.resumed_text)
         self._streamed_lengths: dict[int, int] = {}
 
     def disable_continuation(self) -> None:
         """Generate the output from its start, and checkpoint none of it."""
         self._can_continue = self.completion.is_continuable = False
-        self.earlier_text, self.earlier_tokens, self._reported_length = "", 0, 0
+        self._expected_text, self._expected_tokens, self._reported_length = "", 0, 0
+
+    def contradicts_checkpoint(self) -> bool:
+        expected_text, completion = self._expected_text, self.completion
+        if not expected_text:
+            return False
+        if not expected_text.startswith(completion.text[: len(expected_text)]):
+            return True
+        has_ended = completion.finish_reason is not None or not completion.is_continuable
+        return has_ended and completion.checkpoint_length < len(expected_text)
 
     def truncate_to_checkpoint(self) -> None:
         """Prepare for another request."""
-        self.earlier_text = self._get_checkpoint()
-        self.earlier_tokens += self.completion.checkpoint_tokens
+        if self.contradicts_checkpoint():
+            self.earlier_text, self.earlier_tokens = self._expected_text, self._expected_tokens
+            self._expected_text, self._expected_tokens = "", 0
+        elif self.earlier_text:
+            self.earlier_text, self.earlier_tokens = self._get_checkpoint()
+        else:
+            self._expected_text, self._expected_tokens = self._get_checkpoint()
         self.completion = Completion(is_continuable=self._can_continue)
+        self.rewind_deltas()
 
     def get_text(self) -> str:
         return self.earlier_text + self.completion.text
@@ -39,15 +60,31 @@ class Output:
     def encode_tool_calls(self) -> bytes:
         return msgspec.json.encode(self._list_tool_calls()) if self.completion.tool_calls else b""
 
-    def has_unreported_checkpoint(self) -> bool:
-        return len(self.earlier_text) + self.completion.checkpoint_length > self._reported_length
+    def ends_with_whole_tool_call(self) -> bool:
+        tool_calls = self.completion.tool_calls
+        return bool(tool_calls) and is_json(tool_calls[-1].function.arguments)
 
-    def take_checkpoint(self, from_start: bool) -> tuple[int, str]:
-        """Return the offset and the text of the checkpoint's unreported part, or of all of it."""
-        checkpoint = self._get_checkpoint()
+    def encode_details(self) -> bytes:
+        """Return `Finished.details`. Those of a continuation describe another prompt."""
+        if (usage := self.completion.usage) is None or self.earlier_text:
+            return b""
+        details = AnswerDetails(
+            usage.prompt_tokens_details,
+            usage.completion_tokens_details,
+            self.completion.has_null_content,
+        )
+        return msgspec.json.encode(details)
+
+    def has_unreported_checkpoint(self) -> bool:
+        length = len(self.earlier_text) + self.completion.checkpoint_length
+        return max(length, len(self._expected_text)) > self._reported_length
+
+    def take_checkpoint(self, from_start: bool) -> tuple[int, str, int]:
+        """Return the offset and text of the checkpoint's unreported part, and all its tokens."""
+        checkpoint, token_count = self._get_checkpoint()
         offset = 0 if from_start else self._reported_length
         self._reported_length = len(checkpoint)
-        return offset, checkpoint[offset:]
+        return offset, checkpoint[offset:], token_count
 
     def rewind_deltas(self) -> None:
         self._streamed_lengths.clear()
@@ -64,13 +101,12 @@ class Output:
         ]
         deltas = [delta for delta in deltas if delta.text]
         for index, tool_call in enumerate(self._list_tool_calls()):
-            if not tool_call.function.name:
-                break
-            is_new = index not in self._streamed_lengths
+            if not (tool_call.function.name and tool_call.function.arguments):
+                break  # The name can be incomplete until the arguments start.
             delta = self._take_delta(index, tool_call.function.arguments)
             if not delta.offset:
                 delta.tool_call_id, delta.tool_name = tool_call.id, tool_call.function.name
-            if delta.text or is_new:
+            if delta.text:
                 deltas.append(delta)
         return deltas
 
@@ -79,8 +115,12 @@ class Output:
         self._streamed_lengths[channel] = len(text)
         return OutputDelta(channel, offset, text[offset:])
 
-    def _get_checkpoint(self) -> str:
-        return self.earlier_text + self.completion.text[: self.completion.checkpoint_length]
+    def _get_checkpoint(self) -> tuple[str, int]:
+        completion = self.completion
+        if completion.checkpoint_length < len(self._expected_text):
+            return self._expected_text, self._expected_tokens
+        text = self.earlier_text + completion.text[: completion.checkpoint_length]
+        return text, self.earlier_tokens + completion.checkpoint_tokens
 
     def _list_tool_calls(self) -> list[ToolCall]:
         """Return the tool calls, with an ID in place of any that the server has left out."""

@@ -57,7 +57,7 @@ class Pacer:
         """Deduct the prefill of `request` and return True, unless the credit does not cover it."""
         requests, ratio = self._requests, self._requests.cache.token_ratio
         step_s = requests.predict_decode_step_s()
-        _, budget_s = batching.plan_prefill([request], self._find_step_limit_s(now), step_s, now)
+        _, budget_s = batching.plan_prefill([request], self._find_step_limit_s(), step_s, now)
         self._credit_s += self._credit_rate * (now - self._updated_at)
         self._credit_s, self._updated_at = min(self._credit_s, self._credit_limit_s), now
         if budget_s == math.inf:
@@ -74,16 +74,11 @@ class Pacer:
         self._credit_limit_s = max(self._credit_s, 0.0)
         return True
 
-    def _find_step_limit_s(self, now: float) -> float:
+    def _find_step_limit_s(self) -> float:
         limit_s = math.inf
         for request in self._requests.by_attempt.values():
-            attempt = request.attempt
-            if attempt.scheduling.token_interval_s < math.inf and request.mark is not None:
-                # Tokens arrive in chunks, so a count is exact only at the time of its chunk.
-                limit_s = min(
-                    limit_s,
-                    batching.compute_step_limit_s(
-                        attempt.scheduling, attempt.count_decode_tokens(), request.received_at
-                    ),
-                )
+            scheduling = request.attempt.scheduling
+            if scheduling.token_interval_s < math.inf and request.first_step is not None:
+                progress = self._requests.get_progress(request)
+                limit_s = min(limit_s, batching.compute_step_limit_s(scheduling, *progress))
         return limit_s

@@ -10,7 +10,7 @@ from plas.engine.adapter.server_info import ServerInfo
 
 
 class Request(msgspec.Struct, gc=False):
-    """One HTTP request of an attempt. An attempt that is preempted makes several."""
+    """One HTTP request of an attempt. An attempt that retries makes several."""
 
     conversation: Conversation
     max_tokens: int | None
@@ -21,8 +21,8 @@ class Request(msgspec.Struct, gc=False):
     rank: int = 0
     """A request with a lower rank has the higher priority."""
     session_id: str = ""
-    chunk_tokens: int = 1
-    """vLLM sends this many tokens in each chunk but the first and the last."""
+    is_streamed: bool = True
+    """A server's parsers read a stream differently, so this must be the client's own choice."""
     plugin_arguments: dict[str, str] | None = None
 
 
@@ -34,8 +34,7 @@ def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) 
         **conversation.options,
         "model": info.model,
         "messages": messages,
-        "stream": True,
-        "stream_options": {"include_usage": True},
+        "stream": request.is_streamed,
     }
     if request.max_tokens is not None:
         body["max_tokens"] = request.max_tokens
@@ -49,18 +48,23 @@ def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) 
     _add_continuation(body, request.partial_text)
     if info.priority_sign:
         body["priority"] = info.priority_sign * request.rank
-    if info.kind == "llama.cpp":
-        body["timings_per_token"] = True
-    elif info.kind != "generic":
-        body["stream_options"]["continuous_usage_stats"] = True
+    if request.is_streamed:
+        _request_running_usage(body, info)
     if info.kind == "vllm" and request.session_id:
         body["session_id"] = request.session_id
-        body["stream_interval"] = request.chunk_tokens
     if request.plugin_arguments:
         body["vllm_xargs"] = request.plugin_arguments  # A client cannot choose its own priority.
     if tenant_salt is not None:
         _isolate_cache(body, info, tenant_salt)
     return msgspec.json.encode(body)
+
+
+def _request_running_usage(body: dict[str, Any], info: ServerInfo) -> None:
+    body["stream_options"] = {"include_usage": True}
+    if info.kind == "llama.cpp":
+        body["timings_per_token"] = True
+    elif info.kind != "generic":
+        body["stream_options"]["continuous_usage_stats"] = True
 
 
 def _add_continuation(body: dict[str, Any], partial_text: str) -> None:

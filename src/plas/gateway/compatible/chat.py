@@ -18,10 +18,11 @@ from plas.gateway.compatible.rendering import Renderer
 from plas.gateway.compatible.submission import CompletionRequest, submit_request
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange, HttpError
-from plas.gateway.native_bodies import Output, Timing, build_output, build_timing
+from plas.gateway.native_bodies import Timing, build_timing
 from plas.gateway.prompts import CallInput, PromptEncoder, encode_tools
-from plas.gateway.sampling import Parameters, TokenCount
+from plas.gateway.sampling import JsonObject, Parameters, TokenCount
 from plas.protocol.calls import Admitted, Call
+from plas.protocol.chat import AnswerDetails, ToolCall, decode_details
 from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
 
 MessageT = TypeVar("MessageT")
@@ -58,19 +59,25 @@ class _RawChatRequest(ChatRequest[msgspec.Raw, msgspec.Raw], forbid_unknown_fiel
     """Messages stay encoded, because most of them are only hashed."""
 
 
-class PromptTokensDetails(msgspec.Struct, gc=False):
-    cached_tokens: int
-
-
-class ChatUsage(msgspec.Struct, gc=False):
+class ChatUsage(msgspec.Struct, gc=False, omit_defaults=True):
     prompt_tokens: int
     completion_tokens: int
     total_tokens: int
-    prompt_tokens_details: PromptTokensDetails
+    prompt_tokens_details: JsonObject | None
+    completion_tokens_details: JsonObject | None = None
+
+
+class AssistantMessage(msgspec.Struct, gc=False, omit_defaults=True):
+    role: Literal["assistant"]
+    content: str | None
+    tool_calls: list[ToolCall] | None = None
+    reasoning_content: str | None = None
+    reasoning: str | None = None
+    """Equals `reasoning_content`. Clients know one name or the other."""
 
 
 class Choice(msgspec.Struct, gc=False):
-    message: Output
+    message: AssistantMessage
     finish_reason: str | None
     index: int = 0
     logprobs: None = None
@@ -100,16 +107,20 @@ class ChatRenderer(Renderer):
         self._includes_usage = includes_usage
 
     def render_response(self, call: Call) -> bytes:
-        output = build_output(call)
-        if output.tool_calls:
-            output.tool_calls = self._decode_tool_calls(call)
+        details, reasoning = (
+            decode_details(call.details, call.cached_tokens),
+            call.reasoning or None,
+        )
+        content = None if details.has_null_content else call.text
+        tool_calls = self._decode_tool_calls(call) or None
+        message = AssistantMessage("assistant", content, tool_calls, reasoning, reasoning)
         return _encode(
             ChatCompletion(
                 f"chatcmpl-{call.call_id}",
                 int(time.time()),
                 call.model or self._model,
-                [Choice(output, call.finish_reason)],
-                _build_usage(call),
+                [Choice(message, call.finish_reason)],
+                _build_usage(call, details),
                 build_timing(call.timing),
             )
         )
@@ -147,7 +158,7 @@ class ChatRenderer(Renderer):
         timing = b',"timing":%b' % _encode(build_timing(call.timing))
         if self._includes_usage:
             events = self._render_chunk(b"{}", finish_reason)
-            usage = _encode(_build_usage(call))
+            usage = _encode(_build_usage(call, decode_details(call.details, call.cached_tokens)))
             events += b'%b[],"usage":%b%b}\n\n' % (self._chunk_start, usage, timing)
         else:
             events = self._render_chunk(b"{}", finish_reason, timing)
@@ -187,10 +198,11 @@ def _decode_request(
     return CompletionRequest(call, renderer, bool(body.stream), None, body.prompt_cache_key)
 
 
-def _build_usage(call: Call) -> ChatUsage:
+def _build_usage(call: Call, details: AnswerDetails) -> ChatUsage:
     return ChatUsage(
         call.prompt_tokens,
         call.output_tokens,
         call.prompt_tokens + call.output_tokens,
-        PromptTokensDetails(call.cached_tokens),
+        details.prompt_tokens_details,
+        details.completion_tokens_details,
     )

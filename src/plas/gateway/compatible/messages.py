@@ -21,7 +21,7 @@ from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.prompts import PromptEncoder, count_prompt_tokens
 from plas.gateway.sampling import JsonObject
 from plas.protocol.calls import Admitted, Call
-from plas.protocol.chat import ToolCall
+from plas.protocol.chat import ToolCall, decode_details, get_token_count
 from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
 
 SIGNATURE = "unsigned"
@@ -29,7 +29,6 @@ SIGNATURE = "unsigned"
 
 _STOP_REASONS: dict[str | None, str] = {
     "length": "max_tokens",
-    "tool_calls": "tool_use",
     "content_filter": "refusal",
 }
 
@@ -51,7 +50,7 @@ class ToolUseBlock(msgspec.Struct, gc=False, tag="tool_use"):
 
 
 class MessageUsage(msgspec.Struct, gc=False):
-    """`input_tokens` excludes the cached tokens."""
+    """`input_tokens` excludes the tokens that were read from the cache or written to it."""
 
     input_tokens: int
     cache_read_input_tokens: int
@@ -186,14 +185,19 @@ def _render_event(name: str, **fields: object) -> bytes:
 
 
 def _get_stop_reason(call: Call) -> str:
-    return _STOP_REASONS.get(
-        call.finish_reason, "stop_sequence" if call.stop_sequence else "end_turn"
-    )
+    """A server ends a call of the tool that `tool_choice` names with "stop"."""
+    if call.finish_reason in _STOP_REASONS:
+        return _STOP_REASONS[call.finish_reason]
+    if call.stop_sequence:
+        return "stop_sequence"
+    return "tool_use" if call.tool_calls else "end_turn"
 
 
 def _build_usage(call: Call) -> MessageUsage:
-    uncached_tokens = call.prompt_tokens - call.cached_tokens
-    return MessageUsage(uncached_tokens, call.cached_tokens, call.output_tokens)
+    details = decode_details(call.details, call.cached_tokens).prompt_tokens_details
+    created_tokens = get_token_count(details, "created_cache_tokens") or 0
+    other_tokens = max(0, call.prompt_tokens - call.cached_tokens - created_tokens)
+    return MessageUsage(other_tokens, call.cached_tokens, call.output_tokens, created_tokens)
 
 
 def _build_tool_use(tool_call: ToolCall) -> ToolUseBlock:

@@ -2,12 +2,10 @@
 
 from abc import ABC, abstractmethod
 
-import msgspec
-
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.tool_call_ids import tag_tool_call_id
 from plas.protocol.calls import Admitted, Call, TextDelta
-from plas.protocol.chat import ToolCall, decode_tool_calls
+from plas.protocol.chat import ToolCall, decode_tool_calls, is_json
 from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
 
 
@@ -106,12 +104,8 @@ class Renderer(ABC):
         """Clients take a switch for the end of a tool call, so its arguments must be complete."""
         if channel > len(self._sent_tools):
             return False
-        if self._channel is not None and self._channel >= 0:
-            try:
-                msgspec.json.decode(self._sent_texts[self._channel], type=msgspec.Raw)
-            except (msgspec.DecodeError, RecursionError):
-                return False
-        return True
+        previous = self._channel
+        return previous is None or previous < 0 or is_json(self._sent_texts[previous])
 
     def _start_tool(self, channel: int, tool_call_id: str, name: str) -> bytes:
         if channel < len(self._sent_tools):

@@ -26,6 +26,7 @@ from plas.gateway.compatible.responses_chain import ResponseId, build_previous_r
 from plas.gateway.compatible.responses_request import OfferedTool, ResponsesRequest
 from plas.gateway.http.exchange import HttpError
 from plas.protocol.calls import Admitted, Call
+from plas.protocol.chat import decode_details, get_token_count
 from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
 
 _INCOMPLETE_REASONS: dict[str | None, str] = {
@@ -216,11 +217,12 @@ class ResponseRenderer(Renderer):
         response.status, response.model = status, call.model or response.model
         if reason:
             response.incomplete_details = {"reason": reason}
+        details = decode_details(call.details, call.cached_tokens).completion_tokens_details
         response.usage = ResponseUsage(
             call.prompt_tokens,
             InputTokensDetails(call.cached_tokens),
             call.output_tokens,
-            OutputTokensDetails(),
+            OutputTokensDetails(get_token_count(details, "reasoning_tokens") or 0),
             call.prompt_tokens + call.output_tokens,
         )
         return status
