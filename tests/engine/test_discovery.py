@@ -74,16 +74,11 @@ def stream_responses(response, request_count=1):
 
 
 @pytest.mark.parametrize(
-    ("configured_name", "cell_models", "expected"),
-    [
-        (None, [("", 0), ("simulated", 0)], None),
-        (None, [("", 0), ("stored", 0)], "stored"),
-        ("named", [("stored", 0)], "named"),
-        ("named", [("stored", 0), ("served", 1), ("other", 1)], "served"),
-    ],
+    ("configured_name", "cell_model", "expected"),
+    [(None, "", None), (None, "cell", "cell"), ("named", "", "named"), ("named", "cell", "cell")],
 )
-def test_choice_of_the_fleet_model(configured_name, cell_models, expected):
-    assert FleetModel(configured_name, lambda: cell_models).get_name() == expected
+def test_choice_of_the_fleet_model(configured_name, cell_model, expected):
+    assert FleetModel(configured_name, lambda: cell_model).get_name() == expected
 
 
 def test_generic_server_gets_no_test_request(server):

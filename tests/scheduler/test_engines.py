@@ -14,6 +14,7 @@ from plas.protocol.engines import (
     Progress,
     ReportFrame,
 )
+from plas.protocol.models import ModelEntry, ModelTable
 from tests.scheduler.shard_harness import GATEWAY_PEER
 
 
@@ -33,24 +34,31 @@ def test_engine_of_another_model_gets_no_call(build_harness):
     assert (harness.get_stats().model, harness.get_stats().engine_count) == ("a", 1)
 
 
-def test_discovered_model_never_replaces_the_stored_one(build_harness):
+def test_engine_of_another_model_never_replaces_the_stored_one(build_harness):
     harness = build_harness(spec_fields={"model": "a"})
     other_host = harness.add_host(model="b")
     harness.submit("for-a")
-    harness.advance(10, other_host)
+    harness.advance(60, other_host)
+    harness.shard.apply_model_table(ModelTable(), 0, harness.now)
     assert (harness.get_call("for-a").status, harness.get_stats().model) == ("waiting", "a")
 
 
-def test_model_changes_after_its_last_engine_has_left(build_harness):
+def test_model_changes_with_the_model_table(build_harness):
     harness = build_harness(spec_fields={"model": "a"})
-    other_host = harness.add_host(model="b", is_model_configured=True)
+    other_host = harness.add_host(model="b")
+    harness.submit("completed")
+    harness.host.complete_next()
     harness.submit("for-a")
     harness.submit("follow-up", parent="for-a")
-    harness.advance(10, other_host)
+    harness.shard.apply_model_table(ModelTable(1, (ModelEntry("b"),)), 0, harness.now)
+    harness.advance(1, harness.host, other_host)
     assert "model has changed" in harness.get_call("for-a").error
     harness.submit("for-b")
     assert other_host.complete_next().call_id == "for-b"
     assert harness.get_call("for-b").model == "b"
+    harness.fail_over()
+    call_counts = [(item.model, item.usage.call_count) for item in harness.get_usage_records()]
+    assert sorted(call_counts) == [("a", 1), ("b", 1)]
 
 
 @pytest.mark.parametrize(

@@ -27,7 +27,7 @@ from plas.engine.host.process import run_until_stopped
 from plas.engine.host.server import EngineHost
 from plas.engine.simulated.engine import SimulatedEngine
 from plas.protocol.cost_model import ENGINE_PRESETS, HOST_TIER_PRESETS
-from plas.protocol.engines import EngineSpec
+from plas.protocol.engines import SIMULATED_MODEL, EngineSpec
 from plas.protocol.rpc import split_address
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.ports import join_address
@@ -124,7 +124,8 @@ def _build_spec(
     speed = arguments.engine_speeds[index_in_shard % len(arguments.engine_speeds)]
     host_tier = HOST_TIER_PRESETS.get(arguments.engine_preset)
     name = f"{arguments.name}/{index}"
-    return EngineSpec(index, name, cache_tokens, speed, host_tier=host_tier), shard
+    model = arguments.server_model or SIMULATED_MODEL
+    return EngineSpec(index, name, cache_tokens, speed, host_tier=host_tier, model=model), shard
 
 
 async def _run_host(config: ClusterConfig, arguments: argparse.Namespace) -> None:
@@ -136,7 +137,7 @@ async def _run_host(config: ClusterConfig, arguments: argparse.Namespace) -> Non
         from plas.engine.adapter.driver import ServerDriver
         from plas.engine.adapter.fleet_model import FleetModel
 
-        model = FleetModel(arguments.server_model, host.list_cell_models)
+        model = FleetModel(arguments.server_model, host.get_cell_model)
         for index, settings in enumerate(build_server_settings(arguments)):
             spec, shard = _build_spec(arguments, index, shard_count)
             driver = ServerDriver(host, config, spec=spec, settings=settings, model=model)

@@ -21,4 +21,5 @@ def load_node_config(path: Path, cell: int) -> ClusterConfig:
             except ValueError as error:
                 raise ConfigError(f"`schedulers` of cell {index} in {path}: {error}") from error
     check_policy_settings(config.policy)
+    config.check_models()
     return config

@@ -39,7 +39,7 @@ def add_server_arguments(parser: argparse.ArgumentParser) -> None:
     add(
         "--server-model",
         metavar="NAME",
-        help="the fleet's one model (default: the first model of the first server that answers)",
+        help="the model of all these engines (default: the cell's, or else what each reports)",
     )
     add(
         "--server-concurrency",
@@ -69,10 +69,10 @@ def build_server_settings(arguments: argparse.Namespace) -> list[ServerSettings]
 
 
 def format_server_arguments(arguments: argparse.Namespace) -> list[str]:
-    """Return the options again, for the command line of an engine host."""
+    """Return the options except the URLs again, for the command line of an engine host."""
     if not arguments.server_url:
         return []
-    return [f"--server-url={url}" for url in arguments.server_url] + [
+    return [
         f"--server-{name.replace('_', '-')}={value}"
         for name in ("kind", "model", "concurrency", "cache_tokens")
         if (value := getattr(arguments, f"server_{name}")) is not None

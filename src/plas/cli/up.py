@@ -8,6 +8,7 @@ data directory continues where this one ended.
 import argparse
 import itertools
 import math
+import os
 import secrets
 import tomllib
 from pathlib import Path
@@ -23,7 +24,7 @@ from plas.cli.options import (
     parse_positive_float,
     parse_positive_int,
 )
-from plas.cli.server_options import add_server_arguments, format_server_arguments
+from plas.cli.server_options import API_KEY_VARIABLE, add_server_arguments, format_server_arguments
 from plas.deploy.data_directory import (
     CONFIG_FILE,
     CellSize,
@@ -33,6 +34,8 @@ from plas.deploy.data_directory import (
     read_identity,
 )
 from plas.deploy.launcher import run_cluster
+from plas.deploy.local_models import ModelOptions, assign_models, group_servers
+from plas.deploy.server_models import ServerModels
 from plas.deploy.topology import (
     DEFAULT_DATA_DIR,
     DEFAULT_PORT,
@@ -49,6 +52,8 @@ from plas.runtime.config import (
     ClusterConfig,
     ConfigError,
     GatewaySettings,
+    ModelName,
+    ModelSettings,
     TlsSettings,
     load_settings,
 )
@@ -61,6 +66,7 @@ class LocalSettings(Settings, frozen=True):
     batch_pause_s: BatchPause = 0.0
     auth: AuthSettings = AuthSettings()
     tenants: dict[str, TenantSettings] = {}
+    models: dict[ModelName, ModelSettings] = {}
     gateway: GatewaySettings = GatewaySettings()
     limits: Limits = Limits()
     policy: PolicySettings = PolicySettings()
@@ -119,7 +125,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--config",
         type=Path,
         metavar="FILE",
-        help="TOML file with batch_pause_s, [auth], [gateway], [limits], [policy], "
+        help="TOML file with batch_pause_s, [auth], [gateway], [limits], [models], [policy], "
         "[postgres_parameters], [tenants] or [tls]",
     )
     add(
@@ -141,12 +147,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     if arguments.server_url:
         if (arguments.engine_hosts or 1) > 1 or (arguments.cells or 1) > 1:
-            raise ConfigError("--server-url allows only one engine host and one cell")
+            raise ConfigError("--server-url allows only one engine host and one cell per model")
         arguments.engines, arguments.engine_hosts = len(arguments.server_url), 1
     data_dir = arguments.data_dir.absolute()
+    servers = ServerModels(arguments.server_url, os.environ.get(API_KEY_VARIABLE))
     with lock_cluster(data_dir) as lock_fd:
         run_cluster(
-            lambda: load_cluster(arguments, data_dir),
+            ClusterFiles(arguments, data_dir, servers).load_cluster,
+            servers,
             lock_fd,
             arguments.parent_pid,
             arguments.clear_rollback,
@@ -154,20 +162,39 @@ def run(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def load_cluster(
-    arguments: argparse.Namespace, data_dir: Path
-) -> tuple[Topology, Identity, ClusterConfig]:
-    """Read the settings file and the data directory, at the start and at each reload."""
-    settings = load_settings(arguments.config, LocalSettings) if arguments.config else None
-    if settings is None and had_api_keys(data_dir):
-        raise ConfigError(
-            f"{data_dir} last ran with API keys; pass --config, with a file that has no "
-            "`auth.api_keys` if you mean to turn authentication off"
+class ClusterFiles:
+    """Reads the settings file and the data directory, at the start and at each reload."""
+
+    def __init__(
+        self, arguments: argparse.Namespace, data_dir: Path, servers: ServerModels
+    ) -> None:
+        self._arguments = arguments
+        self._data_dir = data_dir
+        self._servers = servers
+        self._settings = LocalSettings()
+
+    def load_cluster(self, reads_settings: bool) -> tuple[Topology, Identity, ClusterConfig]:
+        """Without `reads_settings`, keep the last valid settings and the servers' last answers."""
+        arguments, data_dir, settings = self._arguments, self._data_dir, self._settings
+        if not arguments.config and had_api_keys(data_dir):
+            raise ConfigError(
+                f"{data_dir} last ran with API keys; pass --config, with a file that has no "
+                "`auth.api_keys` if you mean to turn authentication off"
+            )
+        if reads_settings:
+            if arguments.config:
+                settings = load_settings(arguments.config, LocalSettings)
+            self._servers.refresh_all()
+        identity = resolve_identity(arguments, data_dir)
+        options = ModelOptions(
+            arguments.server_url, arguments.server_model, settings.models, self._servers.by_url
         )
-    identity = resolve_identity(arguments, data_dir)
-    config = build_config(arguments, settings or LocalSettings(), identity)
-    check_policy_settings(config.policy)
-    return build_topology(arguments, data_dir, identity, config), identity, config
+        models = assign_models(identity, options, is_new=read_identity(data_dir) is None)
+        config = build_config(arguments, msgspec.structs.replace(settings, models=models), identity)
+        check_policy_settings(config.policy)
+        topology = build_topology(arguments, data_dir, identity, config)
+        self._settings = settings
+        return topology, identity, config
 
 
 def had_api_keys(data_dir: Path) -> bool:
@@ -254,12 +281,11 @@ def build_topology(
     arguments: argparse.Namespace, data_dir: Path, identity: Identity, config: ClusterConfig
 ) -> Topology:
     sizes = [size for size in identity.cell_sizes if size.engine_count or size.shard_count]
-    engine_count, cell_count = sum(size.engine_count for size in sizes), len(sizes)
+    served_sizes = [size for size in sizes if not size.is_model_retired]
+    engine_count, cell_count = sum(size.engine_count for size in served_sizes), len(sizes)
     total_shard_count = sum(size.shard_count or 1 for size in sizes)
-    if arguments.server_url and {s.target_engine_count for s in sizes} - {0} != {arguments.engines}:
-        raise ConfigError("with --server-url, the number of cells and engines cannot change")
     for description, count in (
-        ("the number of shards", total_shard_count),
+        ("the number of shards", sum(size.shard_count or 1 for size in served_sizes)),
         ("--engine-hosts", arguments.engine_hosts or 1),
     ):
         if max(engine_count, arguments.engines) < count:
@@ -300,5 +326,5 @@ def build_topology(
         engine_arguments=engine_arguments,
         log_level=arguments.log_level,
         first_group_id=arguments.first_group_id,
-        has_servers=bool(arguments.server_url),
+        server_urls=group_servers(identity, arguments.server_url) if arguments.server_url else {},
     )

@@ -51,6 +51,9 @@ class CellSize(msgspec.Struct):
     """The cell's processes run as long as this is above 0."""
     target_engine_count: int
     """The engine count once the current resize has ended."""
+    model: str = ""
+    """Empty until it is known."""
+    is_model_retired: bool = False
 
 
 class Identity(msgspec.Struct):
@@ -66,6 +69,8 @@ class Identity(msgspec.Struct):
     """The cells after any resizes. The three first fields keep their initial values."""
     engines_option: int = 0
     """`--engines` of the last start. A start with the same value keeps the size of a resize."""
+    server_models: dict[str, str] = {}
+    """The model that each `--server-url` has last reported."""
 
 
 def sync_path(path: Path) -> None:

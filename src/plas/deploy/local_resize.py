@@ -57,11 +57,12 @@ def plan_cell_sizes(
     planned = [replace(size, shard_count=0, target_engine_count=0) for size in sizes]
     while len(cells) < cell_count:
         cells.append(len(planned))
-        planned.append(CellSize(store_kind, 0, 0, 0))
+        planned.append(CellSize(store_kind, 0, 0, 0, sizes[active[0]].model))
     for position, cell in enumerate(cells):
         target_count = split_evenly(engine_count, cell_count, position)
         running_count = max(target_count, planned[cell].engine_count)
-        planned[cell] = CellSize(store_kind, shard_count, running_count, target_count)
+        model = planned[cell].model
+        planned[cell] = CellSize(store_kind, shard_count, running_count, target_count, model)
     return planned
 
 

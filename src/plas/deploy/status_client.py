@@ -16,7 +16,9 @@ def create_status_client(api_key: str | None, ca_file: str | None) -> httpx.Clie
     )
 
 
-def fetch_cluster_status(client: httpx.Client, url: str, cell: int | None = None) -> dict[str, Any]:
+def fetch_cluster_status(
+    client: httpx.Client, url: str, cell: int | str | None = None
+) -> dict[str, Any]:
     """Raises `httpx.HTTPError`, or `ValueError` if the reply is not JSON."""
     parameters = {} if cell is None else {"cell": cell}
     response = client.get(f"{url.rstrip('/')}/v1/cluster", params=parameters)

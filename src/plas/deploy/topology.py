@@ -3,11 +3,12 @@
 import itertools
 import math
 import os
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from plas.deploy.data_directory import CONFIG_FILE, Identity, Role
 from plas.deploy.supervisor import ProcessSpec
+from plas.protocol.engines import SIMULATED_MODEL
 from plas.runtime.config import CellSettings, StoreMemberSettings
 from plas.runtime.ports import PortReservations, join_address
 from plas.runtime.security import is_wildcard
@@ -36,8 +37,8 @@ class Topology:
     engine_arguments: list[str]
     log_level: str
     first_group_id: int | None = None
-    has_servers: bool = False
-    """Whether the engines are real servers, some of which can be down at the start."""
+    server_urls: dict[str, list[str]] = field(default_factory=dict)
+    """By model. Empty if the engines are simulated."""
 
 
 @dataclass(frozen=True)
@@ -48,6 +49,8 @@ class Placement:
     cell: int
     engine_count: int = 0
     first_engine_index: int = 0
+    simulated_model: str = SIMULATED_MODEL
+    server_urls: tuple[str, ...] = ()
 
 
 def count_usable_cores() -> int:
@@ -105,7 +108,10 @@ class ClusterPlan:
         self._place_processes("gateway", topology.gateway_count, previous_placements)
         # A gateway serves every cell, so none is stopped: that would cut its clients' connections.
         self.placements |= {n: p for n, p in previous_placements.items() if p.role == "gateway"}
-        self._place_engine_hosts(previous_placements)
+        if topology.server_urls:
+            self._place_server_hosts(previous_placements)
+        else:
+            self._place_engine_hosts(previous_placements)
         self.cells = [self._add_cell(cell) for cell in range(len(identity.cell_sizes))]
 
     def _place_processes(self, role: Role, total: int, previous: dict[str, Placement]) -> None:
@@ -114,21 +120,36 @@ class ClusterPlan:
             names = (n for n in previous if previous[n] == placement and n not in self.placements)
             self.placements[next(names, None) or self._choose_name(role)] = placement
 
+    def _place_server_hosts(self, previous: dict[str, Placement]) -> None:
+        """Keep the hosts that have a server of their cell's model, and add one for the others."""
+        for cell in self._running_cells:
+            urls = self.topology.server_urls.get(self._identity.cell_sizes[cell].model, [])
+            for name, host in previous.items():
+                if host.cell == cell and not set(host.server_urls).isdisjoint(urls):
+                    self.placements[name] = host
+                    urls = [url for url in urls if url not in host.server_urls]
+            if urls:
+                placement = Placement("engine", cell, len(urls), server_urls=tuple(urls))
+                self.placements[self._choose_name("engine")] = placement
+
     def _place_engine_hosts(self, previous: dict[str, Placement]) -> None:
         """Keep the hosts whose engines fit each cell's share, and add hosts for the remainder."""
         topology, cell_count = self.topology, len(self._running_cells)
         new_hosts: list[list[Placement]] = [[] for _ in range(cell_count)]
         for position, (cell, hosts) in enumerate(zip(self._running_cells, new_hosts, strict=True)):
-            engine_count = self._identity.cell_sizes[cell].engine_count
+            size = self._identity.cell_sizes[cell]
+            engine_count = 0 if size.is_model_retired else size.engine_count
+            model = size.model or SIMULATED_MODEL
             host_count = split_evenly(topology.engine_host_count, cell_count, position)
             placed_count = 0
             is_shrinking = (
                 sum(p.engine_count for p in previous.values() if p.cell == cell) > engine_count
             )
             # The remaining hosts may have no engine in some shard, whereas new ones spread evenly.
-            needs_new_hosts = is_shrinking and self._identity.cell_sizes[cell].shard_count > 1
+            needs_new_hosts = is_shrinking and size.shard_count > 1
             for name, host in () if needs_new_hosts else previous.items():
-                if host.cell == cell and 0 < host.engine_count <= engine_count - placed_count:
+                is_reusable = (host.cell, host.simulated_model) == (cell, model)
+                if is_reusable and 0 < host.engine_count <= engine_count - placed_count:
                     self.placements[name] = host
                     placed_count += host.engine_count
                     host_count -= 1
@@ -136,7 +157,7 @@ class ClusterPlan:
             host_count = min(missing_count, max(1, host_count))
             for index in range(host_count):
                 count = split_evenly(missing_count, host_count, index)
-                hosts.append(Placement("engine", cell, count, placed_count))
+                hosts.append(Placement("engine", cell, count, placed_count, model))
                 placed_count += count
         for placement in filter(None, itertools.chain(*itertools.zip_longest(*new_hosts))):
             self.placements[self._choose_name("engine")] = placement
@@ -202,6 +223,7 @@ class ClusterPlan:
             store=store,
             store_members=members,
             shard_count=self._identity.cell_sizes[cell].shard_count,
+            model=self._identity.cell_sizes[cell].model,
             schedulers=schedulers,
             gateways=[] if is_wildcard(self.topology.host) else gateways,
         )
@@ -209,9 +231,9 @@ class ClusterPlan:
     def _add_store_member(self, cell: int, index: int) -> StoreMemberSettings:
         name = f"store-{cell}-{index}"
         ports = {
-            field: self._allocate_port(f"{name}.{field}")
-            for field in StoreMemberSettings.__struct_fields__
-            if field.endswith("_port")
+            key: self._allocate_port(f"{name}.{key}")
+            for key in StoreMemberSettings.__struct_fields__
+            if key.endswith("_port")
         }
         member = StoreMemberSettings(name=name, host=LOOPBACK, **ports)
         data_dir = self.topology.data_dir / name
@@ -238,6 +260,9 @@ class ClusterPlan:
             host = self.placements[name]
             arguments = ["--name", name, "--engines", str(host.engine_count)]
             arguments += ["--first-engine-index", str(host.first_engine_index)]
+            arguments += [f"--server-url={url}" for url in host.server_urls]
+            if host.simulated_model != SIMULATED_MODEL:
+                arguments += [f"--server-model={host.simulated_model}"]
             self._add_process("engine", name, cell, arguments + self.topology.engine_arguments)
 
     def _add_gateway(self, name: str, cell: int) -> str:

@@ -12,10 +12,12 @@ from plas.protocol.slots import SlotMapCache
 from plas.protocol.wire import PeerRole
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.directory import Directory
+from plas.runtime.models import is_config_applied
 
 # Heartbeats between all gateways and all cells would grow with the square of the fleet.
 IDLE_CELL_TIMEOUT_S = 60.0
 MAP_SEARCH_INTERVAL_S = 1.0
+MODEL_TABLE_INTERVAL_S = 0.1
 
 logger = logging.getLogger(__name__)
 
@@ -95,6 +97,8 @@ class CellLinks:
     async def run(self) -> None:
         """Run until cancelled. Raises `ConfigError` if the gateway's own cell rejects it."""
         jobs = [asyncio.create_task(job) for job in (self._close_idle_links(), self._find_map())]
+        if self._own_role == "gateway":
+            jobs.append(asyncio.create_task(self._relay_model_table()))
         try:
             await self.own_link.directory.run()
         finally:
@@ -123,6 +127,24 @@ class CellLinks:
             is_connected = any(link.directory.is_connected() for link in self._links.values())
             if not is_connected and self.config.get_shard_count(cell):
                 self.use_link(cell)
+
+    async def _relay_model_table(self) -> None:
+        """Fetch each new table from the deciding cell, and from there carry it to the others.
+
+        Cells have no connections to each other. A link exchanges the slot map when it opens.
+        """
+        relayed_version, applied_config = 0, None
+        while True:
+            slot_map = self._slot_maps.current
+            table, deciding_cell = slot_map.model_table, slot_map.get_deciding_cell()
+            if self.own_cell == deciding_cell and table.version != relayed_version:
+                relayed_version = table.version
+                for cell in slot_map.cells:
+                    self.use_link(cell)
+            if self.config is not applied_config:
+                self.use_link(deciding_cell)
+                applied_config = self.config if is_config_applied(slot_map, self.config) else None
+            await asyncio.sleep(MODEL_TABLE_INTERVAL_S)
 
     async def _close_idle_links(self) -> None:
         while True:

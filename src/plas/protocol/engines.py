@@ -45,13 +45,11 @@ class EngineSpec(msgspec.Struct, array_like=True, gc=False):
     max_num_seqs: int = MAX_NUM_SEQS
     """The number of calls that the engine runs at once."""
     model: str = SIMULATED_MODEL
-    """The model's name. All engines of a fleet serve the same model."""
+    """The model's name. All enrolled engines of a cell serve the same model."""
     context_tokens: int | None = None
     """The longest prompt plus output, or None if only `Limits.context_tokens` limits them."""
     is_server: bool = False
     """A real server needs the prompt's text, and a grant for the whole call before it starts."""
-    is_model_configured: bool = False
-    """The operator has named `model`, so it can replace the real model that a shard has stored."""
     can_preempt: bool = True
     """A call displaces those of lower priority. A real server needs the plugin for that."""
 

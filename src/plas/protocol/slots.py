@@ -1,7 +1,8 @@
 """The versioned map from hash slots to shards.
 
 Each shard that a fleet is created with stands for `SLOTS_PER_INITIAL_SHARD` consecutive slots, so
-version 0 of the map agrees with `locate_program` and needs no storage.
+version 0 of the map agrees with `locate_program` and needs no storage. Each further model adds as
+many slots after the existing ones, and only its own cells get them.
 """
 
 from bisect import bisect_right
@@ -12,7 +13,8 @@ from itertools import accumulate, pairwise
 import msgspec
 
 from plas.protocol.base import Message
-from plas.protocol.routing import hash_program
+from plas.protocol.models import ModelTable
+from plas.protocol.routing import hash_program, split_program_key
 
 SLOTS_PER_INITIAL_SHARD = 1 << 16
 
@@ -70,15 +72,31 @@ class SlotMap(Message):
     """During a resize, this includes both the added and the removed cells and shards."""
     assignment: Assignment
     resize: Resize | None = None
+    model_table: ModelTable = ModelTable()
 
-    def compute_slot(self, tenant: str, program_id: str) -> int:
+    def get_deciding_cell(self) -> int:
+        """Return the cell whose store decides the next version."""
+        return min(self.assignment.shards)[0]
+
+    def count_model_slots(self) -> int:
+        return self.initial_cell_count * self.initial_shard_count * SLOTS_PER_INITIAL_SHARD
+
+    def compute_slot(self, tenant: str, program_id: str, model_index: int = 0) -> int:
         key_hash, shard_count = hash_program(tenant, program_id), self.initial_shard_count
         quotient, cell = divmod(key_hash >> 32, self.initial_cell_count)
         initial_shard = cell * shard_count + (key_hash & 0xFFFFFFFF) % shard_count
-        return initial_shard * SLOTS_PER_INITIAL_SHARD + quotient % SLOTS_PER_INITIAL_SHARD
+        slot = initial_shard * SLOTS_PER_INITIAL_SHARD + quotient % SLOTS_PER_INITIAL_SHARD
+        return slot + model_index * self.count_model_slots() if model_index else slot
 
-    def locate_program(self, tenant: str, program_id: str) -> ShardAddress:
-        return self.assignment.get_shard(self.compute_slot(tenant, program_id))
+    def locate_program(self, tenant: str, program_id: str, model_index: int = 0) -> ShardAddress:
+        return self.assignment.get_shard(self.compute_slot(tenant, program_id, model_index))
+
+    def compute_key_slot(self, key: str, cell: int) -> int:
+        """Return the slot of the program `key` in the model of `cell`."""
+        return self.compute_slot(*split_program_key(key), self.model_table.get_model_index(cell))
+
+    def locate_key(self, key: str, cell: int) -> ShardAddress:
+        return self.assignment.get_shard(self.compute_key_slot(key, cell))
 
     def get_shard_count(self, cell: int) -> int:
         return self.cells[cell].shard_count if cell in self.cells else 0
@@ -112,9 +130,39 @@ def build_initial_map(cells: list[CellEntry]) -> SlotMap:
     return SlotMap(0, len(cells), cells[0].shard_count, entries, Assignment(boundaries, shards))
 
 
-def plan_assignment(current: Assignment, weights: Mapping[ShardAddress, float]) -> Assignment:
-    """Give each shard slots in proportion to its weight, and move as few slots as possible."""
-    slots_per_weight = current.boundaries[-1] / sum(weights.values())
+def add_model_slots(
+    current: Assignment, slot_count: int, cells: Mapping[int, CellEntry]
+) -> Assignment:
+    """Return `current` with `slot_count` further slots, which the shards of `cells` share."""
+    shards, start = list_shards(cells), current.boundaries[-1]
+    new_range = (start, start + slot_count, shards[0])
+    new_ranges = _plan_ranges([new_range], dict.fromkeys(shards, 1.0))
+    return _merge_ranges([*current.iterate_ranges(), *new_ranges])
+
+
+def plan_assignment(
+    current: Assignment,
+    weights: Mapping[ShardAddress, float],
+    get_model_index: Callable[[int], int] = lambda _cell: 0,
+) -> Assignment:
+    """Give each shard its model's slots in proportion to its weight, and move few slots."""
+    ranges: list[SlotRange] = []
+    for index in {get_model_index(cell) for cell, _ in current.shards}:
+        ranges += _plan_ranges(
+            [item for item in current.iterate_ranges() if get_model_index(item[2][0]) == index],
+            {
+                shard: value
+                for shard, value in weights.items()
+                if get_model_index(shard[0]) == index
+            },
+        )
+    return _merge_ranges(sorted(ranges))
+
+
+def _plan_ranges(
+    current: list[SlotRange], weights: Mapping[ShardAddress, float]
+) -> list[SlotRange]:
+    slots_per_weight = sum(end - start for start, end, _ in current) / sum(weights.values())
     ends = [round(total * slots_per_weight) for total in accumulate(weights.values(), initial=0.0)]
     quotas = {
         shard: end - start for shard, (start, end) in zip(weights, pairwise(ends), strict=True)
@@ -128,11 +176,11 @@ def plan_assignment(current: Assignment, weights: Mapping[ShardAddress, float]) 
             ranges.append((start, start + slot_count, shard))
         return start + slot_count
 
-    free_ranges = [(assign_slots(*item), item[1]) for item in current.iterate_ranges()]
+    free_ranges = [(assign_slots(*item), item[1]) for item in current]
     for start, end in free_ranges:
         while start < end:
             start = assign_slots(start, end, next(shard for shard in quotas if quotas[shard]))
-    return _merge_ranges(sorted(ranges))
+    return sorted(ranges)
 
 
 def interpolate_assignment(source: Assignment, target: Assignment, progress: float) -> Assignment:

@@ -21,6 +21,8 @@ class UsageRecord(msgspec.Struct, array_like=True, gc=False):
     """A random ID of the shard that did the work. It stays the same if that shard is removed."""
     tenant: str
     usage: TenantUsage
+    model: str = ""
+    """A shard takes another origin when its model changes. Empty in records of release 0.2.0."""
 
 
 def select_latest(first: TenantUsage, second: TenantUsage) -> TenantUsage:

@@ -30,8 +30,6 @@ class Announcement(Message):
     draining_counts: dict[int, int] = {}
     """By shard: engines that are draining, which the engine count excludes."""
     map_version: int = 0
-    models: dict[int, str] = {}
-    """By shard: the model of its engines."""
 
 
 ShardRequest = ProgramRequest | GetStats | GetUsage | MergeUsage | ResizeRequest

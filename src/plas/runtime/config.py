@@ -17,6 +17,7 @@ from plas.protocol.settings import (
 from plas.protocol.slots import CellEntry, SlotMap, build_initial_map
 
 BatchPause = Annotated[float, msgspec.Meta(ge=0, le=0.05)]
+ModelName = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
 _TENANT_PATTERN = re.compile(r"[^\x00-\x1f\x7f-\x9f]{1,256}")
 
 
@@ -81,6 +82,13 @@ class GatewaySettings(Settings, frozen=True):
     """A call's new text is stored uncompressed if it is shorter. The store chooses the default."""
 
 
+class ModelSettings(Settings, frozen=True):
+    aliases: list[Annotated[str, msgspec.Meta(min_length=1, max_length=256)]] = []
+    """Glob patterns of other names by which requests select the model."""
+    retired: bool = False
+    """The model keeps its results and admits no call. Its open calls are cancelled."""
+
+
 Port = Annotated[int, msgspec.Meta(gt=0, lt=65536)]
 
 
@@ -108,6 +116,8 @@ class CellSettings(Settings, frozen=True):
     store_members: list[StoreMemberSettings] = []
     shard_count: Annotated[int, msgspec.Meta(ge=0)] | None = None
     """The shards that `plas resize` gives the cell, if not the initial count. 0 retires it."""
+    model: str = ""
+    """If empty: the only entry of `models`, or else the model of the fleet's first engine."""
 
 
 class ClusterConfig(Settings, frozen=True):
@@ -134,6 +144,7 @@ class ClusterConfig(Settings, frozen=True):
     limits: Limits = Limits()
     auth: AuthSettings = AuthSettings()
     tenants: dict[str, TenantSettings] = {}
+    models: dict[ModelName, ModelSettings] = {}
     tls: TlsSettings | None = None
     postgres_parameters: dict[str, str | int] = {}
     """PostgreSQL settings of the replicated store, such as `shared_buffers`."""
@@ -146,7 +157,38 @@ class ClusterConfig(Settings, frozen=True):
         return 256 if any(cell.store.startswith("postgres") for cell in self.cells) else 8192
 
     def get_initial_cell_count(self) -> int:
-        return self.initial_cell_count or len(self.cells)
+        """Only cells of the first model count, because each further model adds its own slots."""
+        names = [self.get_cell_model(cell) for cell in range(len(self.cells))]
+        other_cells = (cell for cell, name in enumerate(names) if name not in ("", names[0]))
+        return self.initial_cell_count or (names[0] and next(other_cells, 0)) or len(names)
+
+    def get_cell_model(self, cell: int) -> str:
+        return self.cells[cell].model or (min(self.models) if len(self.models) == 1 else "")
+
+    def group_cells_by_model(self) -> dict[str, list[int]]:
+        """Return the cells that have shards. The key is "" if the file names no model."""
+        cells_by_name: dict[str, list[int]] = {}
+        for cell in filter(self.get_shard_count, range(len(self.cells))):
+            cells_by_name.setdefault(self.get_cell_model(cell), []).append(cell)
+        return cells_by_name
+
+    def check_models(self) -> None:
+        """Raise `ConfigError` unless each model has a cell, and each name means one model."""
+        cells_by_name = self.group_cells_by_model()
+        if self.models or len(cells_by_name) > 1:
+            raise ConfigError("a fleet serves one model, and takes no [models] table")
+        if "" in cells_by_name and (self.models or len(cells_by_name) > 1):
+            raise ConfigError(f"cell {cells_by_name[''][0]} needs `model`")
+        if missing_names := sorted(self.models.keys() - cells_by_name.keys()):
+            raise ConfigError(f"[models] lists {missing_names}, which no cell has as its `model`")
+        retired_names = {name for name, model in self.models.items() if model.retired}
+        models_by_alias = {name: name for name in cells_by_name.keys() - retired_names}
+        if retired_names and not models_by_alias:
+            raise ConfigError("every model in [models] is retired")
+        for name, model in self.models.items():
+            for alias in () if model.retired else model.aliases:
+                if (other_name := models_by_alias.setdefault(alias, name)) != name:
+                    raise ConfigError(f"{alias!r} names both models {other_name!r} and {name!r}")
 
     def get_shard_count(self, cell: int) -> int:
         """Return the number of shards that `cell` has once the fleet matches this file."""

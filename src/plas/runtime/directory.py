@@ -27,7 +27,6 @@ class Owner(msgspec.Struct):
     epoch: int = 0
     engine_count: int = 0
     draining_count: int = 0
-    model: str = ""
 
 
 class Directory:
@@ -156,8 +155,6 @@ class Directory:
             elif owner.connection is connection:
                 owner.engine_count = engine_count
                 owner.draining_count = announcement.draining_counts.get(shard, 0)
-            if owner.connection is connection:
-                owner.model = announcement.models.get(shard, "")
 
     def _forget_connection(self, connection: rpc.Connection) -> None:
         for shard, owner in list(self._owners.items()):

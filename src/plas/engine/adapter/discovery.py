@@ -83,8 +83,7 @@ async def fetch_model(client: ServerClient, model_id: str | None) -> Model:
         if model_id in (None, model.id):
             return model
     raise ModelMismatchError(
-        f"it serves {[model.id for model in models]}, and the fleet's one model is {model_id!r}; "
-        "--server-model selects the model"
+        f"it serves {[model.id for model in models]}, and the cell's model is {model_id!r}"
     )
 
 

@@ -3,8 +3,6 @@
 import asyncio
 import logging
 
-import msgspec
-
 from plas.engine.adapter.client import ServerClient, ServerError
 from plas.engine.adapter.discovery import discover_server, send_probe
 from plas.engine.adapter.enrolment import Enrolment
@@ -34,7 +32,7 @@ class ServerDriver:
     ) -> None:
         self._host = host
         self._config = config
-        self._spec = msgspec.structs.replace(spec, is_model_configured=bool(model.configured_name))
+        self._spec = spec
         self._settings = settings
         self._model = model
         self._client = ServerClient(settings.url, settings.api_key)
@@ -44,7 +42,7 @@ class ServerDriver:
         stall_timeout_s, rejoin_delay_s = STALL_TIMEOUT_S, 0.0
         loop = asyncio.get_running_loop()
         try:
-            await asyncio.sleep(PROBE_INTERVAL_S)  # The shards announce the cell's model meanwhile.
+            await asyncio.sleep(PROBE_INTERVAL_S)  # The cell's model arrives meanwhile.
             while True:
                 info = await self._wait_until_healthy(needs_canary=rejoin_delay_s > 0)
                 enrolment = Enrolment(

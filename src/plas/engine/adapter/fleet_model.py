@@ -1,44 +1,30 @@
 """The one model that all servers of a host must serve."""
 
-import asyncio
 from collections.abc import Callable
 
 from plas.engine.adapter.client import ServerClient
 from plas.engine.adapter.discovery import Model, ModelMismatchError, fetch_model
-from plas.protocol.engines import SIMULATED_MODEL
 
 
 class FleetModel:
-    """Chooses the model. `list_cell_models` returns each shard's model and engine count.
+    """`get_cell_model` returns the name that the model table gives the host's cell, or "".
 
-    The first of these applies: the model that the cell serves now, `configured_name`, the real
-    model that the cell has stored, and the model of the host's first server that answers.
+    Until the table has a name, each server offers `configured_name`, or else its own first model.
     """
 
-    def __init__(
-        self, configured_name: str | None, list_cell_models: Callable[[], list[tuple[str, int]]]
-    ) -> None:
-        self.configured_name = self._name = configured_name
-        self._list_cell_models = list_cell_models
-        self._lock = asyncio.Lock()
+    def __init__(self, configured_name: str | None, get_cell_model: Callable[[], str]) -> None:
+        self._configured_name = configured_name
+        self._get_cell_model = get_cell_model
 
     def get_name(self) -> str | None:
-        models = self._list_cell_models()
-        served = next((name for name, engine_count in models if engine_count), None)
-        stored = next((name for name, _ in models if name not in ("", SIMULATED_MODEL)), None)
-        self._name = self.configured_name or stored or self._name
-        return served or self._name
+        return self._get_cell_model() or self._configured_name
 
     def check_name(self, name: str | None) -> None:
-        """Raise `ModelMismatchError` if `name` is not None and not the fleet's model."""
-        if name not in (None, fleet_name := self.get_name()):
-            raise ModelMismatchError(f"the fleet's one model is {fleet_name!r}, and not {name!r}")
+        """Raise `ModelMismatchError` if `name` is not None and the cell serves another model."""
+        if (cell_name := self.get_name()) and name not in (None, cell_name):
+            raise ModelMismatchError(f"the cell's model is {cell_name!r}, and not {name!r}")
 
     async def fetch_entry(self, client: ServerClient) -> Model:
         """Return the server's entry for the model. Raises `ServerError`."""
-        self.check_name(self.configured_name)
-        if self._name is None:
-            async with self._lock:  # Servers are asked in the order of the options.
-                if self._name is None:
-                    self._name = (await fetch_model(client, None)).id
+        self.check_name(self._configured_name)
         return await fetch_model(client, self.get_name())

@@ -123,11 +123,10 @@ class EngineHost:
     def count_cell_engines(self) -> int:
         return sum(owner.engine_count for owner in self._directory.owners)
 
-    def list_cell_models(self) -> list[tuple[str, int]]:
-        """Return the stored model and the engine count of each connected shard, in order."""
-        return [
-            (item.model, item.engine_count) for item in self._directory.owners if item.connection
-        ]
+    def get_cell_model(self) -> str:
+        """Return the name of the cell's model, or "" if it is not known yet."""
+        slot_map, cell = self._slot_maps.current, self._cell
+        return slot_map.model_table.get_cell_model(cell).name if cell in slot_map.cells else ""
 
     def update_engine(self, engine: Engine, update: Callable[[float], None]) -> None:
         """Call `update(now)`, which changes `engine`, and send the reports that result."""

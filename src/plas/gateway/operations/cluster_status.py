@@ -4,7 +4,7 @@ from collections import Counter
 from typing import Literal
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange
@@ -15,6 +15,7 @@ from plas.gateway.operations.collection import (
     parse_cell,
 )
 from plas.protocol.calls import GetStats, ShardStats
+from plas.protocol.models import ModelTable
 from plas.protocol.slots import CellEntry, SlotMap
 from plas.protocol.statistics import ShardState
 
@@ -28,6 +29,14 @@ class CellStatus(msgspec.Struct):
     gateways: list[str]
     shard_count: int
     """0 for a cell that a resize has removed."""
+
+
+class ModelStatus(msgspec.Struct):
+    name: str
+    aliases: tuple[str, ...]
+    accepts_any_name: bool
+    is_retired: bool
+    cells: list[int]
 
 
 class ShardStatus(msgspec.Struct):
@@ -58,12 +67,14 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     worst_case_bound_s: float | None
     grant_us: int
     slot_map: SlotMap | None
-    """Tells the SDK the cell of each program. It is null until the first resize."""
+    """Tells the SDK the cell of each program. It is null until a resize or a second model."""
     is_resizing: bool
     cell_count: int
     shard_count: int
     """Of the cell that has the most."""
     cells: list[CellStatus]
+    models: list[ModelStatus]
+    """Empty until the configuration or the first engine has named a model."""
     unavailable_shard_count: int
     """Shards that did not answer, have no engine that can serve, or cannot commit."""
     engine_count: int
@@ -90,7 +101,18 @@ def build_shard_status(cell: int, shard: int, stats: ShardStats | None) -> Shard
 
 def hide_internal_addresses(slot_map: SlotMap) -> SlotMap:
     cells = {index: replace(cell, schedulers=[]) for index, cell in slot_map.cells.items()}
-    return replace(slot_map, cells=cells, resize=None)
+    return replace(slot_map, cells=cells, resize=None, model_table=ModelTable())
+
+
+def list_model_statuses(slot_map: SlotMap) -> list[ModelStatus]:
+    table = slot_map.model_table
+    return [
+        ModelStatus(
+            **asdict(model), cells=[c for c in slot_map.cells if table.get_model_index(c) == index]
+        )
+        for index, model in enumerate(table.models)
+        if model.name
+    ]
 
 
 def build_cluster_status(
@@ -100,6 +122,7 @@ def build_cluster_status(
     answers = [stats for stats in stats_by_shard.values() if stats is not None]
     shards = [build_shard_status(*address, stats) for address, stats in stats_by_shard.items()]
     cells = [slot_map.cells.get(cell, CellEntry(0)) for cell in range(max(slot_map.cells) + 1)]
+    has_changed = slot_map.assignment != config.build_initial_map().assignment
     counters: Counter[str] = Counter()
     for stats in answers:
         counters.update(stats.counters)
@@ -112,11 +135,12 @@ def build_cluster_status(
         progress_bound_s=config.policy.get_progress_bound_s(),
         worst_case_bound_s=max((stats.worst_case_bound_s for stats in answers), default=None),
         grant_us=config.policy.grant_us,
-        slot_map=hide_internal_addresses(slot_map) if slot_map.version else None,
+        slot_map=hide_internal_addresses(slot_map) if has_changed else None,
         is_resizing=slot_map.resize is not None,
         cell_count=len(slot_map.cells),
         shard_count=max(cell.shard_count for cell in cells),
         cells=[CellStatus(cell.gateways, cell.shard_count) for cell in cells],
+        models=list_model_statuses(slot_map),
         unavailable_shard_count=sum(shard.state not in AVAILABLE_STATES for shard in shards),
         engine_count=sum(shard.engine_count for shard in shards),
         live_program_count=sum(shard.live_program_count for shard in shards),

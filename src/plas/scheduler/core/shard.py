@@ -10,6 +10,7 @@ import msgspec
 from plas.policy.interface import Dispatcher, PolicyFactory
 from plas.protocol.calls import Counters, GetUsage, MergeUsage, ProgramRequest, ShardUsage
 from plas.protocol.engines import Hello, ReportFrame
+from plas.protocol.models import ModelTable
 from plas.protocol.moves import (
     ExportProgram,
     ImportProgram,
@@ -128,7 +129,7 @@ class Shard:
             aliases=aliases,
             abandoned=abandoned,
         )
-        self._enrolment = Enrolment(policy, hosts, programs, lifecycle, time_scale, now)
+        self._enrolment = Enrolment(policy, hosts, programs, lifecycle, usage, time_scale, now)
         self._reports = ReportHandler(
             policy, hosts, attempts, lifecycle, waiters, counters, self._enrolment
         )
@@ -171,6 +172,12 @@ class Shard:
         for name, value in msgspec.structs.asdict(limits).items():
             msgspec.structs.force_setattr(self.limits, name, value)
 
+    def apply_model_table(self, table: ModelTable, cell: int, now: float) -> None:
+        self._enrolment.apply_model_table(table, cell, now)
+
+    def list_engine_models(self) -> list[str]:
+        return [engine.spec.model for engine in self._enrolment.iterate_engines()]
+
     def handle_request(self, peer: int, request: ProgramRequest, now: float) -> None:
         self._requests.handle_request(peer, request, now)
 
@@ -210,7 +217,6 @@ class Shard:
         self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)
         self._reports.drain_rebalanced_engines(now)
         self._reports.release_drained_engines()
-        self._enrolment.tick(now)
         self.waiters.tick(now)
         for call in self._abandoned.take_expired(now):
             self.lifecycle.cancel_call(call, "the client left and did not retry", now)

@@ -17,6 +17,16 @@ class UsageTotals:
         self.origin = origin
         self.records = records
         self._commits = commits
+        self._model = ""
+
+    def set_model(self, name: str) -> None:
+        """Count further work for the model `name`. Totals without a model get the first one."""
+        if self._model:
+            self.origin += 1
+        self._model = name
+        for key, record in self.records.items():
+            if name and not record.model:
+                self._mark_changed(key).model = name
 
     def add_call(self, tenant: str, result: Call) -> None:
         """Count a call that has ended, unless it ended before any output."""
@@ -36,17 +46,18 @@ class UsageTotals:
         for record in records:
             stored = self._mark_changed((record.origin, record.tenant))
             stored.usage = select_latest(stored.usage, record.usage)
+            stored.model = record.model
 
     def copy_records(self) -> list[UsageRecord]:
         """Return the current totals, which later and uncommitted work does not change."""
         return [
-            UsageRecord(record.origin, record.tenant, copy(record.usage))
+            UsageRecord(record.origin, record.tenant, copy(record.usage), record.model)
             for record in self.records.values()
         ]
 
     def _mark_changed(self, key: UsageKey) -> UsageRecord:
         record = self.records.get(key)
         if record is None:
-            record = self.records[key] = UsageRecord(*key, TenantUsage())
+            record = self.records[key] = UsageRecord(*key, TenantUsage(), self._model)
         self._commits.transaction.usage[key] = record
         return record

@@ -1,7 +1,6 @@
 """Decides whether a shard may serve a program that is not live in it."""
 
 from plas.protocol.moves import Move, MoveNeeded, Redirect
-from plas.protocol.routing import split_program_key
 from plas.protocol.slots import ShardAddress, SlotMapCache
 from plas.store.interface import ProgramStatus, StoredProgram
 
@@ -16,7 +15,7 @@ class SlotGuard:
         """With their resize IDs, incoming programs that their source shards do not have."""
 
     def owns_slot(self, key: str) -> bool:
-        return self.slot_maps.current.locate_program(*split_program_key(key)) == self.address
+        return self.slot_maps.current.locate_key(key, self.address[0]) == self.address
 
     def is_resizing(self) -> bool:
         return self.slot_maps.current.resize is not None
@@ -42,7 +41,7 @@ class SlotGuard:
         resize = slot_map.resize
         if resize is None or (resize.resize_id, key) in self._absent_keys:
             return None
-        source = resize.source.get_shard(slot_map.compute_slot(*split_program_key(key)))
+        source = resize.source.get_shard(slot_map.compute_key_slot(key, self.address[0]))
         is_imported = stored and stored.status in (ProgramStatus.DORMANT, ProgramStatus.DELETED)
         if is_imported or source == self.address:
             return None

@@ -20,6 +20,7 @@ from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
 from plas.scheduler.core.shard import Shard
 from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.server.model_publisher import ModelPublisher
 from plas.scheduler.server.pipeline import CommitPipeline, choose_commit_interval_s
 from plas.scheduler.server.slot_maps import StoredSlotMap
 from plas.scheduler.server.stats_reply import build_stats
@@ -65,6 +66,7 @@ class SchedulerServer:
         self._connections: dict[int, rpc.Connection] = {}
         self._roles: dict[rpc.Connection, PeerRole] = {}
         self.slot_maps = StoredSlotMap(store, cell, config, self._apply_slot_map)
+        self._model_publisher = ModelPublisher(cell, config)
         self._peer_ids = count()
         self._has_events = asyncio.Event()
         self._pipeline = CommitPipeline(store, self._apply_outcomes)
@@ -102,17 +104,20 @@ class SchedulerServer:
         self._announce()
 
     def apply_config(self, config: ClusterConfig) -> None:
-        """Use the limits, the tenants' settings and the retention of a reloaded `config`."""
-        self._config = config
+        """Use the models, limits, tenants' settings and retention of a reloaded `config`."""
+        self._config = self._model_publisher.pending_config = config
         self._configure_shards()
 
     def _configure_shards(self) -> None:
-        slot_counts = self.slot_maps.current.assignment.count_slots()
+        slot_map = self.slot_maps.current
+        slot_counts = slot_map.assignment.count_slots()
         with self._stop_on_error():
             for index, shard in self.shards.items():
-                shard_share = slot_counts[self._cell, index] / slot_counts.total()
+                shard_share = slot_counts[self._cell, index] / slot_map.count_model_slots()
+                shard.apply_model_table(slot_map.model_table, self._cell, self.read_clock())
                 shard.set_limits(self._config.limits)
                 shard.policy.set_tenants(self._config.tenants, shard_share)
+        self._has_events.set()
 
     @contextmanager
     def _stop_on_error(self) -> Iterator[None]:
@@ -259,6 +264,9 @@ class SchedulerServer:
                 self._handle_inbox()
                 if self._failure is not None:
                     raise self._failure
+                slot_map, shards = self.slot_maps.current, self.shards.values()
+                if proposal := self._model_publisher.propose_slot_map(slot_map, shards):
+                    self.slot_maps.offer(proposal)
                 if self._pipeline.has_capacity():
                     with self._stop_on_error():
                         self._pipeline.start_commit(self.shards.values(), self.read_clock())
@@ -310,7 +318,6 @@ class SchedulerServer:
             self.scheduler_addresses,
             {shard.index: shard.count_engines(is_draining=True) for shard in shards},
             self.slot_maps.current.version,
-            {shard.index: shard.hosts.model for shard in shards},
         )
 
     def _announce(self, includes_remote_peers: bool = True) -> None:

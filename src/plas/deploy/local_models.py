@@ -1,0 +1,158 @@
+"""Gives each model of `plas up` its own cells, and each server to the cells of its model."""
+
+import logging
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from plas.deploy.data_directory import CellSize, Identity
+from plas.deploy.topology import split_evenly
+from plas.protocol.engines import SIMULATED_MODEL
+from plas.protocol.routing import choose_shard_count
+from plas.runtime.config import ConfigError, ModelSettings
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class ModelOptions:
+    """What the operator has stated, and what the servers report."""
+
+    server_urls: list[str]
+    server_model: str | None
+    listed_models: Mapping[str, ModelSettings]
+    reported_models: Mapping[str, list[str]]
+    """By URL, for the servers that have answered."""
+
+
+def assign_models(
+    identity: Identity, options: ModelOptions, is_new: bool
+) -> dict[str, ModelSettings]:
+    """Update the cells and `server_models` of `identity`, and return the `models` table.
+
+    A directory of an earlier release does not record its model. Its cells keep the name "" until
+    the running cluster has reported the stored one.
+    """
+    cells = identity.cell_sizes
+    if options.server_urls:
+        _check_server_cells(cells, len(options.server_urls))
+    previous_names = [
+        *dict.fromkeys(c.model for c in cells if c.shard_count and not c.is_model_retired)
+    ]
+    identity.server_models = _select_server_models(identity, options)
+    names = _list_served_names(identity, options)
+    names = [name for name in names if name in previous_names][:1] or names[:1]
+    is_unnamed = previous_names == [""]
+    if is_unnamed and not (options.server_model or (is_new and names)):
+        _size_cells(identity, options)
+        return {}
+    is_replacement = is_unnamed or not set(previous_names).intersection(names)
+    is_stated = options.server_model or options.listed_models
+    is_replaceable = is_stated or previous_names in ([""], [SIMULATED_MODEL])
+    if is_replacement and not (names and is_replaceable):
+        _report_missing_models(previous_names, names, options)
+        identity.server_models, names = {}, previous_names
+    elif is_replacement and len({cell.model for cell in cells}) == 1:
+        for cell in cells:
+            cell.model = names[0]
+    _add_cells(identity, names, is_new)
+    for cell in cells:
+        cell.is_model_retired = cell.model not in names
+    _size_cells(identity, options)
+    return dict(options.listed_models) | {
+        cell.model: ModelSettings(retired=True) for cell in cells if cell.is_model_retired
+    }
+
+
+def group_servers(identity: Identity, urls: list[str]) -> dict[str, list[str]]:
+    """Return each model's servers. Those of no known model wait in the first model's host."""
+    served_names = [c.model for c in identity.cell_sizes if not c.is_model_retired]
+    urls_by_model: dict[str, list[str]] = {name: [] for name in served_names}
+    for url in urls:
+        name = identity.server_models.get(url)
+        urls_by_model[name if name in urls_by_model else served_names[0]].append(url)
+    return urls_by_model
+
+
+def _check_server_cells(cells: list[CellSize], server_count: int) -> None:
+    names = [cell.model for cell in cells if cell.shard_count]
+    if len(set(names)) < len(names) or sum(c.target_engine_count for c in cells) != server_count:
+        raise ConfigError("with --server-url, the number of cells and engines cannot change")
+
+
+def _select_server_models(identity: Identity, options: ModelOptions) -> dict[str, str]:
+    """A server that does not answer keeps its model, so that an outage retires none."""
+    known_names = {*options.listed_models, *(cell.model for cell in identity.cell_sizes)}
+    server_models = {}
+    for url in options.server_urls:
+        previous_name = identity.server_models.get(url)
+        names = options.reported_models.get(url, [])
+        preferred_names = [name for name in names if name in known_names] or names
+        if options.server_model:
+            server_models[url] = options.server_model
+        elif names and previous_name not in names:
+            server_models[url] = preferred_names[0]
+        elif previous_name:
+            server_models[url] = previous_name
+    return server_models
+
+
+def _list_served_names(identity: Identity, options: ModelOptions) -> list[str]:
+    listed_names = [name for name, model in options.listed_models.items() if not model.retired]
+    cells = [cell for cell in identity.cell_sizes if cell.model]
+    names = [*identity.server_models.values(), *listed_names]
+    if not options.server_urls:
+        names = names or [options.server_model or SIMULATED_MODEL]
+    elif any(url not in identity.server_models for url in options.server_urls):
+        # A server that has never answered can have any of them.
+        names += (c.model for c in cells if not c.is_model_retired and c.model != SIMULATED_MODEL)
+    else:
+        known_names = {*identity.server_models.values(), *(cell.model for cell in cells)}
+        if unknown_names := sorted(options.listed_models.keys() - known_names):
+            raise ConfigError(
+                f"[models] lists {unknown_names}, but the servers report "
+                f"{sorted(set(identity.server_models.values()))}; other names go in `aliases`"
+            )
+    retired_names = options.listed_models.keys() - listed_names
+    return [name for name in dict.fromkeys(names) if name not in retired_names]
+
+
+def _report_missing_models(previous: list[str], names: list[str], options: ModelOptions) -> None:
+    message = (
+        f"the data directory serves {previous}, but the engines have {names}; to change the "
+        "model, name the new one with --server-model or in [models]"
+    )
+    if not options.server_urls:
+        raise ConfigError(message)
+    if names:
+        logger.warning(message)
+
+
+def _add_cells(identity: Identity, names: list[str], is_new: bool) -> None:
+    """Each new model gets as many cells as the first one has."""
+    cells = identity.cell_sizes
+    active_cells = [cell for cell in cells if cell.shard_count]
+    templates = [cell for cell in active_cells if cell.model == active_cells[0].model]
+    for name in names:
+        if all(cell.model != name for cell in active_cells):
+            cells += (replace(template, model=name) for template in templates)
+            if server_count := [*identity.server_models.values()].count(name):
+                cells[-1].shard_count = choose_shard_count(server_count)
+    if is_new:
+        for index, cell in enumerate(cells):
+            _set_engine_count(cell, split_evenly(identity.engines_option, len(cells), index))
+
+
+def _size_cells(identity: Identity, options: ModelOptions) -> None:
+    urls_by_model = group_servers(identity, options.server_urls)
+    for cell in identity.cell_sizes:
+        if cell.shard_count and (options.server_urls or cell.is_model_retired):
+            _set_engine_count(cell, len(urls_by_model.get(cell.model, ())))
+        elif cell.shard_count and not cell.target_engine_count:  # Its model is served again.
+            _set_engine_count(cell, cell.shard_count)
+
+
+def _set_engine_count(cell: CellSize, engine_count: int) -> None:
+    """A cell without engines still runs, because it has results."""
+    cell.engine_count, cell.target_engine_count = max(1, engine_count), engine_count

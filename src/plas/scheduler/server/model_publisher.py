@@ -1,0 +1,44 @@
+"""Publishes the models of the configuration, which is the only way in which they change."""
+
+import logging
+from collections.abc import Collection
+
+from plas.protocol.slots import SlotMap
+from plas.runtime.config import ClusterConfig, ConfigError
+from plas.runtime.models import apply_model_table, plan_model_table
+from plas.scheduler.core.shard import Shard
+
+logger = logging.getLogger(__name__)
+
+
+class ModelPublisher:
+    """Applies each loaded configuration once, so that schedulers whose files differ settle."""
+
+    def __init__(self, cell: int, config: ClusterConfig) -> None:
+        self.pending_config: ClusterConfig | None = config
+        self._cell = cell
+
+    def propose_slot_map(self, slot_map: SlotMap, shards: Collection[Shard]) -> SlotMap | None:
+        """Return the successor of `slot_map` that applies `pending_config`, if one is due."""
+        config, current_table = self.pending_config, slot_map.model_table
+        if config is None or slot_map.get_deciding_cell() != self._cell:
+            self.pending_config = None
+            return None
+        if not (current_table.version or shards):
+            return None  # A shard can have stored the name of the first model.
+        stored_names = [shard.hosts.model for shard in shards]
+        if not (current_table.version or any(config.group_cells_by_model())):
+            stored_names += [name for shard in shards for name in shard.list_engine_models()]
+            if not any(stored_names):
+                return None
+        try:
+            table = plan_model_table(slot_map, config, next(filter(None, stored_names), ""))
+        except ConfigError as error:
+            logger.error("keeping the previous models: %s", error)
+            table = current_table
+        if table is current_table:
+            self.pending_config = None
+            return None
+        if slot_map.resize is not None and len(table.models) > len(current_table.models):
+            return None
+        return apply_model_table(slot_map, table, config)
