@@ -50,8 +50,9 @@ def test_merged_totals_count_once_and_are_durable(build_harness):
     harness = build_harness(log_limits=SMALL_LIMITS)
     harness.submit("call")
     harness.host.complete_next()
-    latest = [UsageRecord(7, "t", TenantUsage(5, 50, 5, 5, 500))]
-    for records in (latest, [UsageRecord(7, "t", TenantUsage(4, 40, 4, 4, 400))], latest):
+    latest = [UsageRecord(7, "t", TenantUsage(5, 50, 5, 5, 500), "former")]
+    earlier = [UsageRecord(7, "t", TenantUsage(4, 40, 4, 4, 400), "former")]
+    for records in (latest, earlier, latest):
         harness.get_usage_records(calls.MergeUsage, records)
     harness.advance(8, harness.host)
     harness.restart()

@@ -117,7 +117,6 @@ class SchedulerServer:
                 shard.apply_model_table(slot_map.model_table, self._cell, self.read_clock())
                 shard.set_limits(self._config.limits)
                 shard.policy.set_tenants(self._config.tenants, shard_share)
-        self._has_events.set()
 
     @contextmanager
     def _stop_on_error(self) -> Iterator[None]:
