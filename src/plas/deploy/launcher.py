@@ -58,7 +58,9 @@ def encode_config(config: ClusterConfig) -> bytes:
     return tomli_w.dumps(drop_nulls(msgspec.to_builtins(config))).encode()
 
 
-def is_serving(client: httpx.Client, url: str, engine_count: int, needs_all_shards: bool) -> bool:
+def is_serving(
+    client: httpx.Client, url: str, engine_count: int, needs_all_shards: bool = True
+) -> bool:
     try:
         status = fetch_cluster_status(client, url)
     except httpx.HTTPError:

@@ -77,9 +77,9 @@ class Enrolment:
             self._cancel_open_calls(f"the model {model.name!r} is retired", now)
         if model.name in ("", previous_name):
             return
-        self._cancel_open_calls(
-            f"the cell's model has changed from {previous_name!r} to {model.name!r}", now
-        )
+        if previous_name:  # Release 0.1.0 has stored calls, and no model.
+            reason = f"the cell's model has changed from {previous_name!r} to {model.name!r}"
+            self._cancel_open_calls(reason, now)
         self._set_model(model.name)
         for engine in list(self.iterate_engines()):
             if engine.is_enrolled:
