@@ -1,19 +1,31 @@
 """Run many seeds on all cores: `python -m tests.fault_simulation --seeds 20000`."""
 
 import argparse
+import logging
 import sys
+import time
 import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from tests.fault_simulation.cluster import Cluster
+from tests.fault_simulation.fleet.scenario import FleetScenario
 from tests.fault_simulation.resizing_cluster import ResizingCluster
 
 
-def run_seed(cluster_type, policy, seed):
+def run_seed(scenario_type, policy, seed):
+    scenario = scenario_type(seed, policy)
+
+    def add_process(record):
+        record.node = scenario.simulation.running_process or "operator"
+        record.now = time.monotonic()
+        return True
+
+    for handler in logging.root.handlers:
+        handler.filters = [add_process]
     try:
-        return cluster_type(seed, policy).run()
+        return scenario.run()
     except Exception:
         print(f"seed {seed} failed:\n{traceback.format_exc(limit=-3)}", flush=True)
         return Counter(failed_seeds=1)
@@ -25,15 +37,24 @@ def main():
     parser.add_argument("--seeds", type=int, default=1000)
     parser.add_argument("--workers", type=int)
     parser.add_argument("--policy", default="plas")
-    parser.add_argument("--resize", action="store_true", help="resize twice during each run")
-    arguments = parser.parse_args()
-    cluster_type = ResizingCluster if arguments.resize else Cluster
-    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
-    with ProcessPoolExecutor(arguments.workers) as pool:
-        counts = sum(
-            pool.map(partial(run_seed, cluster_type, arguments.policy), seeds, chunksize=10),
-            Counter(),
+    parser.add_argument("--verbose", action="store_true", help="with --fleet, print all logs")
+    scenarios = parser.add_mutually_exclusive_group()
+    for option, scenario_type, description in (
+        ("--resize", ResizingCluster, "resize twice during each run"),
+        ("--fleet", FleetScenario, "run whole processes, with retention, resizes and backups"),
+    ):
+        scenarios.add_argument(
+            option, dest="scenario", action="store_const", const=scenario_type, help=description
         )
+    arguments = parser.parse_args()
+    if arguments.verbose:
+        logging.basicConfig(level=logging.DEBUG, format="%(now)8.3f %(node)-12s %(message)s")
+    else:
+        logging.disable(logging.WARNING)
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
+    run = partial(run_seed, arguments.scenario or Cluster, arguments.policy)
+    with ProcessPoolExecutor(arguments.workers) as pool:
+        counts = sum(pool.map(run, seeds), Counter())
     failure_count = counts.pop("failed_seeds", 0)
     print(f"{len(seeds)} seeds, {counts.total()} faults, {failure_count} failures: {dict(counts)}")
     return bool(failure_count)

@@ -1,0 +1,69 @@
+"""What the clients sent and received. Times are those of the simulation."""
+
+import math
+from dataclasses import dataclass, field
+
+
+@dataclass
+class Request:
+    method: str
+    path: str
+    headers: dict = field(default_factory=dict)
+    body: dict | None = None
+
+
+@dataclass
+class Reply:
+    """A result, or 410 if `text` is None."""
+
+    sent_at: float
+    received_at: float
+    program_id: str | None
+    text: str | None
+
+
+@dataclass
+class CallHistory:
+    request: Request
+    call_id: str | None
+    """None until a reply names the ID that the gateway has generated."""
+    output_tokens: int
+    first_sent_at: float
+    is_generated: bool = False
+    is_admitted: bool = False
+    program_id: str | None = None
+    replies: list = field(default_factory=list)
+
+    def find_result(self, before=math.inf):
+        return next((r for r in self.replies if r.text and r.received_at < before), None)
+
+
+@dataclass
+class ProgramHistory:
+    finish_sent_at: float = math.inf
+    is_finished: bool = False
+    deletion_sent_at: float = math.inf
+    deletions: list = field(default_factory=list)
+    """When each reply that reported the program as deleted arrived."""
+
+    def get_deleted_at(self):
+        return min(self.deletions, default=math.inf)
+
+
+@dataclass
+class AgentHistory:
+    name: str
+    tenant: str
+    kind: str
+    calls: list = field(default_factory=list)
+    programs: dict = field(default_factory=dict)
+    has_unknown_calls: bool = False
+    """A request without a call ID had no reply, so an unknown program can hold the agent's text."""
+
+    @property
+    def marker(self):
+        """Every prompt of the agent contains this text."""
+        return f"<private text of {self.name}>"
+
+    def get_program(self, program_id):
+        return self.programs.setdefault(program_id, ProgramHistory())

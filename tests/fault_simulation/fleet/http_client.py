@@ -1,0 +1,73 @@
+"""An HTTP client that uses a new connection to a random gateway for each request."""
+
+import asyncio
+import json
+import logging
+from dataclasses import dataclass
+
+import h11
+
+RETRY_INTERVAL_S = 0.5
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class Response:
+    status: int
+    headers: dict
+    body: dict
+    sent_at: float
+    received_at: float
+
+    def __str__(self):
+        return f"{self.status} for a request of {self.sent_at:.3f} s: {str(self.body)[:300]}"
+
+    @property
+    def error_code(self):
+        return (self.body.get("error") or {}).get("code") if self.status >= 400 else None
+
+
+class HttpClient:
+    def __init__(self, deployment, tenant, rng):
+        self._deployment, self._tenant, self._rng = deployment, tenant, rng
+
+    async def fetch(self, request, on_unknown_outcome=lambda: None):
+        """Repeat `request` until its outcome is known."""
+        while True:
+            try:
+                async with asyncio.timeout(self._rng.choice([1.0, 5.0, 40.0])):
+                    response = await self._send_request(request)
+                logger.debug(
+                    "%s %s %s: %s", request.method, request.path, request.headers, response
+                )
+                if response.status not in (429, 503):
+                    return response
+            except (OSError, h11.RemoteProtocolError):  # `TimeoutError` is an `OSError`.
+                response = None
+            if response is None or response.status == 503:
+                on_unknown_outcome()
+            await asyncio.sleep(self._rng.uniform(0, RETRY_INTERVAL_S))
+
+    async def _send_request(self, request):
+        simulation, connection = self._deployment.simulation, h11.Connection(h11.CLIENT)
+        sent_at, port = simulation.now, self._rng.choice(self._deployment.list_gateway_ports())
+        body = b"" if request.body is None else json.dumps(request.body).encode()
+        headers = {"host": "localhost", "x-tenant-id": self._tenant, **request.headers}
+        headers["content-length"] = str(len(body))
+        head = h11.Request(method=request.method, target=request.path, headers=[*headers.items()])
+        reader, writer = await asyncio.open_connection("localhost", port)
+        try:
+            writer.write(connection.send(head) + body)
+            content = b""
+            while not isinstance(event := connection.next_event(), h11.EndOfMessage):
+                if event is h11.NEED_DATA:
+                    connection.receive_data(await reader.read(1 << 20))
+                elif isinstance(event, h11.Response):
+                    head = event
+                else:
+                    content += event.data
+        finally:
+            writer.close()
+        headers = {name.decode(): value.decode() for name, value in head.headers}
+        return Response(head.status_code, headers, json.loads(content), sent_at, simulation.now)

@@ -1,0 +1,50 @@
+"""Whole fleets with inferred programs, deletion, retention, resizes and backups, under faults."""
+
+import pytest
+
+from plas.scheduler.core.shard import Shard
+from plas.scheduler.resize.slot_guard import SlotGuard
+from tests.fault_simulation.fleet import agents
+from tests.fault_simulation.fleet.scenario import FleetScenario
+
+SEEDS_PER_TEST = 4
+
+
+@pytest.fixture(autouse=True)
+def use_explicit_programs(monkeypatch):
+    monkeypatch.setattr(agents, "KINDS", ("native", "explicit"))
+
+
+@pytest.mark.parametrize("first_seed", range(0, 8, SEEDS_PER_TEST))
+def test_promises_hold_in_a_fleet_under_seeded_faults(first_seed):
+    for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
+        print(f"seed {seed}")
+        assert FleetScenario(seed).run()["backup"] > 0
+
+
+def test_fleet_seed_replays_exactly():
+    first, second = FleetScenario(2), FleetScenario(2)
+    assert first.run() == second.run()
+    assert [agent.history for agent in first.agents] == [agent.history for agent in second.agents]
+
+
+def ignore_commits_in_flight(monkeypatch):
+    monkeypatch.setattr(Shard, "has_uncommitted_change", lambda *_: False)
+
+
+def expire_during_resizes(monkeypatch):
+    monkeypatch.setattr(SlotGuard, "is_resizing", lambda _: False)
+
+
+@pytest.mark.parametrize(
+    ("break_build", "message"),
+    [
+        (ignore_commits_in_flight, "retention: .* changed at"),
+        (expire_during_resizes, "backup: .* holds the text|retention: .* expired before"),
+    ],
+)
+def test_fleet_simulation_catches_broken_retention(break_build, message, monkeypatch):
+    break_build(monkeypatch)
+    with pytest.raises(AssertionError, match=message):
+        for seed in range(1, 200, 2):
+            FleetScenario(seed).run()
