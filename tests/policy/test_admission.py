@@ -86,10 +86,10 @@ def test_shard_enforces_its_share_of_a_limit_on_concurrent_programs():
     calls = [fleet.submit_call(f"p{index}", 10) for index in range(2)]
     assert (get_reason(fleet, "t"), get_reason(fleet, "other")) == ("tenant_program_limit", None)
     fleet.finish_call(calls[0])
+    assert get_reason(fleet, "t") is None
+    fleet.submit_call("p2", 10)
     assert get_reason(fleet, "t") == "tenant_program_limit"
     assert fleet.policy.check_call(calls[0].program, 10, 0) is None
-    fleet.policy.remove_program(calls[0].program, 0)
-    assert get_reason(fleet, "t") is None
 
 
 def test_token_limit_rejects_until_the_excess_is_amortized_or_the_limit_is_removed():

@@ -164,7 +164,6 @@ class ContextTracker:
             load.add_tokens(-shared_tokens, binding.is_foreground)
             binding.expires_at = now + self.idle_grace_s
             self._idle[state] = binding
-            state.tenant.pausing_count += 1
         return load
 
     def record_eviction(self, load: EngineLoad, owner: tuple[str, str]) -> None:
@@ -179,7 +178,6 @@ class ContextTracker:
         """Stop counting the idle context of the program with `state`."""
         if (binding := self._idle.pop(state, None)) is not None:
             binding.load.add_tokens(-binding.tokens, binding.is_foreground)
-            state.tenant.pausing_count -= 1
 
     def expire_idle(self, now: float) -> None:
         while self._idle:

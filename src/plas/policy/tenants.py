@@ -28,8 +28,6 @@ class Tenant(msgspec.Struct, gc=False, eq=False):
     """Its programs in the shard's memory."""
     active_count: int = 0
     """Its programs with an open call."""
-    pausing_count: int = 0
-    """Its programs whose last call ended within `idle_grace_s`."""
     admitted_count: float = 0.0
     foreground_us: float = 0.0
     """Its new programs and the service of its foreground calls, decaying over `RECENT_S`."""
@@ -79,8 +77,7 @@ class Tenants:
     def check_limits(self, tenant: Tenant, now: float) -> Rejection | None:
         """Check the shard's share of the tenant's fleet-wide limits for a new program."""
         settings = tenant.settings
-        program_count = tenant.active_count + tenant.pausing_count
-        if program_count >= (settings.concurrent_programs or math.inf) * self._shard_share:
+        if tenant.active_count >= (settings.concurrent_programs or math.inf) * self._shard_share:
             return Rejection("tenant_program_limit", RETRY_AFTER_S)
         if settings.tokens_per_minute and (excess_s := tenant.tokens_paid_at - now - 60) > 0:
             return Rejection("tenant_token_limit", excess_s)
