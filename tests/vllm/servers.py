@@ -7,7 +7,6 @@ from plas.bench.peers.engines import Fleet, deploy_engines
 
 VLLM_PROGRAM = Path(sys.prefix).parent / ".tools/vllm/bin/vllm"
 """`make tools` installs it beside the virtual environment that runs the tests."""
-PLUGIN_ARGUMENT = "--scheduler-cls=plas.engine.vllm.scheduler.PlasScheduler"
 PARSER_ARGUMENTS = ("--enable-auto-tool-choice", "--tool-call-parser=hermes")
 
 

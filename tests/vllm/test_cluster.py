@@ -1,4 +1,4 @@
-"""`plas up --server-url` in front of real vLLM servers, stock and with the plugin."""
+"""`plas up --server-url` in front of real vLLM servers."""
 
 import itertools
 import json
@@ -14,7 +14,7 @@ from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from tests.bench.test_live_commands import run_command
 from tests.engine.helpers import TIMEOUT_S, get_chunk_text, stream_chat, wait_until
 from tests.engine.test_standalone import read_metrics
-from tests.vllm.servers import PARSER_ARGUMENTS, PLUGIN_ARGUMENT, deploy_vllm
+from tests.vllm.servers import PARSER_ARGUMENTS, deploy_vllm
 
 PROMPT_TOKENS = 1000
 OUTPUT_TOKENS = 5000
@@ -77,9 +77,8 @@ def list_busy_servers(engines):
 
 
 @pytest.mark.timeout(900)
-@pytest.mark.parametrize("arguments", [(), (PLUGIN_ARGUMENT,)], ids=["stock", "plugin"])
-def test_calls_complete_and_survive_a_kill(tmp_path, start_cluster, arguments):
-    with deploy_vllm(tmp_path, *PARSER_ARGUMENTS, *arguments, count=2, time_scale=4) as engines:
+def test_calls_complete_and_survive_a_kill(tmp_path, start_cluster):
+    with deploy_vllm(tmp_path, *PARSER_ARGUMENTS, count=2, time_scale=4) as engines:
         urls = [f"--server-url={url}" for url in engines.urls]
         cluster = start_cluster(*urls, "--time-scale=4")
         wait_until(lambda: httpx.get(f"{cluster.url}/v1/cluster").json()["engine_count"] == 2)

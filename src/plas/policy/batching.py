@@ -4,7 +4,7 @@ Every decoding request waits for the whole step, so queue order alone cannot kee
 Background prefills therefore get only the step time that leaves every foreground request within its
 slowdown target. Eviction is LRU, except that released contexts go first.
 
-The simulated engine, the adapter and the vLLM plugin all call these functions.
+The simulated engine and the adapter both call these functions.
 """
 
 import math

@@ -24,8 +24,8 @@ KV_EVENTS_CONFIG = {"enable_kv_cache_events": True, "publisher": "zmq", "endpoin
 def write_server_files(directory: Path) -> None:
     """Fill the empty `directory` with the model, and with plas as an importable distribution.
 
-    The entry points are not in plas's own metadata, or a vLLM that has plas installed for the
-    scheduler plugin would select the simulated platform instead of its GPU.
+    The entry points are not in plas's own metadata, or a vLLM whose environment has plas
+    installed would select the simulated platform instead of its GPU.
     """
     export_model(directory, "{{ message.content or '' }}")
     metadata_directory = directory / "plas_simulated_vllm-0.dist-info"

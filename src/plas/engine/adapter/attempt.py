@@ -121,10 +121,7 @@ class Attempt:
         else:
             bound_us = min(self._bound_us, self._bound_service_us(prompt_tokens))
         service_us = 0
-        if (report := completion.plugin_report) is not None:
-            service_us = bound_us = report.service_us
-            self._prefill_tokens += report.prefill_tokens
-        elif token_count or extent == "complete":
+        if token_count or extent == "complete":
             service_us = compute_call_service_us(prompt_tokens, cached_tokens, token_count)
             self._prefill_tokens += prompt_tokens - (reported_tokens or 0)
         elif extent != "unknown":

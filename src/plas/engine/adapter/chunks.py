@@ -4,7 +4,6 @@ from typing import Annotated, Any
 
 import msgspec
 
-from plas.engine.vllm.protocol import TransferParameters, WorkReport
 from plas.protocol.chat import FunctionCall, ToolCall, get_token_count
 
 TokenCount = Annotated[int, msgspec.Meta(ge=0, le=1 << 26)]
@@ -64,10 +63,6 @@ class Chunk(msgspec.Struct, gc=False):
     usage: Usage | None = None
     timings: Timings | None = None
     error: Any = None
-    kv_transfer_params: TransferParameters | None = None
-
-    def get_plugin_report(self) -> WorkReport | None:
-        return None if self.kv_transfer_params is None else self.kv_transfer_params.report
 
 
 class Completion(msgspec.Struct):
@@ -90,7 +85,6 @@ class Completion(msgspec.Struct):
     timings: Timings | None = None
     finish_reason: str | None = None
     stop_sequence: str | None = None
-    plugin_report: WorkReport | None = None
     _tool_calls_by_index: dict[int | None, ToolCall] = {}
 
     def add_chunk(self, chunk: Chunk) -> None:
@@ -127,7 +121,6 @@ class Completion(msgspec.Struct):
                 self.text += delta.content
             if choice.finish_reason:
                 self.finish_reason = choice.finish_reason
-                self.plugin_report = chunk.get_plugin_report()
                 if isinstance(stop := choice.stop_reason or choice.matched_stop, str):
                     self.stop_sequence = stop
 

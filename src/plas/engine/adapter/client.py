@@ -105,8 +105,7 @@ class _ResponseParser(_Buffer):
             raise ServerError(f"error event: {_get_error_message(chunk.error)}", status)
         for choice in chunk.choices:
             if choice.finish_reason:
-                is_truncated = choice.finish_reason in TRUNCATING_FINISH_REASONS
-                if is_truncated and chunk.get_plugin_report() is None:
+                if choice.finish_reason in TRUNCATING_FINISH_REASONS:
                     raise ServerError(f"finish_reason is {choice.finish_reason!r}")
                 self.is_finished = True
             if not self._has_output:

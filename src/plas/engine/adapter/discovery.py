@@ -232,8 +232,7 @@ async def _test_options(client: ServerClient, info: ServerInfo) -> None:
             info.step_s = (timings.predicted_per_token_ms or 0) / 1000
         return
     text = _build_uncached_text()
-    if (completion := await send_probe(client, info, text)) and completion.plugin_report:
-        info.has_plugin, info.max_num_seqs = True, completion.plugin_report.max_num_seqs
+    await send_probe(client, info, text)
     if not await _probe_cached_tokens(client, info, text):
         info.warnings.append(
             "reports no cached tokens, so programs are charged for whole prompts; start it with "

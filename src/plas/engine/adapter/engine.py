@@ -14,7 +14,6 @@ from plas.engine.adapter.conversation import Conversation
 from plas.engine.adapter.kv_events import KvEvent
 from plas.engine.adapter.open_requests import TOKEN_TIMEOUT_S, OpenRequest, OpenRequests
 from plas.engine.adapter.pacing import Pacer
-from plas.engine.adapter.plugin import PluginClient
 from plas.engine.adapter.requests import Request
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.status import StatusReporter
@@ -77,9 +76,6 @@ class ServerEngine:
         self.next_event_at = math.inf
         self.requests = OpenRequests(self.spec, info.max_num_seqs, time_scale)
         self._pacer = Pacer(self.requests, self.spec.cache_tokens)
-        self._plugin = None
-        if info.has_plugin:
-            self._plugin = PluginClient(self.requests, settings.promotion_threshold_s, time_scale)
         self._server = server
         self._settings = settings
         self._time_scale = time_scale
@@ -93,9 +89,7 @@ class ServerEngine:
 
     def handle_command(self, command: EngineCommand, now: float) -> None:
         if isinstance(command, ReleaseContext):
-            if self._plugin is not None:  # A stock server has no way to release a context.
-                self._plugin.release_contexts(command)
-            return
+            return  # A server has no way to release a context.
         if isinstance(command, Dispatch):
             self._add_attempt(command, now)
         elif (attempt := self._attempts.get(command.attempt_id)) is None:
@@ -107,8 +101,6 @@ class ServerEngine:
         elif isinstance(command, SetService):
             attempt.attained_service_us = command.attained_service_us
             attempt.update_level()
-            if self._plugin is not None:
-                self._plugin.update_service(command)
         elif isinstance(command, Stream):
             attempt.is_streaming = True
             self.reports.append(attempt.build_progress(now, from_start=True))
@@ -163,9 +155,6 @@ class ServerEngine:
     def complete_request(self, attempt_id: int, now: float) -> None:
         request = self.requests.by_attempt[attempt_id]
         completion = request.attempt.output.completion
-        if completion.plugin_report and (cause := completion.plugin_report.abort_cause):
-            self.end_attempt(attempt_id, "aborted", cause, now)
-            return
         attempt = self._attempts.pop(attempt_id)
         self._settle_request(request, "complete", now)
         self.requests.record_completion(request, now)
@@ -262,9 +251,6 @@ class ServerEngine:
         for attempt in sorted(self._waiting.values(), key=_get_rank):
             if attempt.conversation is None or attempt.needs_grant():
                 continue
-            if self._plugin is not None:
-                self._send_request(attempt, attempt.conversation, now)
-                continue
             if not requests.has_free_slot():
                 return
             if self._pacer.admit_request(attempt, now, is_behind_held=is_holding):
@@ -278,9 +264,7 @@ class ServerEngine:
         attempt.start_request(now)
         # An unknown server can withhold a tool call without a chunk that shows its start.
         is_opaque = not attempt.is_streamed or (self._is_generic and conversation.tools is not None)
-        self.requests.add_request(
-            attempt, now, is_paced=self._plugin is not None, is_opaque=is_opaque
-        )
+        self.requests.add_request(attempt, now, is_opaque=is_opaque)
         is_limited = dispatch.sampling.max_tokens < self._context_tokens
         request = Request(
             conversation=conversation,
@@ -291,13 +275,11 @@ class ServerEngine:
             session_id=self.requests.cache.open_session(dispatch),
             is_streamed=attempt.is_streamed,
         )
-        if self._plugin is not None:
-            request.plugin_arguments = self._plugin.build_arguments(attempt, now)
         self._server.send_request(dispatch, request)
 
     def _review_timeouts(self, now: float) -> None:
         requests = self.requests
-        for request in () if self._plugin else requests.detect_queued_requests(now):
+        for request in requests.detect_queued_requests(now):
             self._finish_attempt(request.attempt, "aborted", "the server queued the request", now)
         for request in requests.list_silent_requests(now):
             reason = f"the server sent no token for {TOKEN_TIMEOUT_S:g} s"

@@ -79,8 +79,7 @@ class OpenRequests:
     def has_free_slot(self) -> bool:
         return len(self.by_attempt) < self.slot_count
 
-    def add_request(self, attempt: Attempt, now: float, *, is_paced: bool, is_opaque: bool) -> None:
-        """If the server paces the prefill (`is_paced`), its duration is not a sample."""
+    def add_request(self, attempt: Attempt, now: float, *, is_opaque: bool) -> None:
         self.update_predictions(now)
         dispatch, ratio = attempt.dispatch, self.cache.token_ratio
         cached_tokens, pinned_tokens = self.cache.match_prefix(dispatch)
@@ -94,7 +93,7 @@ class OpenRequests:
             sent_at=now,
             received_at=now,
             earlier_prefill_s=self._total_prefill_s,
-            is_first_prefill=not (self.prefilling or is_paced),
+            is_first_prefill=not self.prefilling,
             is_opaque=is_opaque,
             mark=self.calibration.build_mark(0, now),
         )

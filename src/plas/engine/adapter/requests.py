@@ -23,7 +23,6 @@ class Request(msgspec.Struct, gc=False):
     session_id: str = ""
     is_streamed: bool = True
     """A server's parsers read a stream differently, so this must be the client's own choice."""
-    plugin_arguments: dict[str, str] | None = None
 
 
 def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) -> bytes:
@@ -52,8 +51,6 @@ def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) 
         _request_running_usage(body, info)
     if info.kind == "vllm" and request.session_id:
         body["session_id"] = request.session_id
-    if request.plugin_arguments:
-        body["vllm_xargs"] = request.plugin_arguments  # A client cannot choose its own priority.
     if tenant_salt is not None:
         _isolate_cache(body, info, tenant_salt)
     return msgspec.json.encode(body)

@@ -37,8 +37,6 @@ class ServerInfo(msgspec.Struct, kw_only=True):
     needs_tenant_marker: bool = False
     """`cache_salt` has no verified effect, so only different prompts separate tenants' caches."""
     kv_event_endpoint: str | None = None
-    has_plugin: bool = False
-    """The server runs `plas.engine.vllm`, which orders and paces the requests by itself."""
     warnings: list[str] = []
     """Each names an option that the server lacks, and the consequence."""
 
@@ -52,7 +50,7 @@ class ServerInfo(msgspec.Struct, kw_only=True):
             context_tokens=self.context_tokens,
             host_tier=None,
             is_server=True,
-            can_preempt=self.has_plugin,
+            can_preempt=False,
         )
         if self.prefill_token_s and self.step_s:
             spec.speed = spec.cost_model.prefill_token_ps / PS_PER_S / self.prefill_token_s

@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from plas.engine.vllm.protocol import Release
+from vllm_plugin.protocol import Release
 
 _Owner = tuple[str, int]
 """Session ID and attempt ID."""

@@ -2,9 +2,9 @@
 
 import math
 
-from plas.engine.vllm.compatibility import Request, RequestStatus
 from plas.policy import batching
 from plas.protocol.cost_model import PS_PER_S, CostModel
+from vllm_plugin.compatibility import Request, RequestStatus
 
 
 def _count_pinning_tokens(item: batching.Request[Request]) -> int:

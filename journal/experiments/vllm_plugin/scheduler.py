@@ -9,8 +9,10 @@ from typing import Any
 
 import msgspec
 
-from plas.engine.vllm.calls import Call
-from plas.engine.vllm.compatibility import (
+from plas.policy import batching
+from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
+from vllm_plugin.calls import Call
+from vllm_plugin.compatibility import (
     AsyncScheduler,
     EngineCoreOutput,
     EngineCoreOutputs,
@@ -18,11 +20,9 @@ from plas.engine.vllm.compatibility import (
     RequestError,
     RequestStatus,
 )
-from plas.engine.vllm.contexts import ContextIndex
-from plas.engine.vllm.pacing import plan_token_limits
-from plas.engine.vllm.protocol import FIELD_NAME, RequestOptions, WorkReport, decode_options
-from plas.policy import batching
-from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
+from vllm_plugin.contexts import ContextIndex
+from vllm_plugin.pacing import plan_token_limits
+from vllm_plugin.protocol import FIELD_NAME, RequestOptions, WorkReport, decode_options
 
 REVIEW_INTERVAL_STEPS = 16
 """Waiting requests are reviewed after this many steps, and whenever a request arrives or ends."""

@@ -2,10 +2,10 @@
 
 import msgspec
 
-from plas.engine.vllm.compatibility import Request
-from plas.engine.vllm.protocol import RequestOptions
 from plas.policy import batching
 from plas.protocol.cost_model import DEFAULT_COST_MODEL, PS_PER_US
+from vllm_plugin.compatibility import Request
+from vllm_plugin.protocol import RequestOptions
 
 
 class Call(msgspec.Struct, eq=False):

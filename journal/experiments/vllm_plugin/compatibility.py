@@ -2,7 +2,7 @@
 
 import vllm
 
-from plas.engine.vllm.protocol import VLLM_VERSION
+from vllm_plugin.protocol import VLLM_VERSION
 
 if vllm.__version__.partition("+")[0] != VLLM_VERSION:
     raise RuntimeError(
