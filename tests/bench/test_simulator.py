@@ -3,13 +3,13 @@ import json
 import msgspec
 import pytest
 
-from plas.bench.baselines.registry import POLICY_NAMES
 from plas.bench.report import build_report
 from plas.bench.scenarios.generator import GeneratedWorkload
 from plas.bench.simulator.fleet import simulate_fleet
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.workload import ScoringWindow, WorkloadCall, WorkloadProgram, write_workload
 from plas.cli.main import main
+from plas.deploy.policies import POLICY_NAMES
 from plas.protocol.settings import Limits, PolicySettings
 from tests.engine.driver import compute_alone_s
 

@@ -4,7 +4,7 @@ import random
 
 import msgspec
 
-from plas.bench.baselines.registry import create_policy
+from plas.deploy.policies import create_policy
 from plas.engine.host.group import EngineGroup
 from plas.engine.simulated.engine import SimulatedEngine
 from plas.protocol.engines import EngineSpec, Hello, ReportFrame, Work

@@ -1,6 +1,6 @@
 import pytest
 
-from plas.bench.baselines.registry import POLICY_NAMES
+from plas.deploy.policies import POLICY_NAMES
 from plas.engine.host.group import EngineGroup
 from plas.scheduler.core.attempts import Attempts
 from plas.scheduler.core.shard import Shard

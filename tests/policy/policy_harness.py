@@ -2,7 +2,7 @@
 
 from itertools import count
 
-from plas.bench.baselines.registry import create_policy
+from plas.deploy.policies import create_policy
 from plas.protocol.engines import EngineSpec, Finished, Sampling
 from plas.protocol.segments import count_tokens, pack_segment
 from plas.protocol.settings import Limits, PolicySettings

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from plas.bench.baselines.registry import check_policy_settings
+from plas.deploy.policies import check_policy_settings
 from plas.policy.parameters import REMOVED_PARAMETERS
 from plas.policy.priority import ServiceScale
 from plas.protocol.settings import PolicySettings

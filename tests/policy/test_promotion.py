@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from plas.bench.baselines.registry import check_policy_settings
+from plas.deploy.policies import check_policy_settings
 from plas.policy.promotion import PromotionCosts
 from plas.policy.slots import ActiveSlots, count_slots
 from plas.protocol.cost_model import ENGINE_PRESETS, CostModel

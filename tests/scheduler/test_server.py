@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 
-from plas.bench.baselines.registry import create_policy
+from plas.deploy.policies import create_policy
 from plas.protocol import calls
 from plas.protocol.engines import Sampling
 from plas.protocol.segments import pack_segment

@@ -12,7 +12,6 @@ from pathlib import Path
 
 import uvloop
 
-from plas.bench.standalone import StandaloneEngine, send_streams
 from plas.cli.node_config import load_node_config
 from plas.cli.options import (
     add_preset_argument,
@@ -150,6 +149,9 @@ async def _run_host(config: ClusterConfig, arguments: argparse.Namespace) -> Non
 
 
 async def _run_standalone(arguments: argparse.Namespace) -> None:
+    # A host of a fleet loads no benchmark code.
+    from plas.bench.standalone import StandaloneEngine, send_streams
+
     host, first_port = arguments.standalone
     clock = ModelClock(arguments.time_scale or 1.0)
     engines, urls = [], []

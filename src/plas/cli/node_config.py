@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from plas.bench.baselines.registry import check_policy_settings
+from plas.deploy.policies import check_policy_settings
 from plas.protocol.rpc import split_address
 from plas.runtime.config import ClusterConfig, ConfigError, load_config
 

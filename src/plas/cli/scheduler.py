@@ -9,8 +9,8 @@ from pathlib import Path
 
 import uvloop
 
-from plas.bench.baselines.registry import create_policy
 from plas.cli.node_config import load_node_config
+from plas.deploy.policies import create_policy
 from plas.protocol import rpc
 from plas.protocol.wire import ToScheduler
 from plas.runtime.config import ClusterConfig, ConfigError

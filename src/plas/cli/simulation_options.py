@@ -5,10 +5,10 @@ import math
 
 import msgspec
 
-from plas.bench.baselines.registry import check_policy_settings
 from plas.bench.simulator.settings import SimulationSettings, build_default_settings
 from plas.bench.workload import WorkloadMetadata
 from plas.cli import options
+from plas.deploy.policies import check_policy_settings
 from plas.protocol.cost_model import HOST_TIER_PRESETS, CostModel
 from plas.runtime.config import ConfigError
 

@@ -8,7 +8,6 @@ from pathlib import Path
 import msgspec
 from tqdm import tqdm
 
-from plas.bench.baselines.registry import POLICY_NAMES, check_policy_settings
 from plas.bench.comparison.runs import read_comparison
 from plas.bench.comparison.table import format_comparison
 from plas.bench.scenarios.catalog import SCENARIOS
@@ -17,6 +16,7 @@ from plas.bench.simulator.settings import WorkloadSource, build_default_settings
 from plas.bench.simulator.sweep import SweepJob, run_sweep
 from plas.bench.workload import WorkloadMetadata, scan_workload
 from plas.cli import options
+from plas.deploy.policies import POLICY_NAMES, check_policy_settings
 from plas.deploy.topology import count_usable_cores
 from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.settings import PolicySettings

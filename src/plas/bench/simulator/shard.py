@@ -8,13 +8,13 @@ from typing import cast
 
 import msgspec
 
-from plas.bench.baselines.registry import create_policy
 from plas.bench.outcomes import ProgramOutcome
 from plas.bench.simulator.clients import SimulatedClients
 from plas.bench.simulator.engines import ShardEngines
 from plas.bench.simulator.settings import SimulationSettings, WorkloadSource, iterate_shard_programs
 from plas.bench.simulator.takeover import ReplaceablePolicy, create_replaceable_policy
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample
+from plas.deploy.policies import create_policy
 from plas.engine.host.group import EngineGroup
 from plas.protocol.calls import CallState, Error
 from plas.protocol.engines import CommandFrame, Hello, ReportFrame

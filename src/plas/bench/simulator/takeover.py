@@ -2,7 +2,7 @@
 
 from typing import Any, cast
 
-from plas.bench.baselines.registry import create_policy
+from plas.deploy.policies import create_policy
 from plas.policy.interface import Dispatcher, Policy
 from plas.protocol.settings import Limits, PolicySettings
 from plas.scheduler.core.shard import Shard
