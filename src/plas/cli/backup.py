@@ -5,6 +5,7 @@ from pathlib import Path
 
 from plas.deploy.backup import back_up_cluster
 from plas.deploy.topology import DEFAULT_DATA_DIR
+from plas.runtime.logs import configure_logging
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -19,6 +20,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
+    configure_logging("info")
     back_up_cluster(arguments.data_dir, arguments.backup)
     print(f"backed up {arguments.data_dir} to {arguments.backup}")
     return 0

@@ -263,6 +263,7 @@ def build_config(
         shard_count=identity.shard_count,
         initial_cell_count=identity.cell_count,
         secret=identity.secret,
+        fleet_id=identity.fleet_id,
         time_scale=arguments.time_scale,
         retention_s=arguments.retention_s,
         **msgspec.structs.asdict(msgspec.structs.replace(settings, auth=auth, policy=policy)),

@@ -1,151 +1,128 @@
 """Backs up stores and local clusters into new data directories, and restores them.
 
-A backup gets its name only once it is complete and durable. It holds no text of deleted programs.
+A backup is complete and durable, or it fails. It holds no text of deleted programs.
 """
 
-import hashlib
+import logging
+import secrets
 import shutil
-import sqlite3
-import tempfile
-from collections.abc import Iterator
-from contextlib import closing, contextmanager
+import tomllib
 from pathlib import Path
 
+import tomli_w
 import uvloop
+from msgspec.structs import replace
 
+from plas.deploy.backup_directory import copy_verified, create_atomically, write_manifest
+from plas.deploy.backup_plan import check_copy, choose_next_cell, find_latest_map, fit_cell_sizes
 from plas.deploy.data_directory import (
     CONFIG_FILE,
-    PROCESSES_FILE,
+    IDENTITY_FILE,
+    VERSION_FILE,
+    Identity,
     read_identity,
     read_json,
-    sync_path,
     write_json,
 )
 from plas.deploy.member.context import MemberContext
+from plas.deploy.sqlite_backup import copy_sqlite_database
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ClusterConfig, ConfigError, load_config
-from plas.scheduler.log.redaction import LogRedactor
 from plas.store.connect import POSTGRES_SCHEMES
-from plas.store.interface import ProgramStatus
-from plas.store.sqlite.database import CHUNK_BYTES, RECORD_CHUNK
-from plas.store.sqlite.server import DATABASE_FILE_NAME
 
-MANIFEST_FILE = "backup.json"
-"""Maps the path of every other file of a backup to its SHA-256 digest."""
+logger = logging.getLogger(__name__)
 
 
 def back_up_store(
     config: ClusterConfig, cell: int, member: str | None, data_dir: Path, backup_dir: Path
 ) -> None:
     """Write a data directory for `plas store`. `member` is None for a SQLite store."""
-    with _create_atomically(backup_dir) as directory:
-        _copy_store(config, cell, member, data_dir, directory)
-        write_json(directory / MANIFEST_FILE, _compute_digests(directory))
+    with create_atomically(backup_dir) as directory:
+        if slot_map := _copy_store(config, cell, member, data_dir, directory):
+            check_copy(cell, slot_map)
+        write_manifest(directory)
 
 
 def back_up_cluster(data_dir: Path, backup_dir: Path) -> None:
     """Write a data directory for `plas up`."""
-    if read_identity(data_dir) is None:
+    if (identity := read_identity(data_dir)) is None:
         raise ConfigError(f"{data_dir} is not a data directory of `plas up`")
     config = load_config(data_dir / CONFIG_FILE)
-    slot_maps = []
-    with _create_atomically(backup_dir) as directory:
-        for cell in filter(config.get_shard_count, range(len(config.cells))):
-            settings = config.cells[cell]
-            if settings.store.startswith(POSTGRES_SCHEMES):
-                raise ConfigError(
-                    f"cell {cell} uses your own PostgreSQL; back it up with that server's tools"
-                )
-            member = next((member.name for member in settings.store_members), None)
-            name = member or f"store-{cell}"
-            (directory / name).mkdir()
-            slot_maps.append(_copy_store(config, cell, member, data_dir / name, directory / name))
-        # The cells are copied in turn, so a program that moves between two could be in no copy.
-        if any(item != slot_maps[0] or (item and item.resize) for item in slot_maps):
-            raise ConfigError(f"a resize of {data_dir} is in progress; back it up afterwards")
-        for path in (data_dir / CONFIG_FILE, *data_dir.glob("*.json")):
-            if path.name not in (PROCESSES_FILE, MANIFEST_FILE):
-                shutil.copy(path, directory)
-        write_json(directory / MANIFEST_FILE, _compute_digests(directory))
+    copies: dict[int, SlotMap] = {}
+    with create_atomically(backup_dir) as directory:
+        cell = next((index for index, cell in enumerate(config.cells) if cell.store), None)
+        while cell is not None:
+            copies[cell] = _copy_cell(config, cell, data_dir, directory)
+            cell = choose_next_cell(copies)
+        slot_map = find_latest_map(copies)
+        for cell in copies.keys() - slot_map.cells.keys():
+            shutil.rmtree(directory / _get_store_name(config, cell))
+        cell_sizes = fit_cell_sizes(identity.cell_sizes, slot_map)
+        write_json(directory / IDENTITY_FILE, replace(identity, cell_sizes=cell_sizes))
+        for path in filter(Path.exists, (data_dir / CONFIG_FILE, data_dir / VERSION_FILE)):
+            shutil.copy(path, directory)
+        write_manifest(directory)
 
 
-def restore_backup(backup_dir: Path, data_dir: Path) -> None:
-    """Copy a backup to the new or empty `data_dir`, and verify the copy."""
-    expected = read_json(backup_dir / MANIFEST_FILE, dict[str, str])
-    with _create_atomically(data_dir) as directory:
-        shutil.copytree(backup_dir, directory, dirs_exist_ok=True)
-        (directory / MANIFEST_FILE).unlink()
-        if differences := _compute_digests(directory).items() ^ expected.items():
-            path = backup_dir / min(differences)[0]
-            raise ConfigError(f"{path} was changed, added or removed after the backup")
+def restore_backup(backup_dir: Path, data_dir: Path, replaces_original: bool = False) -> None:
+    """Copy a backup to the new or empty `data_dir`, and verify the copy.
+
+    A cluster becomes another fleet, on other ports, unless it `replaces_original`.
+    """
+    with create_atomically(data_dir) as directory:
+        copy_verified(backup_dir, directory)
+        if (directory / IDENTITY_FILE).exists():
+            identity = read_json(directory / IDENTITY_FILE, Identity)
+            _check_stores(identity, backup_dir)
+            if not replaces_original:
+                _assign_fleet_id(identity, directory)
 
 
-@contextmanager
-def _create_atomically(path: Path) -> Iterator[Path]:
-    """Yield a private directory, which becomes `path` if the block succeeds."""
-    path = path.resolve()
-    if path.exists() and (any(path.iterdir()) or path.is_mount()):
-        raise ConfigError(f"{path} is not empty or is a mount point; name a new directory")
-    path.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(".partial", f".{path.name}-", path.parent) as name:
-        yield (directory := Path(name))
-        directory.chmod(0o700)
-        for entry in (*directory.rglob("*"), directory):
-            sync_path(entry)
-        directory.rename(path)
-    sync_path(path.parent)
+def _check_stores(identity: Identity, backup_dir: Path) -> None:
+    """Release 0.2.0 omitted the store of a cell that an interrupted resize was about to retire."""
+    for cell, size in enumerate(identity.cell_sizes):
+        paths = (backup_dir / f"store-{cell}", backup_dir / f"store-{cell}-0")
+        if size.engine_count and not any(map(Path.exists, paths)):
+            raise ConfigError(
+                f"{backup_dir} lacks the store of cell {cell}; to run the other cells without its "
+                "programs, copy the directory yourself"
+            )
 
 
-def _compute_digests(directory: Path) -> dict[str, str]:
-    digests = {}
-    for path in filter(Path.is_file, directory.rglob("*")):
-        with path.open("rb") as file:
-            digest = hashlib.file_digest(file, "sha256")
-        digests[str(path.relative_to(directory))] = digest.hexdigest()
-    return digests
+def _assign_fleet_id(identity: Identity, directory: Path) -> None:
+    fleet_id, config_path = secrets.token_hex(8), directory / CONFIG_FILE
+    write_json(directory / IDENTITY_FILE, replace(identity, fleet_id=fleet_id, ports={}))
+    # The file lists the original's addresses until `plas up` rewrites it.
+    config = tomllib.loads(config_path.read_text("utf-8")) | {"fleet_id": fleet_id}
+    config_path.write_text(tomli_w.dumps(config), "utf-8")
+
+
+def _get_store_name(config: ClusterConfig, cell: int) -> str:
+    return next((member.name for member in config.cells[cell].store_members), f"store-{cell}")
+
+
+def _copy_cell(config: ClusterConfig, cell: int, data_dir: Path, directory: Path) -> SlotMap:
+    if cell >= len(config.cells) or not config.cells[cell].store:
+        raise ConfigError(f"the slot map has cell {cell}, but {data_dir} has no store for it")
+    if config.cells[cell].store.startswith(POSTGRES_SCHEMES):
+        raise ConfigError(
+            f"cell {cell} uses your own PostgreSQL; back it up with that server's tools"
+        )
+    name = _get_store_name(config, cell)
+    member = name if config.cells[cell].store_members else None
+    (directory / name).mkdir()
+    slot_map = _copy_store(config, cell, member, data_dir / name, directory / name)
+    return slot_map or config.build_initial_map()
 
 
 def _copy_store(
     config: ClusterConfig, cell: int, member: str | None, data_dir: Path, copy_dir: Path
 ) -> SlotMap | None:
-    """Return the copy's slot map, or None if the fleet was never resized."""
-    if member is not None:
-        context = MemberContext(config, cell, member, copy_dir)
-        from plas.deploy.member.backup import copy_database  # Needs the extra [postgres].
+    """Return the copy's slot map, or None if it has the initial one."""
+    logger.info("copying the store of cell %d", cell)
+    if member is None:
+        return copy_sqlite_database(data_dir, copy_dir)
+    context = MemberContext(config, cell, member, copy_dir)
+    from plas.deploy.member.backup import copy_database  # Needs the extra [postgres].
 
-        return uvloop.run(copy_database(context))
-    source_path, copy_path = data_dir.resolve() / DATABASE_FILE_NAME, copy_dir / DATABASE_FILE_NAME
-    try:
-        with closing(sqlite3.connect(f"{source_path.as_uri()}?mode=ro", uri=True)) as source:
-            source.execute("VACUUM INTO ?", (str(copy_path),))  # Copies no free page.
-        with closing(sqlite3.connect(copy_path)) as copy, copy:
-            return _redact_sqlite_log(copy)
-    except sqlite3.Error as error:
-        raise ConfigError(f"cannot back up {source_path}: {error}") from error
-
-
-def _redact_sqlite_log(connection: sqlite3.Connection) -> SlotMap | None:
-    def has_tombstone(shard: int, key: str) -> bool:
-        query = "SELECT 1 FROM programs WHERE (shard, key, status) = (?, ?, ?)"
-        return bool(connection.execute(query, (shard, key, ProgramStatus.DELETED)).fetchall())
-
-    connection.row_factory = sqlite3.Row
-    redactor = LogRedactor(dict(*connection.execute("SELECT * FROM layout")), has_tombstone)
-    connection.execute("PRAGMA secure_delete = ON")
-    query = f"SELECT rowid, shard, number FROM log WHERE chunk = {RECORD_CHUNK}"
-    for row_id, shard, number in connection.execute(query).fetchall():
-        [(record,)] = connection.execute("SELECT record FROM log WHERE rowid = ?", (row_id,))
-        redacted, prompt_ranges = redactor.redact_record(shard, number, record)
-        if redacted != record:
-            connection.execute("UPDATE log SET record = ? WHERE rowid = ?", (redacted, row_id))
-        for offset, length in prompt_ranges:
-            while length:
-                chunk, start = divmod(offset, CHUNK_BYTES)
-                erased_bytes = min(length, CHUNK_BYTES - start)
-                query = "SELECT rowid FROM log WHERE (shard, number, chunk) = (?, ?, ?)"
-                [(chunk_row_id,)] = connection.execute(query, (shard, number, chunk))
-                with connection.blobopen("log", "prompts", chunk_row_id) as blob:
-                    blob.seek(start)
-                    blob.write(bytes(erased_bytes))
-                offset, length = offset + erased_bytes, length - erased_bytes
-    return redactor.slot_map
+    return uvloop.run(copy_database(context, data_dir))

@@ -18,6 +18,8 @@ IDENTITY_FILE = "identity.json"
 PROCESSES_FILE = "cluster.json"
 VERSION_FILE = "version.json"
 POSTGRES_SUBDIRECTORY = Path("member", "postgres")
+INCOMPLETE_SUBDIRECTORY = ".incomplete"
+"""Exists while `plas restore` fills the directory."""
 LOCK_TIMEOUT_S = 3.0
 
 DIRECTORY_MIGRATIONS: list[Callable[[Path], None]] = []
@@ -69,6 +71,8 @@ class Identity(msgspec.Struct):
     """The cells after any resizes. The three first fields keep their initial values."""
     engines_option: int = 0
     """`--engines` of the last start. A start with the same value keeps the size of a resize."""
+    fleet_id: str = ""
+    """Set by `plas restore`, because the copy keeps the original's `secret`."""
     server_models: dict[str, str] = {}
     """The model that each `--server-url` has last reported."""
 
@@ -143,6 +147,11 @@ def lock_cluster(data_dir: Path) -> Iterator[int]:
     Children inherit the descriptor, so a restart waits until all killed processes are gone.
     """
     try:
+        if (data_dir / INCOMPLETE_SUBDIRECTORY).exists():
+            raise ConfigError(
+                f"a restore into {data_dir} has not ended; if it was interrupted, empty the "
+                "directory and repeat it"
+            )
         (data_dir / "logs").mkdir(parents=True, exist_ok=True)
         lock_file = (data_dir / "lock").open("ab")
     except OSError as error:

@@ -69,6 +69,17 @@ def is_serving(
     return bool(status["engine_count"] >= engine_count and has_shards)
 
 
+def count_expected_engines(client: httpx.Client, plan: ClusterPlan) -> int:
+    """Leave out the cells that an interrupted resize has started, but that are not in the map."""
+    try:
+        cells = fetch_cluster_status(client, plan.url, "local")["cells"]
+    except httpx.HTTPError:
+        return plan.topology.engine_count
+    mapped_cells = {index for index, cell in enumerate(cells) if cell["shard_count"]}
+    hosts = (host for host in plan.placements.values() if host.cell not in mapped_cells)
+    return plan.topology.engine_count - sum(host.engine_count for host in hosts)
+
+
 def fetch_models(client: httpx.Client, url: str) -> list[dict[str, Any]]:
     """Return the models that the gateway at `url` routes to, or none if it does not answer."""
     try:
@@ -215,7 +226,9 @@ class Launcher:
             self._supervise_until(lambda: has_engines(1, len(self._plan.topology.server_urls) < 2))
             topology = self._plan.topology
             timeout_s = SERVER_ENROLMENT_TIMEOUT_S if topology.server_urls else math.inf
-            self._supervise_until(lambda: has_engines(topology.engine_count, True), timeout_s)
+            self._supervise_until(
+                lambda: has_engines(count_expected_engines(client, self._plan), True), timeout_s
+            )
         if not should_stop():
             print(f"ready {self._plan.url}", flush=True)
 

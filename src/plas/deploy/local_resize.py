@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import logging
 import shutil
 from contextlib import suppress
 from pathlib import Path
@@ -27,6 +28,8 @@ from plas.protocol.routing import choose_shard_count
 from plas.runtime.config import ConfigError, load_config
 
 STOP_TIMEOUT_S = 120.0
+
+logger = logging.getLogger(__name__)
 
 
 def plan_cell_sizes(
@@ -82,12 +85,14 @@ def resize_local_cluster(
             raise ConfigError(f"another `plas resize` is running on {data_dir}") from None
         previous = read_json(data_dir / IDENTITY_FILE, Identity).cell_sizes
         sizes = plan_cell_sizes(previous, cell_count, shard_count, engine_count, store_kind)
+        logger.info("starting the new processes")
         _apply_sizes(data_dir, sizes)
         engine_counts = {cell: size.target_engine_count for cell, size in enumerate(sizes)}
         moved_count = uvloop.run(_move_data(data_dir, engine_counts))
         sizes = [replace(size, engine_count=size.target_engine_count) for size in sizes]
         retired_cells = {cell for cell, size in enumerate(sizes) if not size.shard_count}
         stores = _find_stores(data_dir, retired_cells)
+        logger.info("stopping the removed processes")
         _apply_sizes(data_dir, sizes)
         _remove_stores(data_dir, retired_cells, stores)
     return moved_count

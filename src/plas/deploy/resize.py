@@ -75,6 +75,8 @@ class Coordinator:
         attempt_timeout_s: float = ATTEMPT_TIMEOUT_S,
     ) -> None:
         self.moved_count = 0
+        self.step = "reading the slot map"
+        """Describes what the coordinator does or waits for."""
         self._fleet = fleet
         self._cells = cells
         self._time_scale = time_scale
@@ -111,10 +113,11 @@ class Coordinator:
         """Propose the successor of `slot_map`, and spread whichever successor is decided."""
         fleet, proposal = self._fleet, replace(slot_map, version=slot_map.version + 1, **changes)
         deciding_cell, _ = min(slot_map.assignment.shards)
+        previous_step, self.step = self.step, f"waiting for cell {deciding_cell} to store the map"
         while fleet.get_slot_map().version == slot_map.version:
             fleet.offer_slot_map(deciding_cell, proposal)
             await fleet.sleep(POLL_INTERVAL_S)
-        decided = fleet.get_slot_map()
+        decided, self.step = fleet.get_slot_map(), previous_step
         for cell in slot_map.cells | decided.cells:
             fleet.offer_slot_map(cell, decided)
 
@@ -127,6 +130,7 @@ class Coordinator:
                 self._fleet.offer_slot_map(cell, slot_map)
                 await self._fleet.sleep(POLL_INTERVAL_S)
 
+        self.step = "waiting for every shard to store the final slot map"
         await self._fleet.gather(wait_for_shard(*shard) for shard in list_shards(slot_map.cells))
 
     async def _add_shards(self, slot_map: SlotMap) -> None:
@@ -146,6 +150,7 @@ class Coordinator:
         return dict(await self._fleet.gather(fetch_stats(*shard) for shard in list_shards(cells)))
 
     async def _plan_target(self, slot_map: SlotMap, resize: Resize) -> None:
+        self.step = "waiting for an engine in every shard"
         cells = resize.target_cells
         capacities: dict[int, dict[str, float]] = {cell: {} for cell in slot_map.cells}
         for _ in range(CAPACITY_SAMPLE_COUNT):
@@ -176,8 +181,9 @@ class Coordinator:
             allowed_count = calls_per_engine * stats[shard].engine_count
             step = allowed_count / max(calls_per_slot * slot_count, calls_per_engine)
             progress = min(progress, resize.progress + step)
+        self.step = f"{int(100 * progress)}% of the moving slots are reassigned"
         if int(10 * progress) > int(10 * resize.progress):
-            logger.info("%d%% of the moving slots are reassigned", 100 * progress)
+            logger.info("%s", self.step)
         assignment = interpolate_assignment(resize.source, target, progress)
         await self._publish_map(
             slot_map, assignment=assignment, resize=replace(resize, progress=progress)
@@ -185,7 +191,7 @@ class Coordinator:
         await self._fleet.sleep(STEP_INTERVAL_S)
 
     async def _finish_resize(self, slot_map: SlotMap, resize: Resize) -> None:
-        fleet = self._fleet
+        fleet, self.step = self._fleet, "moving the remaining programs"
         sources = resize.source.count_slots() - slot_map.assignment.count_slots()
         if not all(await fleet.gather(self._sweep_shard(slot_map, resize, s) for s in sources)):
             await fleet.sleep(STEP_INTERVAL_S)

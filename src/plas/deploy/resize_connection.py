@@ -11,6 +11,7 @@ from plas.protocol.calls import AnyReply
 from plas.protocol.slots import SlotMap
 from plas.protocol.wire import ShardRequest
 from plas.runtime.config import ClusterConfig, ConfigError
+from plas.runtime.progress import report_progress
 
 REQUEST_TIMEOUT_S = 10.0
 
@@ -60,7 +61,8 @@ async def resize_fleet(config: ClusterConfig, engine_counts: dict[int, int] | No
     coordinator = Coordinator(FleetConnection(owners), cells, config.time_scale, engine_counts)
     tasks = [asyncio.create_task(job) for job in (owners.cells.run(), coordinator.run())]
     try:
-        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        with report_progress(lambda: f"{coordinator.step}; {coordinator.moved_count:,} moved"):
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         done.pop().result()
     finally:
         for task in tasks:

@@ -6,11 +6,14 @@ A copy of the files would include deleted results, in dead rows and in the WAL.
 import os
 import secrets
 import subprocess
+import sys
+from pathlib import Path
 
 import psycopg
 from psycopg.rows import dict_row
 from psycopg.types.json import Jsonb
 
+from plas.deploy.data_directory import POSTGRES_SUBDIRECTORY
 from plas.deploy.member.context import MemberContext, wait_until
 from plas.deploy.member.database import Database
 from plas.deploy.member.processes import run_process
@@ -28,8 +31,11 @@ WHERE status IS DISTINCT FROM {ProgramStatus.DELETED}
 """
 
 
-async def copy_database(context: MemberContext) -> SlotMap | None:
-    """Copy the primary into the empty directory of `context`, and return its slot map."""
+async def copy_database(context: MemberContext, member_dir: Path) -> SlotMap | None:
+    """Copy the primary into the empty directory of `context`, and return its slot map.
+
+    `member_dir` is the data directory of a member, whose primary it must be.
+    """
     context.log_directory.mkdir()
     context.prepare_directories()
     database = Database(context)
@@ -51,6 +57,7 @@ async def copy_database(context: MemberContext) -> SlotMap | None:
             )
         )
         try:
+            _check_source(context, source_url, member_dir)
             slot_map = _copy_rows(context, source_url, copy_url)
         except psycopg.Error as error:
             raise ConfigError(f"cannot back up cell {context.cell}: {error}") from error
@@ -59,6 +66,20 @@ async def copy_database(context: MemberContext) -> SlotMap | None:
     if server.returncode != 0:
         raise ConfigError(f"the backup's PostgreSQL server exited with code {server.returncode}")
     return slot_map
+
+
+def _check_source(context: MemberContext, source_url: str, member_dir: Path) -> None:
+    """A restored copy has the original's passwords, so they do not tell the two apart."""
+    control_path = member_dir / POSTGRES_SUBDIRECTORY / "global" / "pg_control"
+    if not control_path.exists():  # An empty member can still back up the primary.
+        return
+    with psycopg.connect(source_url, password=context.get_password(CLIENT_ROLE)) as source:
+        [(system_id,)] = source.execute("SELECT system_identifier FROM pg_control_system()")
+    if control_path.read_bytes()[:8] != system_id.to_bytes(8, sys.byteorder, signed=True):
+        raise ConfigError(
+            f"the primary at the addresses of cell {context.cell} belongs to another fleet than "
+            f"{member_dir}; start that directory's members first"
+        )
 
 
 def _copy_rows(context: MemberContext, source_url: str, copy_url: str) -> SlotMap | None:
@@ -92,7 +113,7 @@ def _copy_rows(context: MemberContext, source_url: str, copy_url: str) -> SlotMa
                 "SELECT * FROM log"
             ):
                 record = decompress_value(record)
-                record, prompt_ranges = redactor.redact_record(shard, number, record)
+                record, prompt_ranges = redactor.redact_record(shard, number, record, len(prompts))
                 prompts = bytearray(prompts)
                 for offset, length in prompt_ranges:
                     prompts[offset : offset + length] = bytes(length)

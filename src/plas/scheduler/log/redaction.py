@@ -6,7 +6,6 @@ from typing import Any
 
 import msgspec
 
-from plas.protocol.routing import split_program_key
 from plas.protocol.slots import SlotMap
 from plas.scheduler.core.commits import encode_record
 from plas.scheduler.log.records import CallSummary, CommitRecord, ProgramRecord
@@ -29,28 +28,37 @@ class LogRedactor:
         self.slot_map = msgspec.msgpack.decode(body, type=SlotMap) if body else None
 
     def redact_record(
-        self, shard: int, number: int, record: bytes
+        self, shard: int, number: int, record: bytes, prompt_bytes: int
     ) -> tuple[bytes, list[tuple[int, int]]]:
         """Return the `record` of commit `number` without the entries of removed programs.
 
-        Also return the offset and length of each of those programs' prompts in that commit.
+        Also return the offset and length of each range to erase from the commit's `prompt_bytes`.
+        Those are the ranges that no remaining program refers to, because a program that is deleted
+        in the commit that admits its call leaves no reference to that call's prompt.
         """
         commit, is_removed = _decode_commit_record(record), partial(self._is_removed, shard)
-        locations = [prompt[2:] for prompt in commit.imported_prompts if is_removed(prompt[0])]
-        if removed := [e for e in commit.changes + commit.snapshots if is_removed(e.key)]:
-            commit.changes = [entry for entry in commit.changes if not is_removed(entry.key)]
-            commit.snapshots = [entry for entry in commit.snapshots if not is_removed(entry.key)]
-            record = encode_record(commit)
-        for entry in removed:
+        keys = [entry.key for entry in commit.changes + commit.snapshots]
+        if not any(map(is_removed, keys + [prompt[0] for prompt in commit.imported_prompts])):
+            return record, []
+        commit.changes = [entry for entry in commit.changes if not is_removed(entry.key)]
+        commit.snapshots = [entry for entry in commit.snapshots if not is_removed(entry.key)]
+        locations = [prompt[2:] for prompt in commit.imported_prompts if not is_removed(prompt[0])]
+        for entry in commit.changes:
             locations += [_decode_summary(summary).prompt_location for summary in entry.summaries]
             if state := _decode_state(entry.state):
                 locations += [call.prompt_location for call in state.calls]
-        return record, [location[1:] for location in locations if location[0] == number]
+        kept_ranges = sorted(location[1:] for location in locations if location[0] == number)
+        erased_ranges, start = [], 0
+        for offset, length in (*kept_ranges, (prompt_bytes, 0)):
+            if offset > start:
+                erased_ranges.append((start, offset - start))
+            start = max(start, offset + length)
+        return encode_record(commit), erased_ranges
 
     def _is_removed(self, shard: int, key: str) -> bool:
         slot_map = self.slot_map
         return self._has_tombstone(shard, key) or (
             slot_map is not None
             and slot_map.resize is None
-            and slot_map.locate_program(*split_program_key(key)) != (self._cell, shard)
+            and slot_map.locate_key(key, self._cell) != (self._cell, shard)
         )

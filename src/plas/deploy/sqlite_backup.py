@@ -1,0 +1,53 @@
+"""Copies a SQLite store, without its free pages and without the text of deleted programs."""
+
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+
+from plas.protocol.slots import SlotMap
+from plas.runtime.config import ConfigError
+from plas.scheduler.log.redaction import LogRedactor
+from plas.store.interface import ProgramStatus
+from plas.store.sqlite.database import CHUNK_BYTES, RECORD_CHUNK
+from plas.store.sqlite.server import DATABASE_FILE_NAME
+
+
+def copy_sqlite_database(data_dir: Path, copy_dir: Path) -> SlotMap | None:
+    """Return the copy's slot map, or None if it has the initial one."""
+    source_path, copy_path = data_dir.resolve() / DATABASE_FILE_NAME, copy_dir / DATABASE_FILE_NAME
+    try:
+        with closing(sqlite3.connect(f"{source_path.as_uri()}?mode=ro", uri=True)) as source:
+            source.execute("VACUUM INTO ?", (str(copy_path),))  # Copies no free page.
+        with closing(sqlite3.connect(copy_path)) as copy, copy:
+            return _redact_log(copy)
+    except sqlite3.Error as error:
+        raise ConfigError(f"cannot back up {source_path}: {error}") from error
+
+
+def _redact_log(connection: sqlite3.Connection) -> SlotMap | None:
+    def has_tombstone(shard: int, key: str) -> bool:
+        query = "SELECT 1 FROM programs WHERE (shard, key, status) = (?, ?, ?)"
+        return bool(connection.execute(query, (shard, key, ProgramStatus.DELETED)).fetchall())
+
+    connection.row_factory = sqlite3.Row
+    redactor = LogRedactor(dict(*connection.execute("SELECT * FROM layout")), has_tombstone)
+    connection.execute("PRAGMA secure_delete = ON")
+    query = f"SELECT rowid, shard, number FROM log WHERE chunk = {RECORD_CHUNK}"
+    for row_id, shard, number in connection.execute(query).fetchall():
+        [(record,)] = connection.execute("SELECT record FROM log WHERE rowid = ?", (row_id,))
+        query = "SELECT sum(length(prompts)) FROM log WHERE (shard, number) = (?, ?)"
+        [(prompt_bytes,)] = connection.execute(query, (shard, number))
+        redacted, prompt_ranges = redactor.redact_record(shard, number, record, prompt_bytes)
+        if redacted != record:
+            connection.execute("UPDATE log SET record = ? WHERE rowid = ?", (redacted, row_id))
+        for offset, length in prompt_ranges:
+            while length:
+                chunk, start = divmod(offset, CHUNK_BYTES)
+                erased_bytes = min(length, CHUNK_BYTES - start)
+                query = "SELECT rowid FROM log WHERE (shard, number, chunk) = (?, ?, ?)"
+                [(chunk_row_id,)] = connection.execute(query, (shard, number, chunk))
+                with connection.blobopen("log", "prompts", chunk_row_id) as blob:
+                    blob.seek(start)
+                    blob.write(bytes(erased_bytes))
+                offset, length = offset + erased_bytes, length - erased_bytes
+    return redactor.slot_map
