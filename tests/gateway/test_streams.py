@@ -6,7 +6,6 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from plas.gateway.compatible import delivery
 from plas.protocol import calls
 from plas.runtime.config import GatewaySettings
 
@@ -20,6 +19,11 @@ FINAL_EVENTS = ("data: [DONE]", "event: response.completed", "event: message_sto
 KEEP_ALIVES = (": keep-alive", "event: response.in_progress", "event: ping")
 
 pytestmark = pytest.mark.parametrize("path", BODIES)
+
+
+@pytest.fixture
+def scripted(start_scripted):
+    return start_scripted(gateway=GatewaySettings(response_start_timeout_s=0.01))
 
 
 def open_stream(scripted, path):
@@ -112,12 +116,13 @@ def test_rejection_is_an_http_status(scripted, path):
 
 
 @pytest.mark.parametrize(
-    ("error_status", "expected"), [(400, (400, "invalid_request")), (401, (502, "call_failed"))]
+    ("error_status", "expected"),
+    [(400, (400, "invalid_request")), (401, (502, "call_failed")), (500, (500, "call_failed"))],
 )
 def test_prompt_rejection_by_the_server_is_an_http_status(
-    scripted, monkeypatch, path, error_status, expected
+    start_scripted, path, error_status, expected
 ):
-    monkeypatch.setattr(delivery, "MAX_STREAM_START_DELAY_S", 600)
+    scripted = start_scripted()
     stream = scripted.send("POST", path, {**BODIES[path], "stream": True})
     submit = scripted.owner.receive(calls.Submit)
     scripted.owner.send_call(submit, "running")

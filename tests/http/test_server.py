@@ -283,16 +283,3 @@ def test_unread_responses_and_streams_share_a_memory_limit(start_server):
     assert not server.held_exchanges
     assert server.request(build_request(b"/large", method=b"GET")).endswith(bytes(32 << 20))
     assert server.server.unsent_bytes == 0
-
-
-@pytest.mark.parametrize("version", [b"1.0", b"1.1"])
-def test_error_after_an_early_start_resets_the_connection(start_server, version):
-    server = start_server(response_start_timeout_s=0.1)
-    client = server.connect()
-    client.sendall(b"GET /hold HTTP/%b\r\n\r\n" % version)
-    wait_until(lambda: server.held_exchanges)
-    server.held_exchanges[0].early_start_headers = b""
-    assert client.recv(1000).startswith(b"HTTP/1.1 200")
-    server.loop.call(server.held_exchanges[0].respond, 502, b"{}")
-    with pytest.raises(ConnectionResetError):
-        read_until_closed(client)

@@ -111,7 +111,7 @@ def test_nginx_serves_every_kind_of_client_while_a_gateway_is_down(
 
 
 @pytest.mark.parametrize("http_version", ["1.0", "1.1"])
-def test_slow_calls_do_not_time_out_behind_default_nginx(
+def test_retries_join_slow_calls_behind_default_nginx(
     start_cluster, start_process, allocate_port, tmp_path, http_version
 ):
     """Both timeouts are shortened. The default HTTP version depends on the release of nginx."""
@@ -124,7 +124,8 @@ def test_slow_calls_do_not_time_out_behind_default_nginx(
         allocate_port(),
     )
     site = (
-        f"upstream plas {{ {list_upstream_servers(cluster)} }} server {{ listen 127.0.0.1:{port};"
+        f"upstream plas {{ {list_upstream_servers(cluster, ' max_fails=0')} }}"
+        f"server {{ listen 127.0.0.1:{port};"
         f"location / {{ proxy_pass http://plas; proxy_http_version {http_version};"
         "proxy_read_timeout 5s; } }"
     )
@@ -132,13 +133,15 @@ def test_slow_calls_do_not_time_out_behind_default_nginx(
 
     def count_output_tokens(output_tokens):
         extra_body = {"simulation": {"output_tokens": output_tokens}}
-        completion = client.chat.completions.create(
+        completion = client.with_options(max_retries=5).chat.completions.create(
             model="simulated", messages=MESSAGES, extra_body=extra_body
         )
         return completion.usage.completion_tokens
 
     with create_openai_client(f"http://127.0.0.1:{port}") as client, ThreadPoolExecutor() as pool:
         assert list(pool.map(count_output_tokens, [900, 901])) == [900, 901]  # 7 s each.
+        status = get_response(f"{cluster.url}/v1/cluster", "operator-key").json()
+        assert status["counters"]["calls_admitted"] == 2
         if http_version == "1.0":
             response = submit_call(
                 f"http://127.0.0.1:{port}", "p", "c?wait_s=600", 100_000, "tenant-key"

@@ -1,8 +1,15 @@
 """What an engine host requires of an engine, simulated or real."""
 
-from typing import Protocol
+from typing import Protocol, runtime_checkable
 
-from plas.protocol.engines import EngineCommand, EngineReport, EngineSpec, Progress, Work
+from plas.protocol.engines import (
+    CountPrompt,
+    EngineCommand,
+    EngineReport,
+    EngineSpec,
+    Progress,
+    Work,
+)
 
 
 class Engine(Protocol):
@@ -36,3 +43,11 @@ class Engine(Protocol):
         """Stop all work and keep all state. Commands are still accepted."""
 
     def resume(self, now: float) -> None: ...
+
+
+@runtime_checkable
+class PromptCounter(Protocol):
+    """An engine that has its own tokenizer, as each one with `EngineSpec.is_server` does."""
+
+    def count_prompt(self, command: CountPrompt) -> None:
+        """Report `PromptCounted` later."""

@@ -52,6 +52,9 @@ class Operation(ABC):
     @abstractmethod
     def handle_error(self, error: HttpError) -> None: ...
 
+    def has_started_response(self) -> bool:
+        return False
+
     def handle_progress(self, reply: calls.Admitted | calls.TextDelta) -> None:  # noqa: B027
         """Receive a reply that is not the last."""
 

@@ -66,6 +66,8 @@ class CallInput(msgspec.Struct, gc=False):
     """These replace the hashes of `messages`, which can then omit the messages of the base."""
     extensions: JsonObject | None = None
     """Further fields of the server's request. They override `parameters`."""
+    thinking_budget_tokens: int | None = None
+    truncates_prompt: bool = False
     decoded_messages: list[ChatMessage] = []
     """The last of `messages`, if the caller has them in this form. `build_submit` consumes them."""
     retains_prompt: bool = False
@@ -146,6 +148,8 @@ class PromptEncoder:
                 sampling.simulated_tool_calls,
             )
         )
+        sampling.thinking_budget_tokens = call.thinking_budget_tokens
+        sampling.truncates_prompt = call.truncates_prompt
         body = _msgpack_encoder.encode((keys.prompt_key, parent, sampling.options, definition))
         body_hash = xxh3_64_intdigest(definition, seed)
         submit = Submit(0, 0, tenant, program_id, call_id, body_hash, b"", b"", sampling)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Coroutine, Sequence
 from functools import partial
 from typing import Any
@@ -23,6 +24,9 @@ from plas.runtime.pacing import pace_event_loop
 from plas.runtime.security import check_listen_address
 
 FLUSH_TIMEOUT_S = 1.0
+DRAIN_POLL_INTERVAL_S = 0.1
+HANDOVER_TIMEOUT_S = 20.0
+"""In a drain, a response that has not started by then is a 503. Its retry joins the call."""
 
 logger = logging.getLogger(__name__)
 
@@ -96,14 +100,22 @@ async def serve(
 
 
 async def _drain(gateway: Gateway, drain_requested: asyncio.Event) -> None:
-    """Native clients poll again elsewhere. Other clients get time to receive their results."""
+    """Answer the pending requests, or return them to their clients for another gateway.
+
+    Native clients poll again at once. A started stream cannot move, so it gets the most time.
+    """
     await drain_requested.wait()
     logger.info("draining %d pending requests", gateway.owners.pending_count)
-    loop = asyncio.get_running_loop()
-    deadline = loop.time() + gateway.config.gateway.drain_timeout_s
+    started_at, owners = time.monotonic(), gateway.owners
+    timeout_s = gateway.config.gateway.drain_timeout_s
+    message = "the gateway is shutting down; resubmit the same call ID"
     gateway.server.stop_accepting()
-    gateway.owners.end_long_polls()
-    while gateway.owners.pending_count and loop.time() < deadline:
-        await asyncio.sleep(0.05)
-    gateway.owners.fail_all()
+    while owners.pending_count:
+        owners.end_long_polls()
+        elapsed_s = time.monotonic() - started_at
+        if elapsed_s >= min(HANDOVER_TIMEOUT_S, timeout_s):
+            for operation in list(owners.cells.iterate_operations()):
+                if elapsed_s >= timeout_s or not operation.has_started_response():
+                    owners.fail(operation, HttpError(503, "gateway_stopping", message, 0.5))
+        await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
     await gateway.server.drain(FLUSH_TIMEOUT_S)

@@ -31,6 +31,10 @@ class Sampling(msgspec.Struct, array_like=True, gc=False):
     request_id: str = ""
     traceparent: str = ""
     """If not empty, a real server receives these as `X-Request-Id` and `traceparent`."""
+    thinking_budget_tokens: int | None = None
+    """Limits the reasoning, on a server that separates it from the answer."""
+    truncates_prompt: bool = False
+    """A prompt that exceeds the context loses its start, instead of failing."""
 
 
 class EngineSpec(msgspec.Struct, array_like=True, gc=False):
@@ -144,6 +148,15 @@ class LoadContext(Command):
 
     attempt_id: int
     token_count: int
+
+
+class CountPrompt(Command):
+    """Answer with `PromptCounted`. `content` and `options` are those of a `Submit`."""
+
+    query_id: int
+    tenant: str
+    content: bytes
+    options: bytes
 
 
 class Report(Message):
@@ -262,6 +275,15 @@ class ContextOffered(Report):
     token_count: int
 
 
+class PromptCounted(Report):
+    query_id: int
+    token_count: int | None
+    """None if the server has no route that counts tokens, or on an `error`."""
+    error: str = ""
+    is_invalid: bool = False
+    """The server rejects the prompt, and would reject it again."""
+
+
 class EngineJoined(Message):
     spec: EngineSpec
 
@@ -301,8 +323,8 @@ class Snapshot(Message):
 EngineCommand = (
     Dispatch | Grant | SetService | Stream | Abort | ReleaseContext | OfferContext | LoadContext
 )
-EngineReport = Progress | Finished | EngineStatus | ContextOffered
-HostCommand = EngineCommand | Acknowledge | Drained | Poll
+EngineReport = Progress | Finished | EngineStatus | ContextOffered | PromptCounted
+HostCommand = EngineCommand | Acknowledge | Drained | Poll | CountPrompt
 HostReport = EngineReport | EngineJoined | EngineDraining | EngineFailed | Snapshot | Polled
 
 

@@ -41,6 +41,15 @@ def count_tokens(segments: bytes) -> int:
     return sum(_SHORT_PROMPT_READERS.get(len(segments), list_token_counts)(segments))
 
 
+def clip_segments(segments: bytes, max_tokens: int) -> bytes:
+    """Lower the token counts of the last segments, so that their sum is at most `max_tokens`."""
+    clipped = []
+    for content_hash, token_count in _SEGMENT.iter_unpack(segments):
+        clipped.append(_SEGMENT.pack(content_hash, min(token_count, max_tokens)))
+        max_tokens -= min(token_count, max_tokens)
+    return b"".join(clipped)
+
+
 def find_context_overflow(prompt_tokens: int, context_tokens: int) -> str | None:
     """Return an error message if the prompt leaves no room for output."""
     if prompt_tokens < context_tokens:

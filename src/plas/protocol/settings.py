@@ -40,7 +40,7 @@ class Limits(Settings, frozen=True):
     context_tokens: PositiveInt = 262_144
     default_max_tokens: PositiveInt | None = None
     """The output limit of a request that sets none. If None, only the context limits it."""
-    body_bytes: PositiveInt = 8 * 1024 * 1024
+    body_bytes: PositiveInt = 32 * 1024 * 1024
     dependencies_per_call: PositiveInt = 256
     pending_calls_per_program: PositiveInt = 1024
     concurrent_calls_per_program: PositiveInt = 64

@@ -60,7 +60,8 @@ class GatewaySettings(Settings, frozen=True):
     outcome_timeout_s: PositiveFloat = 30.0
     """A request that no shard owner confirms for this long gets 503. Spans a store failover."""
     keep_alive_interval_s: PositiveFloat = 10.0
-    drain_timeout_s: PositiveFloat = 20.0
+    drain_timeout_s: PositiveFloat = 120.0
+    """After SIGTERM, open streams get this long to end."""
     transfer_timeout_s: PositiveInt = 60
     """For a client to send one request, or to resume reading a response."""
     idle_timeout_s: PositiveInt = 300
@@ -72,8 +73,8 @@ class GatewaySettings(Settings, frozen=True):
     unsent_bytes: PositiveInt = 256 * 1024 * 1024
     """Of responses that clients do not read. Beyond it, the longest blocked connections close."""
     response_start_timeout_s: PositiveFloat = 50.0
-    """An admitted call of a compatible API that has no result after this long gets status 200 and
-    whitespace until its result, because proxies time out after 60 s of silence by default."""
+    """The longest wait of a stream for its first output, and of a long poll over HTTP/1.0, before
+    the response starts. Proxies time out after 60 s of silence by default."""
     access_log: bool = False
     """Logs one line per request, without text. It is off because a line costs about 25 us of CPU
     time and 300 bytes of disk. Turn it on to audit or trace requests. See

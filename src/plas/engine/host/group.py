@@ -4,11 +4,12 @@ import heapq
 import math
 from collections.abc import Callable, Iterable
 
-from plas.engine.interface import Engine
+from plas.engine.interface import Engine, PromptCounter
 from plas.protocol.engines import (
     Abort,
     Acknowledge,
     CommandFrame,
+    CountPrompt,
     Dispatch,
     Drained,
     EngineDraining,
@@ -283,6 +284,9 @@ class EngineGroup:
             engine.report_progress(now, 0.0, streaming_only=False)
             self.collect_reports(engine)
             self._reports.append(Polled(command.engine, command.attempt_id))
+        elif isinstance(command, CountPrompt):
+            if isinstance(engine, PromptCounter):
+                engine.count_prompt(command)
         else:
             engine.handle_command(command, now)
             self.collect_reports(engine)

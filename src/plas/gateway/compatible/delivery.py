@@ -1,36 +1,47 @@
-"""Delivers the result of a call of a compatible API, whole or as a stream."""
+"""Delivers the result of a call of a compatible API, whole or as a stream.
 
+A response starts as late as its client allows, so that a failure still has its HTTP status. A
+client that leaves and repeats its request joins the call, which keeps its wait clock. See
+journal/gateway-delivery.md.
+"""
+
+import time
 from collections.abc import Callable
+from functools import partial
 
 from plas.gateway.compatible.rendering import Renderer
 from plas.gateway.context import Gateway
-from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.http.exchange import FETCH_TIMEOUT_S, Exchange, HttpError
 from plas.gateway.pending import Operation
 from plas.protocol import calls
 from plas.protocol.calls import Admitted, Call
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX
 
-MAX_STREAM_START_DELAY_S = 0.25
-"""The start of a stream waits this long for the first output, or for a server's rejection."""
+REDIRECT_AFTER_S = FETCH_TIMEOUT_S - 20
+REDIRECT_DELAY_S = 1.0
+"""The shard must learn that a call has no waiter before the redirected request can join it."""
 
 _CLIENT_ERROR_STATUSES = (400, 413, 415, 422)
-"""A server's other statuses, such as 401 and 404, are not caused by the client's request."""
+"""A server's other 4xx statuses, such as 401 and 404, are not caused by the client's request."""
 # The scheduler has already retried whatever a retry could fix.
 _NO_RETRY = b"x-should-retry: false\r\n"
 
 
 class Completion(Operation):
-    __slots__ = ("_exchange", "_gateway", "_id_headers", "_renderer")
+    __slots__ = ("_admitted", "_exchange", "_gateway", "_id_headers", "_renderer", "_silence_slot")
 
     def __init__(self, gateway: Gateway, exchange: Exchange, renderer: Renderer) -> None:
         self._gateway = gateway
         self._exchange = exchange
         self._renderer = renderer
         self._id_headers = b""
+        self._admitted: Admitted | None = None
+        self._silence_slot: set[Callable[[], None]] | None = None
 
     def handle_reply(self, reply: calls.AnyReply) -> None:
         assert isinstance(reply, calls.CallState)
         call = reply.call
+        self._cancel_timer()
         if not self._id_headers:
             self._identify_call(reply.program_id, call.call_id)
         if call.status == "completed":
@@ -39,19 +50,44 @@ class Completion(Operation):
             self.handle_error(_build_call_error(call))
 
     def handle_progress(self, reply: Admitted | calls.TextDelta) -> None:
-        if isinstance(reply, Admitted):
+        if self._admitted is None and isinstance(reply, Admitted):
+            self._admitted = reply
             self._identify_call(reply.program_id, reply.call_id)
-            self._exchange.early_start_headers = self._id_headers
+            if (timeout_s := self._choose_start_timeout_s()) is not None:
+                self._set_timer(self._exchange.started_at + timeout_s - time.monotonic())
 
     def handle_error(self, error: HttpError) -> None:
+        self._cancel_timer()
         if isinstance(self.request, calls.Submit | calls.GetCall) and not self._id_headers:
             self._identify_call("", self.request.call_id)
         error = self._renderer.translate_error(error)
         error.headers += self._id_headers
         self._gateway.send_error(self._exchange, error)
 
+    def has_started_response(self) -> bool:
+        return self._exchange.status != 0
+
     def handle_disconnect(self) -> None:
+        self._cancel_timer()
         self._gateway.owners.cancel(self)
+
+    def _choose_start_timeout_s(self) -> float | None:
+        """Return the time from the request to the first `_end_silence`, or None for never."""
+        return REDIRECT_AFTER_S if self._exchange.is_from_fetch() else None
+
+    def _end_silence(self) -> None:
+        """Redirect `fetch` to the same path, which resets its own timeout but not its caller's."""
+        self._gateway.owners.cancel(self)
+        headers = b"Location: ?\r\n" + self._id_headers
+        redirect = partial(self._exchange.respond, 307, b"", headers=headers)
+        self._gateway.timers.add(redirect, REDIRECT_DELAY_S)
+
+    def _set_timer(self, delay_s: float) -> None:
+        self._silence_slot = self._gateway.timers.add(self._end_silence, max(delay_s, 0.0))
+
+    def _cancel_timer(self) -> None:
+        if self._silence_slot is not None:
+            self._silence_slot.discard(self._end_silence)
 
     def _deliver_result(self, call: Call) -> None:
         body = self._renderer.render_response(call)
@@ -65,64 +101,50 @@ class Completion(Operation):
 
 
 class StreamedCompletion(Completion):
-    """The stream starts with its first output or after a delay. Earlier errors are statuses."""
+    """The stream starts with its first output or after a timeout. Earlier errors are statuses."""
 
-    __slots__ = ("_admitted", "_is_started", "_keep_alive_slot")
-
-    def __init__(self, gateway: Gateway, exchange: Exchange, renderer: Renderer) -> None:
-        super().__init__(gateway, exchange, renderer)
-        self._admitted: Admitted | None = None
-        self._is_started = False
-        self._keep_alive_slot: set[Callable[[], None]] | None = None
+    __slots__ = ()
 
     def handle_progress(self, reply: Admitted | calls.TextDelta) -> None:
         if isinstance(reply, Admitted):
-            if self._admitted is None:
-                self._admitted = reply
-                self._identify_call(reply.program_id, reply.call_id)
-                self._schedule_keep_alive(MAX_STREAM_START_DELAY_S)
+            super().handle_progress(reply)
         elif self._admitted is not None:
-            if not self._is_started:
+            if not self._exchange.status:
                 self._start_stream(self._admitted)
+                self._cancel_timer()
+                self._set_timer(self._gateway.config.gateway.keep_alive_interval_s)
             if events := self._renderer.render_preview(reply):
                 self._exchange.write(events)
 
     def handle_error(self, error: HttpError) -> None:
-        self._cancel_keep_alive()
-        if self._is_started:
+        if self._exchange.status:
+            self._cancel_timer()
             self._exchange.end_stream(self._renderer.render_stream_error(error))
         else:
             super().handle_error(error)
 
-    def handle_disconnect(self) -> None:
-        super().handle_disconnect()
-        self._cancel_keep_alive()
+    def _choose_start_timeout_s(self) -> float:
+        """A client whose timeout is unknown gets no longer silence than between keep-alives."""
+        settings = self._gateway.config.gateway
+        timeout_s = max(settings.keep_alive_interval_s, self._exchange.get_client_timeout_s() / 2)
+        return min(timeout_s, settings.response_start_timeout_s)
 
-    def _deliver_result(self, call: Call) -> None:
-        self._cancel_keep_alive()
-        if not self._is_started:
-            self._start_stream(call)
-        self._exchange.end_stream(self._renderer.render_stream_end(call))
-
-    def _start_stream(self, call: Admitted | Call) -> None:
-        self._is_started = True
-        self._exchange.start_stream(self._id_headers, self._renderer.render_stream_start(call))
-
-    def _schedule_keep_alive(self, delay_s: float) -> None:
-        self._keep_alive_slot = self._gateway.timers.add(self._send_keep_alive, delay_s)
-
-    def _send_keep_alive(self) -> None:
-        if self._is_started:
+    def _end_silence(self) -> None:
+        if self._exchange.status:
             self._exchange.write(self._renderer.render_keep_alive())
         else:
             assert self._admitted is not None
             self._start_stream(self._admitted)
             self._exchange.write(b"")
-        self._schedule_keep_alive(self._gateway.config.gateway.keep_alive_interval_s)
+        self._set_timer(self._gateway.config.gateway.keep_alive_interval_s)
 
-    def _cancel_keep_alive(self) -> None:
-        if self._keep_alive_slot is not None:
-            self._keep_alive_slot.discard(self._send_keep_alive)
+    def _deliver_result(self, call: Call) -> None:
+        if not self._exchange.status:
+            self._start_stream(call)
+        self._exchange.end_stream(self._renderer.render_stream_end(call))
+
+    def _start_stream(self, call: Admitted | Call) -> None:
+        self._exchange.start_stream(self._id_headers, self._renderer.render_stream_start(call))
 
 
 def _build_call_error(call: Call) -> HttpError:
@@ -133,5 +155,5 @@ def _build_call_error(call: Call) -> HttpError:
     if call.error_status in _CLIENT_ERROR_STATUSES:
         return HttpError(call.error_status, "invalid_request", cause, headers=_NO_RETRY)
     message = f"call {call.call_id!r} has status {call.status}: {cause}"
-    status = 502 if call.status == "failed" else 422
+    status = 422 if call.status != "failed" else 500 if call.error_status == 500 else 502
     return HttpError(status, f"call_{call.status}", message, headers=_NO_RETRY)

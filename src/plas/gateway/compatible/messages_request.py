@@ -172,6 +172,7 @@ def translate_request(
         encode_tools(tools),
         parameters,
         extensions=extensions,
+        thinking_budget_tokens=request.thinking.budget_tokens if request.thinking else None,
         merges_system_messages=True,
     )
 

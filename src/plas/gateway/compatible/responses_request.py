@@ -176,6 +176,7 @@ def translate_request(
         parameters,
         extensions=extensions,
         retains_prompt=request.store is not False,
+        truncates_prompt=request.truncation == "auto",
         merges_system_messages=True,
     )
 

@@ -120,9 +120,7 @@ class HttpConnection(asyncio.Protocol):
         if self._is_blocked:
             if tick > self._write_deadline_tick:
                 self.abort()
-        elif self._exchange is not None:
-            self._exchange.keep_response_alive(limits.response_start_timeout_s)
-        elif tick > self._deadline_tick:
+        elif self._exchange is None and tick > self._deadline_tick:
             if self._parser is not None and self._parser.received_bytes:
                 message = f"the request did not arrive within {limits.transfer_timeout_s} s"
                 self._input_error = HttpError(408, "request_timeout", message)
@@ -130,11 +128,9 @@ class HttpConnection(asyncio.Protocol):
             else:
                 self.abort()
 
-    def drain(self) -> None:
-        """Close the connection once the request that is being handled has its response."""
-        if self._exchange is not None:
-            self._exchange.is_keep_alive = False
-        else:
+    def close_if_idle(self) -> None:
+        """Close the connection unless a request is arriving or being handled."""
+        if self._exchange is None and not (self._parser and self._parser.received_bytes):
             self._transport.close()
 
     def abort(self) -> None:

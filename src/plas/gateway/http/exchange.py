@@ -13,7 +13,13 @@ import msgspec
 
 JSON = b"application/json"
 MAX_RETRY_AFTER_S = 60.0
+FETCH_TIMEOUT_S = 300.0
+"""Node's `fetch` waits this long for the head of a response, whatever timeout its caller sets."""
 
+_FETCH_HEADER = b"sec-fetch-mode"
+# The OpenAI and Anthropic SDKs for Python send the first, and those for JavaScript the second.
+_TIMEOUT_HEADERS = (b"x-stainless-read-timeout", b"x-stainless-timeout")
+_RETAINED_HEADERS = frozenset((_FETCH_HEADER, *_TIMEOUT_HEADERS))
 _INTEGER = re.compile(r"[0-9]{1,10}")
 _ERROR_TYPES = {
     401: "authentication_error",
@@ -61,7 +67,6 @@ class Exchange(ABC):
 
     __slots__ = (
         "body",
-        "early_start_headers",
         "error_code",
         "headers",
         "method",
@@ -81,7 +86,7 @@ class Exchange(ABC):
         self.method = method
         self.path, _, self.query = target.partition("?")
         self.headers = headers
-        """Names are in lowercase. Emptied, like `body` and `query`, once a handler returns."""
+        """Names are in lowercase."""
         self.body = body
         self.route = "unmatched"
         """The template of the route that matched, a label of bounded cardinality."""
@@ -89,16 +94,30 @@ class Exchange(ABC):
         """Called if the client leaves before the response has ended."""
         self.response_headers = b""
         """Header lines that the response gets beside those of its handler."""
-        self.early_start_headers: bytes | None = None
-        """A handler sets this once it expects to respond with status 200 and a JSON body.
-
-        If the response then takes long, the server sends that status with these header lines, and
-        whitespace until the body is ready, so that no proxy times out.
-        """
         self.request_id = self.traceparent = self.tenant = self.error_code = ""
         self.status = 0
         """Set when the response starts."""
         self.started_at = time.monotonic()
+
+    def release_request(self) -> None:
+        """Free the request, except for what `is_from_fetch` and `get_client_timeout_s` read."""
+        headers = self.headers
+        self.headers = {name: headers[name] for name in _RETAINED_HEADERS if name in headers}
+        self.body, self.query = b"", ""
+
+    def is_from_fetch(self) -> bool:
+        """Return whether the client implements the Fetch standard, which follows redirects."""
+        return _FETCH_HEADER in self.headers
+
+    def get_client_timeout_s(self) -> float:
+        """Return how long the client waits for the head of a response, or 0 if that is unknown."""
+        for name in _TIMEOUT_HEADERS:
+            if value := self.headers.get(name):
+                try:
+                    return math.inf if value == b"None" else float(value)
+                except ValueError:
+                    return 0.0
+        return FETCH_TIMEOUT_S if self.is_from_fetch() else 0.0
 
     def get_query(self, name: str) -> str | None:
         for parameter in self.query.split("&"):

@@ -48,7 +48,7 @@ class Router:
             return
         if coroutine is None:
             # A response can wait for minutes, and the request is most of its memory.
-            exchange.body, exchange.headers, exchange.query = b"", {}, ""
+            exchange.release_request()
         elif len(self._tasks[exchange.route]) >= MAX_TASKS_PER_ROUTE:
             coroutine.close()
             message = f"the gateway is at its limit of {MAX_TASKS_PER_ROUTE} requests to this route"

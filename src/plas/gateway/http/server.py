@@ -30,7 +30,7 @@ def compute_connection_limit() -> int:
 
 
 class HttpLimits(msgspec.Struct, frozen=True):
-    body_bytes: int = 8 * 1024 * 1024
+    body_bytes: int = 32 * 1024 * 1024
     buffered_bytes: int = 1024 * 1024 * 1024
     """Of all bodies that are incomplete or wait behind another request of their connection."""
     unsent_bytes: int = 256 * 1024 * 1024
@@ -40,7 +40,7 @@ class HttpLimits(msgspec.Struct, frozen=True):
     """For a client to send one request, or to resume reading a response."""
     idle_timeout_s: int = 300
     response_start_timeout_s: float = 50.0
-    """See `Exchange.early_start_headers`."""
+    """See `Exchange.get_max_wait_s`."""
 
 
 class HttpServer:
@@ -62,6 +62,8 @@ class HttpServer:
         self.unsent_bytes = 0
         self.event_count = 0
         """Counts accepted connections and reads."""
+        self.is_draining = False
+        """If true, each response ends its connection."""
         self.tick = 0
         """Counts seconds in which this process ran, so that its own pause times out no client."""
         self._blocked_connections: dict[HttpConnection, int] = {}
@@ -119,10 +121,11 @@ class HttpServer:
 
     def stop_accepting(self) -> None:
         """Close the listeners, and each connection once it has no unanswered request."""
+        self.is_draining = True
         for listener in self._listeners:
             listener.close()
         for connection in list(self.connections):
-            connection.drain()
+            connection.close_if_idle()
 
     async def drain(self, timeout_s: float) -> None:
         """Stop accepting, wait up to `timeout_s` for open responses, then drop the rest."""

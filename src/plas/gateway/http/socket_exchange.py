@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from http import HTTPStatus
 from typing import TYPE_CHECKING
 
@@ -12,7 +11,9 @@ if TYPE_CHECKING:
     from plas.gateway.http.connection import HttpConnection
 
 STATUS_LINES = {int(code): f"HTTP/1.1 {code} {code.phrase}\r\n".encode() for code in HTTPStatus}
-_STREAM_HEADERS = b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\n"
+_STREAM_HEADERS = (
+    b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"
+)
 
 
 class SocketExchange(Exchange):
@@ -29,10 +30,8 @@ class SocketExchange(Exchange):
     ) -> None:
         if (connection := self.connection) is None:
             return
-        if self.status:
-            self._end_started_response(connection, status, body)
-            return
         self.status = status
+        self.is_keep_alive &= not connection.server.is_draining
         connection.server.response_counts[self.route, status] += 1
         self.response_headers = headers = self.response_headers + headers
         if not self.is_keep_alive:
@@ -50,9 +49,18 @@ class SocketExchange(Exchange):
         connection.end_exchange(self)
 
     def start_stream(self, headers: bytes = b"", data: bytes = b"") -> None:
-        if (connection := self.connection) is not None:
-            self._start_unbuffered_response(connection, _STREAM_HEADERS + headers)
-            self._unsent_start = self._take_output(data)
+        if (connection := self.connection) is None:
+            return
+        self.status = 200
+        self.is_keep_alive &= not connection.server.is_draining
+        connection.server.response_counts[self.route, 200] += 1
+        self.response_headers = headers = self.response_headers + headers
+        if self.is_chunked:
+            headers += b"Transfer-Encoding: chunked\r\n"
+        if not self.is_keep_alive:
+            headers += b"Connection: close\r\n"
+        self._unsent_start = b"%b%b%b\r\n" % (STATUS_LINES[200], _STREAM_HEADERS, headers)
+        self._unsent_start = self._take_output(data)
 
     def write(self, data: bytes) -> None:
         if self.connection is not None:
@@ -78,35 +86,6 @@ class SocketExchange(Exchange):
         if self.is_chunked or self.connection is None:
             return math.inf
         return self.connection.server.limits.response_start_timeout_s
-
-    def keep_response_alive(self, start_timeout_s: float) -> None:
-        """Send whitespace as `early_start_headers` describes. The server calls this each second."""
-        headers, connection = self.early_start_headers, self.connection
-        if headers is None or connection is None:
-            return
-        if not self.status and time.monotonic() - self.started_at >= start_timeout_s:
-            self._start_unbuffered_response(connection, b"Content-Type: %b\r\n%b" % (JSON, headers))
-        if self.status:
-            self.write(b" ")
-
-    def _start_unbuffered_response(self, connection: "HttpConnection", headers: bytes) -> None:
-        self.status = 200
-        connection.server.response_counts[self.route, 200] += 1
-        self.response_headers = headers = self.response_headers + headers
-        if self.is_chunked:
-            headers += b"Transfer-Encoding: chunked\r\n"
-        if not self.is_keep_alive:
-            headers += b"Connection: close\r\n"
-        self._unsent_start = b"%bX-Accel-Buffering: no\r\n%b\r\n" % (STATUS_LINES[200], headers)
-
-    def _end_started_response(self, connection: "HttpConnection", status: int, body: bytes) -> None:
-        if status == 200:
-            self.end_stream(body)
-        else:
-            # Status 200 has been sent, so only a broken connection makes the client retry.
-            self.status = status
-            connection.reset()
-            connection.end_exchange(self)
 
     def _take_output(self, data: bytes) -> bytes:
         """Return `data` as a chunk, after the start of the stream if that has not been sent."""

@@ -1,7 +1,9 @@
 """Calls without a client-chosen ID for which no request waits any more.
 
 Only a retry of the same request can still receive the result of such a call. Each abandoned call
-is given to at most one retry, and is cancelled if none arrives in time.
+is given to at most one retry, and is cancelled if none arrives in time. Proxies and agents do not
+mark their retries, so any equal request counts as one. The exception is a call whose client has
+seen output, because that client can have left in order to sample again.
 """
 
 from collections import OrderedDict
@@ -33,6 +35,7 @@ class AbandonedCall(msgspec.Struct, eq=False, gc=False):
     call: OpenCall | CallSummary
     cause: Abandonment
     abandoned_at: float
+    was_previewed: bool
 
 
 class AbandonedCalls:
@@ -52,7 +55,9 @@ class AbandonedCalls:
         program, record = call.program, call.record
         key = (program.tenant, program.program_id, record.call_id)
         if record.retry_key and key not in self._by_call:
-            entry = self._by_call[key] = AbandonedCall(*key, record.retry_key, call, cause, now)
+            entry = self._by_call[key] = AbandonedCall(
+                *key, record.retry_key, call, cause, now, _was_previewed(call)
+            )
             retry_key = (program.tenant, record.retry_key)
             self._by_retry_key.setdefault(retry_key, OrderedDict())[entry] = None
             self._open_calls[cause][entry] = call
@@ -63,17 +68,19 @@ class AbandonedCalls:
             self._remove(entry)
 
     def record_result(self, call: OpenCall, summary: CallSummary) -> None:
-        """Keep a completed call for its retry. After any other result, a retry is a new call."""
+        """Keep a completed or failed call for its retry, which does not join a cancelled one."""
         entry = self._by_call.get((call.program.tenant, call.program.program_id, summary.call_id))
         if entry is None:
             return
-        if summary.status == "completed":
+        if summary.status != "cancelled":
             entry.call = summary
             del self._open_calls[entry.cause][entry]
         else:
             self._remove(entry)
 
-    def claim(self, tenant: str, retry_key: bytes, now: float) -> AbandonedCall | None:
+    def claim(
+        self, tenant: str, retry_key: bytes, now: float, is_marked_retry: bool = True
+    ) -> AbandonedCall | None:
         """Remove and return the most recently abandoned call that has `retry_key`, if any."""
         entries = self._by_retry_key.get((tenant, retry_key))
         if entries is None:
@@ -81,6 +88,8 @@ class AbandonedCalls:
         entry = next(reversed(entries))
         join_delay_s, _ = entry.cause.value
         if self._get_age_s(entry, now) < join_delay_s:
+            return None
+        if entry.was_previewed and not is_marked_retry:
             return None
         self._remove(entry)
         return entry
@@ -108,3 +117,8 @@ class AbandonedCalls:
         del entries[entry]
         if not entries:
             del self._by_retry_key[entry.tenant, entry.retry_key]
+
+
+def _was_previewed(call: OpenCall) -> bool:
+    attempt_tokens = call.attempt.record.decode_tokens if call.attempt else 0
+    return call.is_streaming and call.record.output_tokens + attempt_tokens > 0

@@ -1,0 +1,84 @@
+"""When a response starts, and what a client gets that gives up or waits very long."""
+
+import time
+
+import pytest
+
+from plas.gateway import server
+from plas.gateway.compatible import delivery
+from plas.protocol import calls
+from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX
+from plas.runtime.config import GatewaySettings
+
+CHAT = "/v1/chat/completions"
+BODY = {"messages": [{"role": "user", "content": "hello"}]}
+FETCH_HEADERS = {"sec-fetch-mode": "cors"}
+SHORT_S = 0.01
+PAUSE_S = 0.3
+"""Timers of `SHORT_S` expire within this time."""
+
+
+def admit_request(scripted, body, headers=None, path=CHAT):
+    request = scripted.send("POST", path, body, headers)
+    submit = scripted.owner.receive(calls.Submit)
+    scripted.owner.send_call(submit, "running")
+    return request, submit
+
+
+@pytest.mark.parametrize("path", [CHAT, "/v1/messages"])
+@pytest.mark.parametrize(
+    "headers",
+    [
+        {"x-stainless-read-timeout": "600"},
+        {"x-stainless-read-timeout": "None"},
+        {"X-Stainless-Timeout": "600"},
+        FETCH_HEADERS,
+    ],
+)
+def test_late_overflow_of_a_stream_is_a_status_for_sdks(start_scripted, path, headers):
+    scripted = start_scripted(gateway=GatewaySettings(keep_alive_interval_s=SHORT_S))
+    request, submit = admit_request(scripted, BODY | {"stream": True}, headers, path)
+    time.sleep(PAUSE_S)
+    scripted.owner.send_call(submit, "failed", error=f"{CONTEXT_OVERFLOW_PREFIX}too long")
+    assert request.read_head().status == 400
+
+
+@pytest.mark.parametrize("timeout", ["0.05", "", "soon", "nan", "-1"])
+def test_stream_starts_before_a_short_or_unknown_timeout(start_scripted, timeout):
+    settings = GatewaySettings(keep_alive_interval_s=SHORT_S, response_start_timeout_s=600)
+    scripted = start_scripted(gateway=settings)
+    headers = {"x-stainless-read-timeout": timeout}
+    request, _ = admit_request(scripted, BODY | {"stream": True}, headers)
+    assert request.read_head().status == 200
+
+
+def test_late_failure_of_an_unstreamed_call_is_a_status(start_scripted, monkeypatch):
+    monkeypatch.setattr(delivery, "REDIRECT_AFTER_S", SHORT_S)
+    scripted = start_scripted(gateway=GatewaySettings(response_start_timeout_s=SHORT_S))
+    request, submit = admit_request(scripted, BODY)
+    time.sleep(1 + PAUSE_S)
+    scripted.owner.send_call(submit, "failed", error="the server failed")
+    assert request.read_error() == (502, "call_failed")
+    assert request.response.headers["x-should-retry"] == "false"
+
+
+def test_fetch_is_redirected_after_its_call_has_lost_its_waiter(scripted, monkeypatch):
+    monkeypatch.setattr(delivery, "REDIRECT_AFTER_S", SHORT_S)
+    request, submit = admit_request(scripted, BODY, FETCH_HEADERS)
+    scripted.owner.receive(calls.Unsubscribe)
+    assert request.read_head().status == 307
+    scripted.send("POST", CHAT + request.response.headers["Location"], BODY, FETCH_HEADERS)
+    assert scripted.owner.receive(calls.Submit).retry_key == submit.retry_key
+
+
+def test_drain_hands_over_a_waiting_call_and_finishes_a_stream(scripted, monkeypatch):
+    monkeypatch.setattr(server, "HANDOVER_TIMEOUT_S", SHORT_S)
+    stream, streamed_submit = admit_request(scripted, BODY | {"stream": True})
+    scripted.owner.send_text(streamed_submit, 0, "one")
+    assert stream.read_head().status == 200
+    waiting_request, _ = admit_request(scripted, BODY)
+    scripted.start_drain()
+    assert waiting_request.read_error() == (503, "gateway_stopping")
+    time.sleep(PAUSE_S)
+    scripted.owner.send_call(streamed_submit, text="one two")
+    assert stream.read_remaining_events()[-1] == "data: [DONE]"
