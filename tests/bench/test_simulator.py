@@ -160,7 +160,8 @@ def test_sweep_runs_the_product_and_compare_plots_it(tmp_path, capsys):
     grid = ["--policies", "plas", "fcfs:max_num_seqs=8,16", "--seeds", 1, 2, "--loads", 0.3, 0.5]
     fleet = ["--engines", 2, "--periods", 0.02, "--workers", 2]
     assert run_command("sweep", "swing", *grid, *fleet, "--output-dir", directory) == 0
-    assert capsys.readouterr().out.count("fcfs:max_num_seqs=16  2 ") == 2
+    _rankings, _, tables = capsys.readouterr().out.partition("swing on 2 small-cache engines")
+    assert tables.count("fcfs:max_num_seqs=16  2 ") == 2
     reports = list(directory.glob("*.json"))
     assert len(reports) == 12
 

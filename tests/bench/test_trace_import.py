@@ -119,6 +119,102 @@ def test_mooncake_requests_form_programs_by_their_block_hashes(tmp_path):
     assert describe_calls(first) == [((), None, 0, 1088), (("c0",), "c0", delay_s, 400)]
 
 
+def write_mooncake_trace(path, prompts, block_tokens, timestamps=None):
+    """Each prompt is a list of hash IDs, of which the last stands for half a block."""
+    path.parent.mkdir(exist_ok=True)
+    rows = [
+        {
+            "timestamp": timestamp,
+            "input_length": len(hash_ids) * block_tokens - block_tokens // 2,
+            "output_length": 1,
+            "hash_ids": hash_ids,
+        }
+        for timestamp, hash_ids in zip(timestamps or range(len(prompts)), prompts, strict=True)
+    ]
+    path.write_text("\n".join(map(json.dumps, rows)))
+    return path
+
+
+@pytest.mark.parametrize("block_tokens", [4, 16, 64, 512, 1024])
+def test_mooncake_block_size_is_inferred(tmp_path, block_tokens):
+    prompts = [[*range(10), *range(100 * i, 100 * i + 30 + i)] for i in range(1, 5)]
+    prompts.append([*prompts[0][:-1], *range(900, 910)])
+    programs = import_traces(write_mooncake_trace(tmp_path / "t.jsonl", prompts, block_tokens))
+    assert [len(program.calls) for program in programs] == [2, 1, 1, 1]
+    assert {program.prefix for program in programs} == {programs[0].prefix}
+    assert [part.tokens for part in programs[0].prefix] == [10 * block_tokens]
+
+
+def test_equal_mooncake_blocks_after_different_text_are_not_shared(tmp_path):
+    prompts = [[1, 7, 8, 3], [2, 7, 8, 4], [1, 7, 8, 5, 6], [2, 7, 8, 9, 10]]
+    programs = import_traces(write_mooncake_trace(tmp_path / "t.jsonl", prompts, 16))
+    assert [(program.prefix, len(program.calls)) for program in programs] == [((), 2), ((), 2)]
+
+
+@pytest.mark.parametrize(
+    ("block_tokens", "timestamp", "cause", "options"),
+    [
+        (100, 2000, "--block-tokens", ["--block-tokens", 100]),
+        (16, 2.001, "--timestamp-unit", ["--timestamp-unit", "s"]),
+    ],
+)
+def test_ambiguous_mooncake_trace_needs_an_option(
+    tmp_path, capsys, block_tokens, timestamp, cause, options
+):
+    path = write_mooncake_trace(tmp_path / "t.jsonl", [[*range(9)]], block_tokens, [timestamp])
+    assert main(["workload", "import", str(path)]) == 2
+    assert cause in capsys.readouterr().err
+    [program] = import_traces(path, *options)
+    assert program.arrival_s == pytest.approx(2, abs=0.01)
+
+
+@pytest.mark.parametrize("timestamp", [1_790_000_000, 1_790_000_000_000])
+def test_mooncake_trace_with_unix_times_is_an_error(tmp_path, capsys, timestamp):
+    path = write_mooncake_trace(tmp_path / "t.jsonl", [[1, 2]], 512, [timestamp])
+    assert main(["workload", "import", str(path)]) == 2
+    assert "not a Unix time" in capsys.readouterr().err
+
+
+def write_program(path, tokens, **fields):
+    call = {"call_id": "c", "depends_on": [], "parent": None, "delay_s": 0}
+    program = {"program_id": "p", "tenant": "t", "arrival_s": 0, **fields}
+    program["prefix"] = [{"id": "system", "tokens": tokens}]
+    program["calls"] = [call | {"new_tokens": 5, "output_tokens": 5}]
+    path.write_text(json.dumps(program))
+
+
+@pytest.mark.parametrize(
+    ("write_file", "program_count"),
+    [
+        (lambda path, n: write_mooncake_trace(path, [[0, 1, 2, 3], [0, 1, 4, *range(n)]], 16), 2),
+        (lambda path, n: write_trace(path, [build_request(0, range(n))]), 1),
+        (write_program, 1),
+    ],
+)
+def test_different_files_with_one_name_stay_apart(tmp_path, write_file, program_count):
+    for name, size in (("monday", 10), ("tuesday", 20), ("tuesday-copy", 20)):
+        (tmp_path / "traces" / name).mkdir(parents=True)
+        write_file(tmp_path / "traces" / name / "trace.json", size)
+    programs = import_traces(tmp_path / "traces")
+    assert len(programs) == 2 * program_count
+    assert len({program.prefix[-1].id for program in programs}) == 2
+
+
+def test_import_keeps_the_engines_of_a_recording(tmp_path, capsys):
+    engines = {"cost_model": {"step_overhead_s": 0.05}, "cache_tokens": 9000}
+    write_program(tmp_path / "a.jsonl", 10, metadata=engines)
+    programs = import_traces(
+        tmp_path / "a.jsonl", "--load", 0.5, "--engines", 1, "--duration-s", 50
+    )
+    metadata = scan_workload(tmp_path / "workload.jsonl").metadata
+    assert (metadata.cost_model.step_overhead_s, metadata.cache_tokens) == (0.05, 9000)
+    service_s = sum(compute_program_cost(item, metadata.cost_model).service_s for item in programs)
+    assert service_s == pytest.approx(25, rel=0.05)
+    write_program(tmp_path / "b.jsonl", 20, metadata={"cache_tokens": 5000})
+    assert main(["workload", "import", str(tmp_path / "a.jsonl"), str(tmp_path / "b.jsonl")]) == 2
+    assert "different `cost_model`" in capsys.readouterr().err
+
+
 def test_swing_of_converted_conversations_triples_the_arrival_rate(tmp_path):
     programs = import_traces(write_trace(tmp_path / "a.json", [build_request(0, range(10), 1000)]))
     (path := tmp_path / "programs.jsonl.xz").write_bytes(

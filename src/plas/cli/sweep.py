@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 from tqdm import tqdm
 
+from plas.bench.comparison.ranking import DEFAULT_MAX_SLOWDOWN
 from plas.bench.comparison.runs import read_comparison
 from plas.bench.comparison.table import format_comparison
 from plas.bench.scenarios.catalog import SCENARIOS
@@ -135,5 +136,5 @@ def run(arguments: argparse.Namespace) -> int:
     worker_count = arguments.workers or count_usable_cores()
     reports = run_sweep(jobs, arguments.output_dir, worker_count)
     paths = list(tqdm(reports, total=len(jobs), unit=" runs", disable=None, leave=False))
-    print(format_comparison(read_comparison(paths)))
+    print(format_comparison(read_comparison(sorted(paths)), DEFAULT_MAX_SLOWDOWN))
     return 0

@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 from tqdm import tqdm
 
 from plas.bench.files import STANDARD_OUTPUT
@@ -15,7 +16,8 @@ from plas.bench.scenarios.catalog import SCENARIOS, STEADY_RATE, SWING_RATE
 from plas.bench.scenarios.generator import REFERENCE_LOAD, GeneratedWorkload
 from plas.bench.traces.arrivals import assign_arrivals, repeat_conversations
 from plas.bench.traces.limits import Adjustment, ImportLimits
-from plas.bench.traces.reader import read_conversations
+from plas.bench.traces.mooncake import TIMESTAMP_UNITS_PER_S
+from plas.bench.traces.reader import find_recorded_engines, read_conversations
 from plas.bench.workload import ScoringWindow, WorkloadMetadata, WorkloadProgram, write_workload
 from plas.cli import record
 from plas.cli.options import (
@@ -111,6 +113,17 @@ def _add_import_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="N",
         help="scale down the prompts of conversations that exceed this (default: %(default)s)",
     )
+    parser.add_argument(
+        "--block-tokens",
+        type=parse_positive_int,
+        metavar="N",
+        help="tokens per hash ID in Mooncake traces (default: inferred from each file)",
+    )
+    parser.add_argument(
+        "--timestamp-unit",
+        choices=list(TIMESTAMP_UNITS_PER_S),
+        help="unit of `timestamp` in Mooncake traces (default: ms, if all values are whole)",
+    )
 
 
 def _add_common_arguments(parser: argparse.ArgumentParser) -> None:
@@ -168,7 +181,12 @@ def _import_traces(arguments: argparse.Namespace) -> None:
         raise ConfigError(f"--max-context-tokens must be at least {MIN_CONTEXT_TOKENS}")
     if arguments.swing and not arguments.load:
         raise ConfigError("--swing requires --load")
-    limits = ImportLimits(arguments.max_context_tokens, arguments.max_delay_s)
+    limits = ImportLimits(
+        arguments.max_context_tokens,
+        arguments.max_delay_s,
+        arguments.block_tokens,
+        arguments.timestamp_unit,
+    )
     counts: Counter[Adjustment] = Counter()
     recordings = read_conversations(arguments.traces, limits, counts)
     with tqdm(recordings, unit=" conversations", disable=None, leave=False) as progress:
@@ -182,8 +200,10 @@ def _import_traces(arguments: argparse.Namespace) -> None:
     duration_s = arguments.duration_s or SWING.period_s * (
         SWING.period_count if arguments.swing else 1
     )
+    recorded_engines = find_recorded_engines(originals)
+    service_s = (load or 0.0) * arguments.engines * duration_s
     conversations = (
-        repeat_conversations(originals, load * arguments.engines * duration_s, rng)
+        repeat_conversations(originals, service_s, recorded_engines.cost_model, rng)
         if load
         else originals
     )
@@ -192,7 +212,14 @@ def _import_traces(arguments: argparse.Namespace) -> None:
     if arguments.swing:
         scoring = ScoringWindow(duration_s / 4, duration_s * 3 / 4, duration_s + SWING_DRAIN_S)
     name = arguments.traces[0].resolve().name.partition(".")[0]
-    metadata = WorkloadMetadata(name, arguments.seed, load, arguments.engines, (), scoring)
+    metadata = replace(
+        recorded_engines,
+        scenario=name,
+        seed=arguments.seed,
+        load=load,
+        engine_count=arguments.engines,
+        scoring=scoring,
+    )
     rate = SWING_RATE if arguments.swing else STEADY_RATE
     programs = assign_arrivals(conversations, duration_s, rate, SWING.period_s, rng)
     _write_programs(arguments, programs, metadata)

@@ -10,7 +10,8 @@ import matplotlib
 from matplotlib.figure import Figure
 from matplotlib.ticker import FuncFormatter, LogLocator, MaxNLocator, NullFormatter
 
-from plas.bench.comparison.runs import Comparison, Run, get_p99
+from plas.bench.comparison.ranking import Ranking
+from plas.bench.comparison.runs import Comparison, Run, get_target_p99
 
 Series = tuple[Sequence[float], Sequence[float | None]]
 """The x and y values of one line."""
@@ -65,11 +66,7 @@ def plot_load_curves(comparison: Comparison) -> Iterator[tuple[str, str]]:
     curves: dict[str, dict[str, dict[float, float]]] = defaultdict(lambda: defaultdict(dict))
     for setup, runs_by_label in comparison.items():
         for label, runs in runs_by_label.items():
-            # Starving long programs makes any policy look fast, so such a run gets no point.
-            curves[setup.name][label][setup.load] = max(
-                math.inf if run.unfinished_count else get_p99(run.short_slowdown) or math.inf
-                for run in runs
-            )
+            curves[setup.name][label][setup.load] = max(map(get_target_p99, runs))
     for name, points_by_label in curves.items():
         if any(len(points) > 1 for points in points_by_label.values()):
             lines: dict[str, Series] = {
@@ -77,6 +74,13 @@ def plot_load_curves(comparison: Comparison) -> Iterator[tuple[str, str]]:
                 for label, points in points_by_label.items()
             }
             yield name, render_plot(lines, "Load", "Short programs' p99 slowdown", True)
+
+
+def plot_ranking(ranking: Ranking) -> str:
+    lines: dict[str, Series] = {
+        label: (list(points), list(points.values())) for label, points in ranking.slowdowns.items()
+    }
+    return render_plot(lines, "Engines", "Short programs' p99 slowdown", True, ranking.max_slowdown)
 
 
 def _get_interval_series(run: Run) -> Series:

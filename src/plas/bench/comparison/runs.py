@@ -1,24 +1,26 @@
 """Reads JSON reports, and groups the runs that differ only in their seed."""
 
 import math
+import re
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Hashable, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
+from plas.bench.comparison.labels import build_labels
 from plas.bench.report import ArrivalInterval, Percentiles, WorkDecile
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample
 from plas.bench.workload import WorkloadMetadata
-from plas.protocol.settings import PolicySettings
 from plas.runtime.config import ConfigError
 
 
 class Run(msgspec.Struct):
     """The fields of a report that comparisons use. A report of `replay` has no `settings`."""
 
+    program_count: int
     unfinished_count: int
     short_slowdown: Percentiles
     slowdown: Percentiles
@@ -39,10 +41,19 @@ class Run(msgspec.Struct):
 
 
 class Setup(NamedTuple):
-    """What the policies of one comparison have in common."""
+    """What the policies of one comparison have in common. A live run has no engine count."""
 
-    name: str
+    workload: str
+    engine_preset: str
+    engine_count: int
     load: float
+    offered_engines: float
+    """The load times the engine count, which the fleets of one sweep share. 0 if it is unknown."""
+
+    @property
+    def name(self) -> str:
+        fleet = f" on {self.engine_count} {self.engine_preset} engines" if self.engine_count else ""
+        return self.workload + fleet
 
     def __str__(self) -> str:
         return f"{self.name}, load {self.load:g}" if self.load else self.name
@@ -57,15 +68,10 @@ def get_p99(percentiles: Percentiles) -> float | None:
     return math.inf if percentiles.count and percentiles.p99 is None else percentiles.p99
 
 
-def _label_policy(policy: PolicySettings) -> str:
-    parameters = dict(policy.parameters)
-    if policy.promotion_threshold_s != PolicySettings().promotion_threshold_s:
-        parameters["promotion_threshold_s"] = policy.promotion_threshold_s
-    parts = [
-        f"{name}={value if isinstance(value, str) else format(value, 'g')}"
-        for name, value in parameters.items()
-    ]
-    return ":".join([policy.name, *parts])
+def get_target_p99(run: Run) -> float:
+    """Starving long programs makes any policy look fast, so such a run counts as infinite."""
+    p99 = get_p99(run.short_slowdown) or get_p99(run.slowdown)
+    return math.inf if run.unfinished_count or p99 is None else p99
 
 
 def _read_run(path: Path) -> Run:
@@ -75,17 +81,47 @@ def _read_run(path: Path) -> Run:
         raise ConfigError(f"cannot read the report {path}: {error}") from error
 
 
+def _build_natural_key(text: str) -> list[str | float]:
+    parts = re.split(r"(\d+(?:\.\d+)?)", text)
+    return [float(part) if index % 2 else part for index, part in enumerate(parts)]
+
+
+def _build_setup(run: Run, known_workloads: dict[Hashable, list[Hashable]]) -> Setup:
+    """Different files can have equal metadata, so their programs' sizes tell them apart."""
+    metadata, settings = run.workload, run.settings
+    name = metadata.scenario or "workload"
+    key = (name, metadata.seed, metadata.load, metadata.engine_count, settings is None)
+    sizes = (run.program_count, *(round(item.max_service_s, 6) for item in run.work_deciles))
+    variants = known_workloads.setdefault(key, [])
+    if sizes not in variants:
+        variants.append(sizes)
+    if index := variants.index(sizes):
+        name += f" (variant {index + 1})"
+    fleet = (settings.engine_preset, settings.engine_count) if settings else ("", 0)
+    offered_engines = round((metadata.load or 0.0) * (metadata.engine_count or 0), 6)
+    return Setup(name, *fleet, run.load or metadata.load or 0.0, offered_engines)
+
+
 def read_comparison(paths: Iterable[Path]) -> Comparison:
-    """A directory stands for its JSON files."""
-    comparison: Comparison = defaultdict(lambda: defaultdict(list))
-    for path in paths:
-        for file in sorted(path.glob("*.json")) if path.is_dir() else [path]:
-            run = _read_run(file)
-            name, label = run.workload.scenario or "workload", file.stem
-            if settings := run.settings:
-                name += f" on {settings.engine_count} {settings.engine_preset} engines"
-                label = _label_policy(settings.policy)
-            comparison[Setup(name, run.load or run.workload.load or 0.0)][label].append(run)
-    if not comparison:
+    """A directory stands for its JSON files. A file that is named twice counts once."""
+    files = {
+        file.resolve(): file
+        for path in paths
+        for file in (sorted(path.glob("*.json")) if path.is_dir() else [path])
+    }
+    runs_by_setup: dict[Setup, dict[Path, Run]] = defaultdict(dict)
+    known_workloads: dict[Hashable, list[Hashable]] = {}
+    for file in files.values():
+        run = _read_run(file)
+        runs_by_setup[_build_setup(run, known_workloads)][file] = run
+    if not runs_by_setup:
         raise ConfigError("there are no JSON reports to compare")
-    return {setup: dict(sorted(runs.items())) for setup, runs in sorted(comparison.items())}
+    comparison: Comparison = {}
+    for setup in sorted(runs_by_setup, key=lambda item: (_build_natural_key(item[0]), *item[1:])):
+        runs = runs_by_setup[setup]
+        labels = build_labels({file: run.settings for file, run in runs.items()})
+        comparison[setup] = {
+            label: [run for file, run in runs.items() if labels[file] == label]
+            for label in sorted(set(labels.values()), key=_build_natural_key)
+        }
+    return comparison

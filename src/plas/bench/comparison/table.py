@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 
+from plas.bench.comparison.ranking import rank_policies
 from plas.bench.comparison.runs import Comparison, Run, get_p99
 from plas.bench.report_text import format_number, format_table
 
@@ -35,7 +36,10 @@ def build_rows(runs_by_label: dict[str, list[Run]]) -> list[list[str]]:
     return rows
 
 
-def format_comparison(comparison: Comparison) -> str:
-    return "\n\n".join(
-        f"{setup}\n{format_table(build_rows(runs))}" for setup, runs in comparison.items()
-    )
+def format_comparison(comparison: Comparison, max_slowdown: float) -> str:
+    rankings = [
+        f"{ranking.title}\n{ranking.describe_verdict()}\n{format_table(ranking.build_rows())}"
+        for ranking in rank_policies(comparison, max_slowdown)
+    ]
+    tables = [f"{setup}\n{format_table(build_rows(runs))}" for setup, runs in comparison.items()]
+    return "\n\n".join(rankings + tables)

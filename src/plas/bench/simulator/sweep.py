@@ -1,7 +1,9 @@
 """Runs many simulations, one per core."""
 
+import hashlib
 from collections.abc import Iterator, Sequence
 from concurrent.futures import as_completed
+from functools import cache
 from pathlib import Path
 
 import msgspec
@@ -14,6 +16,12 @@ from plas.bench.workload import WorkloadMetadata
 from plas.runtime.garbage_collection import configure_garbage_collector
 
 
+@cache
+def _compute_file_digest(path: Path, _modified_ns: int) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+
+
 class SweepJob(msgspec.Struct, frozen=True):
     source: WorkloadSource
     metadata: WorkloadMetadata
@@ -21,7 +29,10 @@ class SweepJob(msgspec.Struct, frozen=True):
 
     def build_file_name(self) -> str:
         """Equal jobs have equal names, so a repeated sweep replaces its reports."""
-        digest = xxh3_64_hexdigest(msgspec.json.encode([self.metadata, self.settings]))
+        file_digest = ""
+        if isinstance(self.source, Path):  # Different files can have equal names and metadata.
+            file_digest = _compute_file_digest(self.source, self.source.stat().st_mtime_ns)
+        digest = xxh3_64_hexdigest(msgspec.json.encode([self.metadata, self.settings, file_digest]))
         return f"{self.settings.policy.name}-{digest}.json"
 
 

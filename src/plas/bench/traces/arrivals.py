@@ -1,15 +1,17 @@
 """Repeats conversations up to a load, and places them on one time axis."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import count
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from plas.bench.outcomes import compute_program_cost
 from plas.bench.scenarios.catalog import RateProfile
 from plas.bench.scenarios.generator import MAX_PROGRAM_COUNT
-from plas.bench.workload import PrefixPart, WorkloadProgram
+from plas.bench.workload import PrefixPart, WorkloadMetadata, WorkloadProgram
+from plas.protocol.cost_model import CostModel
 from plas.runtime.config import ConfigError
 
 _RATE_SAMPLE_COUNT = 100_000
@@ -19,34 +21,40 @@ class Conversation(msgspec.Struct):
     programs: list[WorkloadProgram]
     has_absolute_times: bool = False
     """Whether `arrival_s` counts from the start of the recording instead of the conversation."""
+    metadata: WorkloadMetadata | None = None
+    """That of the first program of a workload file."""
 
 
-def _copy_program(program: WorkloadProgram, copy_index: int) -> WorkloadProgram:
+def replace_prefix_parts(
+    program: WorkloadProgram, replace_part: Callable[[PrefixPart], PrefixPart]
+) -> WorkloadProgram:
+    calls = [
+        replace(call, prefix=tuple(map(replace_part, call.prefix))) if call.prefix else call
+        for call in program.calls
+    ]
+    return replace(program, prefix=tuple(map(replace_part, program.prefix)), calls=calls)
+
+
+def copy_program(program: WorkloadProgram, suffix: str) -> WorkloadProgram:
     """A part with a slash in its ID is one conversation's own text, which copies do not share."""
 
-    def copy_prefix(prefix: tuple[PrefixPart, ...]) -> tuple[PrefixPart, ...]:
-        return tuple(
-            PrefixPart(f"{part.id}.{copy_index}", part.tokens) if "/" in part.id else part
-            for part in prefix
-        )
+    def copy_part(part: PrefixPart) -> PrefixPart:
+        return PrefixPart(part.id + suffix, part.tokens) if "/" in part.id else part
 
-    return msgspec.structs.replace(
-        program,
-        program_id=f"{program.program_id}.{copy_index}",
-        prefix=copy_prefix(program.prefix),
-        calls=[
-            msgspec.structs.replace(call, prefix=copy_prefix(call.prefix)) if call.prefix else call
-            for call in program.calls
-        ],
-    )
+    return replace(replace_prefix_parts(program, copy_part), program_id=program.program_id + suffix)
 
 
 def repeat_conversations(
-    conversations: list[Conversation], service_s: float, rng: np.random.Generator
+    conversations: list[Conversation],
+    service_s: float,
+    cost_model: CostModel,
+    rng: np.random.Generator,
 ) -> Iterator[Conversation]:
     """Yield copies of the conversations, in random order, until they offer `service_s`."""
     originals = [conversation.programs for conversation in conversations]
-    costs_s = [sum(compute_program_cost(p).service_s for p in item) for item in originals]
+    costs_s = [
+        sum(compute_program_cost(p, cost_model).service_s for p in item) for item in originals
+    ]
     if service_s / sum(costs_s) * sum(map(len, originals)) > MAX_PROGRAM_COUNT:
         raise ConfigError(f"--load needs more than the limit of {MAX_PROGRAM_COUNT:,} programs")
     for copy_index in count():
@@ -54,7 +62,7 @@ def repeat_conversations(
             if service_s <= 0:
                 return
             service_s -= costs_s[index]
-            yield Conversation([_copy_program(program, copy_index) for program in originals[index]])
+            yield Conversation([copy_program(item, f".{copy_index}") for item in originals[index]])
 
 
 def assign_arrivals(
@@ -81,5 +89,5 @@ def assign_arrivals(
         start_s = rng.uniform(0, duration_s)
         for program in conversation.programs:
             time_s = np.interp((start_s + program.arrival_s) % duration_s, uniform_times_s, times_s)
-            programs.append(msgspec.structs.replace(program, arrival_s=round(float(time_s), 3)))
+            programs.append(replace(program, arrival_s=round(float(time_s), 3)))
     return sorted(programs, key=lambda program: program.arrival_s)

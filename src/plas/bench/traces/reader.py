@@ -16,9 +16,10 @@ import msgspec
 
 from plas.bench.traces.arrivals import Conversation
 from plas.bench.traces.claude_code import Trace, TraceConverter
+from plas.bench.traces.identifiers import IdentifierRegistry
 from plas.bench.traces.limits import Adjustment, ImportLimits
 from plas.bench.traces.mooncake import MooncakeRequest, convert_requests
-from plas.bench.workload import WorkloadProgram, validate_calls
+from plas.bench.workload import WorkloadMetadata, WorkloadProgram, validate_calls
 from plas.runtime.config import ConfigError
 
 T = TypeVar("T")
@@ -102,16 +103,21 @@ def _convert_document(
     """Each format is recognized by a key that only its first line has."""
     first_line = text.lstrip().partition("\n")[0]
     if '"input_length"' in first_line:
-        requests = _decode_lines(text, _request_decoder.decode)
+        requests = list(_decode_lines(text, _request_decoder.decode))
         for program in convert_requests(requests, name, limits, counts):
             yield Conversation([program], has_absolute_times=True)
     elif '"program_id"' in first_line:
         for item in _decode_lines(text, _program_decoder.decode):
             programs = item if isinstance(item, list) else [item]
+            conversation = Conversation(programs, programs is not item, programs[0].metadata)
+            if len({(program.tenant, program.program_id) for program in programs}) < len(programs):
+                raise ConfigError(
+                    f"the conversation {programs[0].program_id!r} repeats a program_id"
+                )
             for program in programs:
                 validate_calls(program)
                 program.metadata = None
-            yield Conversation(programs, has_absolute_times=programs is not item)
+            yield conversation
     else:
         trace = msgspec.json.decode(text, type=Trace, strict=False)
         if programs := list(TraceConverter(trace, limits, counts).convert_turns()):
@@ -124,24 +130,39 @@ def read_conversations(
     paths: Iterable[Path], limits: ImportLimits, counts: Counter[Adjustment]
 ) -> Iterator[Conversation]:
     """Yield the conversations in `paths`, and add each change made to them to `counts`."""
-    keys: set[tuple[str, str]] = set()
+    identifiers, is_empty = IdentifierRegistry(counts), True
     for path in paths:
         source = None
         for source, data in _read_documents(path, counts):
             try:
+                name = identifiers.add_file(source.name, data)
                 conversations = list(
-                    _convert_document(data.decode("utf-8-sig"), source.name, limits, counts)
+                    _convert_document(data.decode("utf-8-sig"), name, limits, counts)
                 )
             except (msgspec.DecodeError, UnicodeError, RecursionError, ConfigError) as error:
                 raise ConfigError(f"{source} is not a valid trace: {error}") from error
-            for conversation in conversations:
-                first = conversation.programs[0]
-                if (first.tenant, first.program_id) in keys:
-                    counts[Adjustment.REPEATED_TRACE] += 1
-                else:
-                    keys.add((first.tenant, first.program_id))
-                    yield conversation
+            for conversation in filter(identifiers.add_conversation, conversations):
+                is_empty = False
+                yield conversation
         if source is None:
             raise ConfigError(f"{path} contains no .json or .jsonl file")
-    if not keys:
+    if is_empty:
         raise ConfigError("the traces contain no request")
+
+
+def find_recorded_engines(conversations: Iterable[Conversation]) -> WorkloadMetadata:
+    """Return metadata with only the description of the engines that the workload files state."""
+    descriptions = {
+        WorkloadMetadata(
+            cost_model=item.cost_model,
+            cache_tokens=item.cache_tokens,
+            max_num_seqs=item.max_num_seqs,
+        )
+        for item in filter(None, (conversation.metadata for conversation in conversations))
+    } - {WorkloadMetadata()}
+    if len(descriptions) > 1:
+        raise ConfigError(
+            "the workloads were recorded on engines with different `cost_model`, `cache_tokens` or "
+            "`max_num_seqs`; remove `metadata` from all files but one"
+        )
+    return descriptions.pop() if descriptions else WorkloadMetadata()
