@@ -9,6 +9,7 @@ from typing import Any
 
 from aiohttp import web
 
+from plas.engine.adapter.canary import CANARY_TOKENS
 from plas.runtime.ports import PortReservations
 
 POLL_INTERVAL_S = 0.002
@@ -77,7 +78,9 @@ class MockServer:
         """Overrides fields of the last choice of every response."""
         self.scripted_deltas: list[dict[str, Any]] = []
         """Each is the whole output of one of the next responses."""
-        self.open_request_count = 0
+        self.open_request_count = self.rejection_count = 0
+        self.max_open_request_count: int | None = None
+        """A further request gets status 503, as with vLLM's `--max-num-queued-reqs`."""
         self._port = port
         self._thread: threading.Thread | None = None
 
@@ -121,12 +124,15 @@ class MockServer:
             return web.json_response({"error": "the JSON is nested too deeply"}, status=400)
         is_repeated = any(item["messages"] == body["messages"] for item in self.requests)
         instruction = [item for item in body["messages"] if item["role"] == "user"][-1]["content"]
-        if (instruction, body.get("max_tokens")) != ("Hello", 1):
+        if instruction != "Hello" or body.get("max_tokens") not in (1, CANARY_TOKENS):
             self.requests.append(dict(body))
             self.headers.append({name.lower(): value for name, value in request.headers.items()})
         statuses = {"invalid": 400, "error": 500, "busy": 200 if is_repeated else 429}
         if (status := statuses.get(str(instruction), self.completion_status)) != 200:
             return web.json_response({"error": f"mock {instruction}"}, status=status)
+        if self.open_request_count == self.max_open_request_count:
+            self.rejection_count += 1
+            return web.json_response({"error": "the queue is full"}, status=503)
         context_tokens = self.model["max_model_len"]
         remaining_tokens = context_tokens - count_prompt_tokens(body)
         if not 0 < body.setdefault("max_tokens", remaining_tokens) <= remaining_tokens:

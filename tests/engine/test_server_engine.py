@@ -10,9 +10,9 @@ from plas.engine.adapter.attempt import compute_call_service_us
 from plas.engine.adapter.chunks import Choice, Chunk, Delta, FunctionDelta, ToolCallDelta, Usage
 from plas.engine.adapter.open_requests import (
     QUEUE_TIMEOUT_S,
-    SLOT_INCREASE_DELAY_S,
     TOKEN_TIMEOUT_S,
 )
+from plas.engine.adapter.slots import QUEUED_DELAY_S
 from plas.policy.batching import PROMOTION_QUANTUM_TOKENS as QUANTUM_TOKENS
 from plas.protocol.calls import PromptPart
 from plas.protocol.engines import (
@@ -311,7 +311,7 @@ def test_slot_count_is_measured_from_the_requests_that_get_tokens():
     specs = [status.spec for status in harness.list_reports(EngineStatus) if status.spec]
     assert specs[-1].max_num_seqs == 4
 
-    harness.advance_time(SLOT_INCREASE_DELAY_S)
+    harness.advance_time(QUEUED_DELAY_S)
     harness.complete_request(3)
     harness.dispatch_call(6)
     harness.generate_tokens(6, 1)
@@ -332,7 +332,7 @@ def test_withheld_tool_call_keeps_its_attempt_and_the_slots(kind, is_streaming):
     for _ in range(60):
         harness.generate_tokens(0, 10)
         harness.advance_time(1.0)
-    assert (list(harness.open_requests), harness.engine.requests.slot_count) == ([0, 1], 8)
+    assert (list(harness.open_requests), harness.engine.requests.slots.count) == ([0, 1], 8)
 
 
 def test_unstreamed_request_has_time_for_its_output_limit():

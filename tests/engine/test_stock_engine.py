@@ -86,9 +86,11 @@ def test_slow_server_is_measured_in_its_first_call_and_the_measurement_expires(i
     run.dispatch_call(100, 20)
     run.advance_time(2.0 if is_streaming else 4.0)
     assert bool(run.get_results()) != is_streaming
-    assert predict_durations_s(run.engine.spec)[0] > 10 * DEFAULT_COST_MODEL.step_overhead_s
+    step_s = predict_durations_s(run.engine.spec)[0]
+    assert step_s > 10 * DEFAULT_COST_MODEL.step_overhead_s
+    assert run.engine.spec.confidence * step_s > 5 * DEFAULT_COST_MODEL.step_overhead_s
     run.advance_time(5 * IDLE_INTERVAL_S)
-    assert predict_durations_s(run.engine.spec)[0] < 2 * DEFAULT_COST_MODEL.step_overhead_s
+    assert run.engine.spec.confidence * step_s < 2 * DEFAULT_COST_MODEL.step_overhead_s
 
 
 def test_background_prefills_are_held_to_keep_a_foreground_call_on_target(is_streaming):

@@ -12,6 +12,18 @@ from plas.protocol.engines import EngineSpec
 CANDIDATE_COUNT = 16
 """A placement compares this many engines, so its cost does not grow with the shard."""
 
+StepTerms = tuple[float, ...]
+"""The seconds of a decode step: its overhead, and those per sequence and per context token."""
+
+
+def _compute_step_terms(spec: EngineSpec) -> StepTerms:
+    model, ps_per_s = spec.cost_model, PS_PER_S * spec.speed
+    return (
+        model.step_overhead_s / spec.speed,
+        model.decode_sequence_ps / ps_per_s,
+        model.decode_context_ps / ps_per_s,
+    )
+
 
 def get_context_limit(spec: EngineSpec) -> int:
     return min(spec.cache_tokens, spec.context_tokens or spec.cache_tokens)
@@ -27,7 +39,7 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
     overhead_s: float = 0.0
     sequence_s: float = 0.0
     context_token_s: float = 0.0
-    """The last three are the terms of a decode step's duration at the engine's speed."""
+    """The last three are the `StepTerms` that placement assumes."""
     call_count: int = 0
     foreground_call_count: int = 0
     context_tokens: int = 0
@@ -56,12 +68,18 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
             + self.context_tokens * self.context_token_s
         )
 
-    def apply_spec(self) -> None:
-        self.spec = spec = self.handle.spec
-        self.slot_count = spec.max_num_seqs
-        self.overhead_s = spec.cost_model.step_overhead_s / spec.speed
-        self.sequence_s = spec.cost_model.decode_sequence_ps / PS_PER_S / spec.speed
-        self.context_token_s = spec.cost_model.decode_context_ps / PS_PER_S / spec.speed
+    def compute_recompute_s(self, token_count: int) -> float:
+        return self.spec.cost_model.compute_prefill_ps(0, token_count) / PS_PER_S
+
+    def estimate_terms(self, fastest_terms: StepTerms) -> None:
+        """Assume that the engine is as fast as the fastest, unless its measurements exclude that.
+
+        An unmeasured engine thus gets the calls that measure it, and noise favors no engine.
+        """
+        self.overhead_s, self.sequence_s, self.context_token_s = (
+            max(self.spec.confidence * term_s, fastest_s)
+            for term_s, fastest_s in zip(_compute_step_terms(self.spec), fastest_terms, strict=True)
+        )
         self.add_tokens(0, False)
 
 
@@ -90,8 +108,9 @@ class EnginePool:
 
     def apply_spec(self, load: EngineLoad) -> None:
         """Read the specification of a new engine, or one that a measurement has changed."""
-        load.apply_spec()
-        self._update_min_context()
+        load.spec = load.handle.spec
+        load.slot_count = load.spec.max_num_seqs
+        self._compare_specs()
 
     def remove_engine(self, engine: EngineHandle) -> None:
         load: EngineLoad | None = engine.policy_state
@@ -99,8 +118,8 @@ class EnginePool:
             engine.policy_state = None
             load.is_usable = False
             self.loads.remove(load)
+            self._compare_specs()
             self.update_least_loaded()
-            self._update_min_context()
             # A restarted host adds its engines before their old handles are removed.
             if self.by_name.get(engine.spec.name) is load:
                 del self.by_name[engine.spec.name]
@@ -139,7 +158,10 @@ class EnginePool:
             candidates.append(self.least_loaded)
         return candidates
 
-    def _update_min_context(self) -> None:
-        self._min_context_tokens = min(
-            (get_context_limit(load.spec) for load in self.loads), default=0
-        )
+    def _compare_specs(self) -> None:
+        specs = [load.spec for load in self.loads]
+        self._min_context_tokens = min(map(get_context_limit, specs), default=0)
+        measured_specs = [spec for spec in specs if spec.confidence] or specs
+        fastest_terms = tuple(map(min, zip(*map(_compute_step_terms, measured_specs), strict=True)))
+        for load in self.loads:
+            load.estimate_terms(fastest_terms)

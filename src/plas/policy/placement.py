@@ -4,17 +4,15 @@ import math
 
 from plas.policy.batching import RESERVED_CACHE_SHARE, SLACK_HORIZON_STEPS
 from plas.policy.engines import EngineLoad, EnginePool
+from plas.policy.migration import is_worth_moving
 from plas.policy.parameters import PlasParameters
 from plas.policy.prefix_index import PrefixIndex
 from plas.policy.views import OpenCall
-from plas.protocol.cost_model import PS_PER_S
 from plas.protocol.priority import Priority
 
 PAUSE_RANGE = 0.08
 """A context of average size is paused this far above `pause_watermark`. A fan-out stays on one
 engine while its new tokens take at most this share of the cache."""
-SLOW_ENGINE_RATIO = 5
-"""A cached call considers leaving an engine whose steps are this many times the shortest."""
 DEADLINE_SLACK_S = 7.0
 """A call's deadline weight falls by a factor of e with this much slack."""
 DEADLINE_LOAD = 0.2
@@ -38,10 +36,6 @@ def _has_slot(load: EngineLoad, is_foreground: bool) -> bool:
     return (load.foreground_call_count if can_preempt else load.call_count) < load.slot_count
 
 
-def _compute_recompute_s(load: EngineLoad, token_count: int) -> float:
-    return load.spec.cost_model.compute_prefill_ps(0, token_count) / PS_PER_S
-
-
 def _rank_for_promotion(load: EngineLoad) -> tuple[bool, float]:
     occupancy = load.context_tokens * load.token_share
     return occupancy > 1, occupancy + DEADLINE_LOAD * load.deadline_weight * (occupancy <= 1)
@@ -61,13 +55,8 @@ class Placement:
         """Return whether a call whose context is cached on `load` may bind to it at once."""
         if not (_has_slot(load, is_foreground) and self._pool.is_eligible(call, load)):
             return False
-        tokens, best = call.prompt_tokens, self._pool.least_loaded
-        if (
-            best is not None
-            and load.step_s > SLOW_ENGINE_RATIO * best.step_s
-            and SLACK_HORIZON_STEPS * (load.step_s - best.step_s)
-            > _compute_recompute_s(best, tokens)
-        ):
+        tokens = call.prompt_tokens
+        if is_worth_moving(load, self._pool.least_loaded, tokens):
             return False
         load_tokens = load.foreground_tokens if is_foreground else load.context_tokens
         excess = (load_tokens + tokens) * load.token_share - self._parameters.pause_watermark
@@ -87,6 +76,7 @@ class Placement:
             cached in matches
             and _follows_siblings(call, cached)
             and _has_slot(cached, is_foreground)
+            and not is_worth_moving(cached, self._pool.least_loaded, call.prompt_tokens)
         ):
             return cached
         deadline_load = DEADLINE_LOAD if is_foreground and call.parent_tokens else 0.0
@@ -96,7 +86,7 @@ class Placement:
             if deadline_load:
                 cost_s += deadline_load * load.deadline_weight * load.overhead_s
             if load in matches:
-                cost_s -= _compute_recompute_s(load, matches[load]) / SLACK_HORIZON_STEPS
+                cost_s -= load.compute_recompute_s(matches[load]) / SLACK_HORIZON_STEPS
             if cost_s < best_cost_s and self._has_capacity(call, load, is_foreground):
                 best, best_cost_s = load, cost_s
         return best

@@ -55,7 +55,9 @@ class EngineSpec(msgspec.Struct, array_like=True, gc=False):
     is_server: bool = False
     """A real server needs the prompt's text, and a grant for the whole call before it starts."""
     can_preempt: bool = True
-    """A call displaces those of lower priority. A real server needs the plugin for that."""
+    """A call displaces those of lower priority. A real server cannot do that."""
+    confidence: float = 1.0
+    """A step takes at least this share of its predicted time. It is 0 for an unmeasured server."""
 
 
 class Command(Message):
@@ -130,6 +132,14 @@ class ReleaseContext(Command):
     """It still needs the contexts with which this prompt begins."""
     frees_host: bool = False
     """Whether the copies in host memory are released too."""
+
+
+class ReturnCalls(Command):
+    """A faster engine has capacity: abort up to `call_count` attempts that can move there."""
+
+    call_count: int
+    context_tokens: int
+    """The context limit of the faster engine."""
 
 
 TRANSFER_TIMEOUT_S = 2.0
@@ -321,7 +331,15 @@ class Snapshot(Message):
 
 
 EngineCommand = (
-    Dispatch | Grant | SetService | Stream | Abort | ReleaseContext | OfferContext | LoadContext
+    Dispatch
+    | Grant
+    | SetService
+    | Stream
+    | Abort
+    | ReleaseContext
+    | ReturnCalls
+    | OfferContext
+    | LoadContext
 )
 EngineReport = Progress | Finished | EngineStatus | ContextOffered | PromptCounted
 HostCommand = EngineCommand | Acknowledge | Drained | Poll | CountPrompt

@@ -4,6 +4,7 @@ A sample is an interval with a known number of steps, its duration, and the work
 it. A ridge regression then gives a factor for each of four terms of the initial cost model.
 """
 
+import math
 from collections import deque
 
 import msgspec
@@ -26,9 +27,13 @@ CHANGE_RATIO = 4.0
 MIN_ERROR_S = 0.1
 """A smaller miss can be the latency of the network or of a chunk."""
 PUBLISHED_CHANGE = 0.05
+SAMPLE_ERROR = 2.0
+"""After n samples, the server can be `1 + SAMPLE_ERROR / sqrt(n)` times faster than the fit."""
 IDLE_INTERVAL_S = 30.0
-"""An idle server that is slower than its initial model halves the excess at this interval.
-Otherwise a server that was slow once would get no calls, and so no new samples."""
+"""While a server is idle, that error doubles at this interval. Otherwise a server that was slow
+once would get no calls, and so no new samples."""
+MAX_ERROR = 4096.0
+"""Beyond this error, the server counts as unmeasured."""
 
 Terms = tuple[float, float, float, float]
 """Seconds of step overhead, prefill, decoded sequences and their contexts, at the initial speed."""
@@ -62,6 +67,7 @@ class Calibration:
         self._prefill_ps = 0
         self._samples: deque[tuple[float, ...]] = deque(maxlen=MAX_SAMPLE_COUNT)
         self._factors = [1.0] * 4
+        self._error = math.inf
         self._unfitted_count = self._outlier_count = 0
         self._next_prefill_sample_at = self._updated_at = 0.0
         self._build_models()
@@ -128,16 +134,20 @@ class Calibration:
         return end
 
     def record_idleness(self, now: float) -> None:
-        if now - self._updated_at >= IDLE_INTERVAL_S * self._time_scale and self.is_slow():
+        if now - self._updated_at >= IDLE_INTERVAL_S * self._time_scale:
             self._updated_at = now
-            self._factors = [factor / 2 for factor in self._factors]
-            self.speed *= 2
-            self._samples.clear()
-            self._build_models()
+            self._error = 2 * self._error if self._error < MAX_ERROR else math.inf
+            for _ in range(len(self._samples) - len(self._samples) // 4):
+                self._samples.popleft()
 
-    def is_slow(self) -> bool:
-        """Return whether a step takes at least twice as long as in the initial model."""
-        return self._factors[0] >= 2
+    def restart_from_step(self, step_s: float, now: float) -> None:
+        """Replace all samples by one step, whose duration is attributed to its overhead."""
+        self._samples.clear()
+        self._add_sample(self._compute_terms(1, 0, 1, 0), step_s, now)
+
+    def get_confidence(self) -> float:
+        """Return `EngineSpec.confidence`."""
+        return 1 / (1 + self._error)
 
     def _get_interval_s(self) -> float:
         share = min(1.0, (len(self._samples) + 1) / WARMUP_SAMPLE_COUNT)
@@ -166,6 +176,8 @@ class Calibration:
             self._samples.clear()
             self._outlier_count = 0
         self._samples.append((*terms, duration_s))
+        # Rounding the count to a power of two keeps most samples from changing the spec.
+        self._error = SAMPLE_ERROR / math.sqrt(1 << (len(self._samples).bit_length() - 1))
         self._updated_at = now
         self._unfitted_count += 1
         if len(self._samples) <= WARMUP_SAMPLE_COUNT or self._unfitted_count >= WARMUP_SAMPLE_COUNT:

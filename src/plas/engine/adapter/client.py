@@ -14,6 +14,8 @@ from plas.engine.adapter.connection import ConnectError, ConnectionPool
 
 FETCH_TIMEOUT_S = 3.0
 INVALID_REQUEST_STATUSES = (400, 413, 422)
+OVERLOAD_STATUSES = (429, 503)
+"""vLLM answers 503 beyond `--max-num-queued-reqs`."""
 TRUNCATING_FINISH_REASONS = ("abort", "error")
 # The wording of vLLM, SGLang and llama.cpp.
 CONTEXT_OVERFLOW_PATTERN = re.compile(
@@ -43,7 +45,7 @@ class ServerError(Exception):
 
     def is_overload(self) -> bool:
         """Return whether the server states that it has too many requests."""
-        return self.status == 429 or CACHE_EXHAUSTED_MESSAGE in str(self)
+        return self.status in OVERLOAD_STATUSES or CACHE_EXHAUSTED_MESSAGE in str(self)
 
     def is_unreachable(self) -> bool:
         return isinstance(self.__cause__, ConnectError)

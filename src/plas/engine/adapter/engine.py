@@ -12,6 +12,7 @@ from plas.engine.adapter.attempt import Attempt, WorkExtent
 from plas.engine.adapter.chunks import Chunk
 from plas.engine.adapter.conversation import Conversation
 from plas.engine.adapter.kv_events import KvEvent
+from plas.engine.adapter.moves import select_moved_attempts
 from plas.engine.adapter.open_requests import TOKEN_TIMEOUT_S, OpenRequest, OpenRequests
 from plas.engine.adapter.pacing import Pacer
 from plas.engine.adapter.requests import Request
@@ -28,6 +29,7 @@ from plas.protocol.engines import (
     Outcome,
     Progress,
     ReleaseContext,
+    ReturnCalls,
     SetService,
     Stream,
     Work,
@@ -92,6 +94,9 @@ class ServerEngine:
             return  # A server has no way to release a context.
         if isinstance(command, Dispatch):
             self._add_attempt(command, now)
+        elif isinstance(command, ReturnCalls):
+            for moved in select_moved_attempts(self._attempts.values(), self._waiting, command):
+                self._finish_attempt(moved, "aborted", "another engine is faster", now)
         elif (attempt := self._attempts.get(command.attempt_id)) is None:
             return
         elif isinstance(command, Abort):
@@ -151,6 +156,11 @@ class ServerEngine:
             self.requests.cache.apply_events(events)
         if self.requests.cache.has_evictions():
             self._report_status()
+
+    def accept_step_time(self, step_s: float, now: float) -> None:
+        """A canary has had its tokens `step_s` apart."""
+        self.requests.record_step_time(step_s, now)
+        self.advance(now)
 
     def complete_request(self, attempt_id: int, now: float) -> None:
         request = self.requests.by_attempt[attempt_id]
@@ -289,7 +299,7 @@ class ServerEngine:
                 self._finish_attempt(attempt, "aborted", cause, now)
         if not self._attempts:
             requests.calibration.record_idleness(now)
-        has_timeouts = self._attempts or requests.calibration.is_slow()
+        has_timeouts = self._attempts or requests.calibration.get_confidence()
         interval_s = REVIEW_INTERVAL_S * self._time_scale
         self._next_review_at = now + interval_s if has_timeouts else math.inf
 
@@ -341,7 +351,7 @@ class ServerEngine:
         """Report a change that placement needs at once. Others wait for a frame or a review."""
         status = self._status_reporter.take_status(
             self._waiting.values(),
-            1 if self._is_faulty else self.requests.slot_count,
+            1 if self._is_faulty else self.requests.slots.count,
             only_if_urgent=not (is_due or self.reports),
         )
         if status is not None:

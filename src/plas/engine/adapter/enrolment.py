@@ -11,21 +11,22 @@ from typing import Any
 import msgspec
 
 from plas.engine.adapter.chunks import Chunk
-from plas.engine.adapter.client import ServerClient, ServerError
+from plas.engine.adapter.client import OVERLOAD_STATUSES, ServerClient, ServerError
 from plas.engine.adapter.conversation import assemble_conversation
 from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.fleet_model import FleetModel
+from plas.engine.adapter.gauges import follow_load
 from plas.engine.adapter.health import CircuitBreaker
 from plas.engine.adapter.kv_events import KvEvent
 from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.server_info import ServerInfo
+from plas.engine.adapter.slots import QUEUED_DELAY_S, REJECTED_DELAY_S
 from plas.engine.adapter.subscriber import receive_kv_events
 from plas.engine.host.server import EngineHost
 from plas.protocol.calls import PromptPart
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, Dispatch, EngineSpec, Outcome
 from plas.runtime.config import ClusterConfig
 
-BUSY_STATUSES = (429, 503)
 BUSY_RETRY_INTERVAL_S = 0.5
 MAX_BUSY_RETRY_COUNT = 2
 
@@ -71,8 +72,14 @@ class Enrolment:
         async with self._task_group:
             self._host.add_engine(self.engine, shard)
             subscription = self._task_group.create_task(self._subscribe_to_events())
+            polling = self._task_group.create_task(
+                follow_load(
+                    self._client, self._info, self.engine.requests, self._host.clock.get_time
+                )
+            )
             fault = await self._breaker.wait_for_fault()
             subscription.cancel()
+            polling.cancel()
             reason = f"the server failed: {fault}"
             self.engine.abandon_attempts(reason, self._host.clock.get_time())
             return self._host.remove_engine(self.engine, reason), fault
@@ -177,19 +184,23 @@ class Enrolment:
             return
         # The message of a server can quote the prompt, so only the status is logged.
         logger.info("a request to %s failed, with status %s", self.engine.spec.name, error.status)
-        requests, is_blameless = self.engine.requests, error.status == 429
-        if error.is_overload() and requests.had_concurrency(self._host.clock.get_time()):
-            requests.limit_slots(len(requests.by_attempt), self._host.clock.get_time())
-            is_blameless = True
-        is_healthy = await self._breaker.check_health()
-        is_busy = is_healthy and error.status in BUSY_STATUSES
-        if is_busy and self._busy_counts[attempt_id] < MAX_BUSY_RETRY_COUNT:
-            self._busy_counts[attempt_id] += 1
+        requests, now = self.engine.requests, self._host.clock.get_time()
+        is_rejection = error.status in OVERLOAD_STATUSES
+        if is_full := error.is_overload() and requests.had_concurrency(now):
+            delay_s = REJECTED_DELAY_S if is_rejection else QUEUED_DELAY_S
+            requests.slots.decrease(len(requests.by_attempt), delay_s, now)
+        can_retry = is_rejection and self._busy_counts[attempt_id] < MAX_BUSY_RETRY_COUNT
+        # A request that a full server has rejected waits for a slot, and is no sign of a fault.
+        if not (can_retry and is_full and requests.by_attempt):
+            is_healthy = await self._breaker.check_health()
+            if not (can_retry and is_healthy):
+                is_blameless = error.status == 429 or (is_full and not is_rejection)
+                outcome: Outcome = "errored" if is_healthy and not is_blameless else "aborted"
+                self._end_attempt(attempt_id, outcome, f"the server failed: {error}", error.status)
+                return
             await asyncio.sleep(BUSY_RETRY_INTERVAL_S)
-            self._end_operation(attempt_id, partial(self.engine.retry_request, attempt_id))
-        else:
-            outcome: Outcome = "errored" if is_healthy and not is_blameless else "aborted"
-            self._end_attempt(attempt_id, outcome, f"the server failed: {error}", error.status)
+        self._busy_counts[attempt_id] += 1
+        self._end_operation(attempt_id, partial(self.engine.retry_request, attempt_id))
 
     def _get_tenant_salt(self, tenant: str) -> str | None:
         if not self._config.auth.api_keys:

@@ -1,29 +1,32 @@
 """The circuit breaker of one enrolment of a server.
 
-A failed request, a failed probe of `/v1/models` or a stall only raises a suspicion. A completion of
-one token, the canary, then decides. No client's request can therefore remove a healthy server, and
-no probe aborts a request that gets tokens.
+A failed request, a failed probe of `/v1/models` or silence only raises a suspicion. The canary then
+finds the server working, slow, full or faulty. No client's request can therefore remove a healthy
+server, and no probe aborts a request that gets tokens.
 """
 
 import asyncio
 import contextlib
 import logging
+from collections.abc import Awaitable
 from functools import partial
 
+from plas.engine.adapter.canary import CANARY_TIMEOUT_S, send_canary
 from plas.engine.adapter.client import ServerClient, ServerError
-from plas.engine.adapter.discovery import ModelMismatchError, fetch_model, send_probe
+from plas.engine.adapter.discovery import ModelMismatchError, fetch_model
 from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.fleet_model import FleetModel
+from plas.engine.adapter.gauges import ServerLoad, fetch_load
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.host.server import EngineHost
 
 PROBE_INTERVAL_S = 0.5
+SILENCE_TIMEOUT_S = 2.0
+"""Wall seconds without any token after which a server with a free slot gets a canary."""
 STALL_TIMEOUT_S = 8.0
-CANARY_TIMEOUT_S = 8.0
 SOLE_SERVER_STALL_RATIO = 16
 """The calls of a cell's only server have nowhere to move, so it gets this many stall timeouts. A
 server with one slot and a slow prefill looks the same as one that hangs."""
-TOKEN_COUNTER_PREFIX = b"vllm:generation_tokens_total"
 
 logger = logging.getLogger(__name__)
 
@@ -55,7 +58,7 @@ class CircuitBreaker:
         self._verdict: asyncio.Future[bool] = asyncio.Future()
 
     async def check_health(self) -> bool:
-        """Return whether the server is healthy after a request has failed.
+        """Return whether the server answers a canary, so that a failure was the request's own.
 
         Does not return if `wait_for_fault` does.
         """
@@ -71,16 +74,16 @@ class CircuitBreaker:
                 return error
             self._has_failure.clear()
             verdict, self._verdict = self._verdict, asyncio.Future()
-            fault = await self._send_canary()
-            if fault is None:
-                self._healthy_until = asyncio.get_running_loop().time() + CANARY_TIMEOUT_S
-            elif not self._engine.requests.by_attempt or self._is_stalled(self._stall_timeout_s):
-                return fault
-            elif not self._is_open:
-                logger.warning("%s gets no new requests: %s", self._engine.spec.name, fault)
-            self._is_open = fault is not None
+            try:
+                is_answered, self._is_open = await self._test_server(), False
+            except ServerError as fault:
+                if not self._engine.requests.by_attempt or self._is_stalled(self._stall_timeout_s):
+                    return fault
+                if not self._is_open:
+                    logger.warning("%s gets no new requests: %s", self._engine.spec.name, fault)
+                is_answered, self._is_open = False, True
             self._host.update_engine(self._engine, partial(self._engine.set_faulty, self._is_open))
-            verdict.set_result(fault is None)
+            verdict.set_result(is_answered)
 
     async def _wait_for_suspicion(self) -> None:
         while True:
@@ -94,8 +97,9 @@ class CircuitBreaker:
             if self._engine.requests.received_at > started_at:
                 continue
             is_trusted = asyncio.get_running_loop().time() < self._healthy_until
-            ratio = 1 if self._host.count_cell_engines() > 1 else SOLE_SERVER_STALL_RATIO
-            if not is_trusted and self._is_stalled(ratio * self._stall_timeout_s):
+            has_slot = self._engine.requests.has_free_slot()
+            timeout_s = SILENCE_TIMEOUT_S if has_slot else self._get_stall_timeout_s()
+            if not is_trusted and self._is_stalled(timeout_s):
                 return
             try:
                 await fetch_model(self._client, self._info.model)
@@ -105,43 +109,48 @@ class CircuitBreaker:
                 if not is_trusted or error.is_unreachable():
                     return
 
-    async def _send_canary(self) -> ServerError | None:
-        """Return the server's fault, if it has one."""
-        started_at = self._host.clock.get_time()
-        token_counters = asyncio.ensure_future(self._fetch_token_counters())
-        try:
-            async with asyncio.timeout(CANARY_TIMEOUT_S):
-                await send_probe(self._client, self._info)
-        except ServerError as error:
-            return error
-        except TimeoutError:
-            # A server whose slots are all in use queues the canary.
-            if not await self._is_working(started_at, await token_counters):
-                return StallError(f"no token for a test request in {CANARY_TIMEOUT_S:g} s")
-        finally:
-            token_counters.cancel()
-        return None
+    async def _test_server(self) -> bool:
+        """Return whether the server answers a canary. Raises `ServerError` if it has a fault."""
+        requests, clock = self._engine.requests, self._host.clock
+        started_at = clock.get_time()
+        earlier_load = asyncio.ensure_future(fetch_load(self._client, self._info))
 
-    async def _is_working(self, started_at: float, earlier_counters: list[bytes]) -> bool:
+        def can_be_full() -> bool:
+            return bool(requests.by_attempt) or requests.received_at >= started_at
+
+        try:
+            result = await send_canary(self._client, self._info, can_be_full)
+            is_working = result.is_answered or await self._is_working(started_at, earlier_load)
+        finally:
+            earlier_load.cancel()
+        if result.step_s is not None:
+            step_s = result.step_s * clock.time_scale
+            self._host.update_engine(self._engine, partial(self._engine.accept_step_time, step_s))
+        if is_working:
+            self._healthy_until = asyncio.get_running_loop().time() + CANARY_TIMEOUT_S
+        elif not requests.by_attempt or self._is_stalled(self._get_stall_timeout_s()):
+            raise StallError(f"no token for a test request in {CANARY_TIMEOUT_S:g} s")
+        return result.is_answered
+
+    async def _is_working(
+        self, started_at: float, earlier_load: Awaitable[ServerLoad | None]
+    ) -> bool:
         """Return whether the server has generated tokens since `started_at`, or can have."""
         requests = self._engine.requests
         if requests.received_at >= started_at:
             return True
-        if earlier_counters:
-            return await self._fetch_token_counters() not in (earlier_counters, [])
+        if (earlier := await earlier_load) is not None:
+            load = await fetch_load(self._client, self._info)
+            return load is not None and load.output_tokens != earlier.output_tokens
         try:
             await fetch_model(self._client, self._info.model)
         except ServerError:
             return False
         return requests.can_be_full_and_silent(self._host.clock.get_time())
 
-    async def _fetch_token_counters(self) -> list[bytes]:
-        """Return the lines of vLLM's metrics that count output tokens, if it has any."""
-        lines = []
-        if self._info.kind == "vllm":
-            with contextlib.suppress(ServerError):
-                lines = (await self._client.fetch("/metrics")).splitlines()
-        return [line for line in lines if line.startswith(TOKEN_COUNTER_PREFIX)]
+    def _get_stall_timeout_s(self) -> float:
+        ratio = 1 if self._host.count_cell_engines() > 1 else SOLE_SERVER_STALL_RATIO
+        return ratio * self._stall_timeout_s
 
     def _is_stalled(self, timeout_s: float) -> bool:
         clock = self._host.clock

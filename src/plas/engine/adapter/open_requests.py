@@ -9,9 +9,10 @@ import msgspec
 
 from plas.engine.adapter.attempt import Attempt
 from plas.engine.adapter.cache_model import CacheModel
-from plas.engine.adapter.calibration import Calibration, Mark
+from plas.engine.adapter.calibration import CHANGE_RATIO, Calibration, Mark
+from plas.engine.adapter.slots import QUEUED_DELAY_S, SlotLimit
 from plas.engine.simulated.prefix_cache import Node
-from plas.protocol.cost_model import PS_PER_S
+from plas.protocol.cost_model import MAX_STEP_TOKENS, PS_PER_S
 from plas.protocol.engines import EngineSpec
 
 QUEUE_TIMEOUT_S = 5.0
@@ -19,9 +20,6 @@ QUEUE_TIMEOUT_S = 5.0
 TOKEN_TIMEOUT_S = 600.0
 """Wall seconds for which one request of a healthy server can be without a token. A server's tool
 call parser can withhold a whole call."""
-SLOT_INCREASE_DELAY_S = 30.0
-"""Wall seconds from a decrease of the slot count to the first increase."""
-SLOT_INCREASE_RATIO = 1.25
 PREFILL_MARGIN = 4.0
 """A prefill can take this many times its predicted duration before it counts as a wait."""
 
@@ -38,7 +36,7 @@ class OpenRequest(msgspec.Struct):
     received_at: float
     """The time of the latest token, or `sent_at`."""
     earlier_prefill_s: float
-    """The predicted time of all prefills that the server had completed at `sent_at`."""
+    """`OpenRequests.total_prefill_s` at `sent_at`."""
     is_first_prefill: bool
     """No other request was waiting for its first token when this one was sent."""
     is_opaque: bool
@@ -55,29 +53,28 @@ class OpenRequests:
         self.by_attempt: dict[int, OpenRequest] = {}
         self.prefilling: dict[int, OpenRequest] = {}
         """The part of `by_attempt` that has no token yet."""
-        self.slot_count = spec.max_num_seqs
-        """How many requests the server runs at once, as far as that has been observed."""
+        self.slots = SlotLimit(spec.max_num_seqs, max_slot_count, time_scale)
         self.cache = CacheModel(spec.cache_tokens)
         self.calibration = Calibration(spec, time_scale)
         self.received_at = -math.inf
         """The time of the latest token of any request."""
         self.prompt_tokens = 0
+        self.total_prefill_s = 0.0
+        """The predicted time of all prefills that the server has completed."""
         self._decoding_prompt_tokens = 0
-        self._total_prefill_s = self._step_count = self._updated_at = 0.0
+        self._step_count = self._updated_at = 0.0
         self._predicted: dict[int, OpenRequest] = {}
         """The opaque part of `prefilling`, in the order of `first_token_at`."""
-        self._initial_slot_count = spec.max_num_seqs
         self._last_sent: OpenRequest | None = None
-        self._max_slot_count = max_slot_count or math.inf
         self._time_scale = time_scale
-        self._slots_decreased_at = self._concurrent_at = -math.inf
+        self._concurrent_at = -math.inf
         self._silence_started_at: float | None = None
 
     def count_decoding(self) -> int:
         return len(self.by_attempt) - len(self.prefilling)
 
     def has_free_slot(self) -> bool:
-        return len(self.by_attempt) < self.slot_count
+        return len(self.by_attempt) < self.slots.count
 
     def add_request(self, attempt: Attempt, now: float, *, is_opaque: bool) -> None:
         self.update_predictions(now)
@@ -92,7 +89,7 @@ class OpenRequests:
             shared_tokens=max(cached_tokens, pinned_tokens),
             sent_at=now,
             received_at=now,
-            earlier_prefill_s=self._total_prefill_s,
+            earlier_prefill_s=self.total_prefill_s,
             is_first_prefill=not self.prefilling,
             is_opaque=is_opaque,
             mark=self.calibration.build_mark(0, now),
@@ -132,8 +129,16 @@ class OpenRequests:
         if now >= self.calibration.next_sample_at:
             output_tokens = request.attempt.output.completion.token_count
             self.calibration.sample_interval(request.mark, output_tokens, now)
-        # It can have waited inside the server, so it only undoes a decrease.
-        self._increase_slots(max(self.slot_count, self._initial_slot_count), now)
+        self.slots.increase(self.count_decoding(), now, is_observed=False)
+
+    def record_step_time(self, step_s: float, now: float) -> None:
+        """Record the duration of a step that can have included a chunk of any open prompt."""
+        longest_tokens = max((item.prompt_tokens for item in self.by_attempt.values()), default=0)
+        chunk_tokens = min(self.prompt_tokens, MAX_STEP_TOKENS)
+        prefill_s = self.calibration.predict_prefill_s(longest_tokens, chunk_tokens)
+        if step_s > CHANGE_RATIO * (self.predict_decode_step_s() + prefill_s):
+            self.update_predictions(now)
+            self.calibration.restart_from_step(step_s, now)
 
     def update_predictions(self, now: float) -> None:
         """Start the decodes of opaque requests that are due, and integrate the load up to `now`."""
@@ -180,7 +185,7 @@ class OpenRequests:
 
     def can_be_full_and_silent(self, now: float) -> bool:
         """Return whether opaque requests that are not overdue can be using all of the slots."""
-        if len(self.by_attempt) < self._max_slot_count < math.inf:
+        if len(self.by_attempt) < self.slots.max_count < math.inf:
             return False
         return any(
             request.is_opaque and now - request.sent_at < self._bound_silence_s(request)
@@ -195,16 +200,13 @@ class OpenRequests:
         partial_s = max(map(self.predict_prefill_s, self.prefilling.values()))
         queued = []
         for request in self.prefilling.values():
-            prefill_s = partial_s + self._total_prefill_s - request.earlier_prefill_s
+            prefill_s = partial_s + self.total_prefill_s - request.earlier_prefill_s
             timeout_s = self.get_queue_timeout_s(request.attempt) + PREFILL_MARGIN * prefill_s
             if not request.is_opaque and self.received_at - request.sent_at > timeout_s:
                 queued.append(request)
         if queued:
-            self.limit_slots(self.count_decoding(), now)
+            self.slots.decrease(self.count_decoding(), QUEUED_DELAY_S, now)
         return queued
-
-    def limit_slots(self, slot_count: int, now: float) -> None:
-        self.slot_count, self._slots_decreased_at = max(1, min(slot_count, self.slot_count)), now
 
     def list_silent_requests(self, now: float) -> list[OpenRequest]:
         """Return the requests that have been silent for `TOKEN_TIMEOUT_S` longer than expected."""
@@ -251,7 +253,7 @@ class OpenRequests:
         calibration, new_tokens = self.calibration, request.prompt_tokens - request.cached_tokens
         is_only_prefill = request.is_first_prefill and self._last_sent is request
         # A request that is sent into the last slots can have waited inside the server.
-        if is_only_prefill and 2 * self.count_decoding() <= self.slot_count:
+        if is_only_prefill and 2 * self.count_decoding() <= self.slots.count:
             calibration.sample_prefill(
                 cached_tokens=request.cached_tokens,
                 new_tokens=new_tokens,
@@ -263,22 +265,14 @@ class OpenRequests:
             )
         self._start_decoding(request)
         request.mark = calibration.build_mark(output_tokens, now)
-        self._increase_slots(math.inf, now)
+        self.slots.increase(self.count_decoding(), now, is_observed=True)
 
     def _start_decoding(self, request: OpenRequest) -> None:
         attempt_id, cached_tokens = request.attempt.dispatch.attempt_id, request.cached_tokens
         del self.prefilling[attempt_id]
         self._predicted.pop(attempt_id, None)
-        self._total_prefill_s += self.predict_prefill_s(request)
+        self.total_prefill_s += self.predict_prefill_s(request)
         self._decoding_prompt_tokens += request.prompt_tokens
         self.calibration.record_prefill(cached_tokens, request.prompt_tokens - cached_tokens)
         self.cache.record_prefill(request.node)
         request.first_step = self._step_count
-
-    def _increase_slots(self, limit: float, now: float) -> None:
-        if (
-            self.count_decoding() >= self.slot_count
-            and now - self._slots_decreased_at >= SLOT_INCREASE_DELAY_S * self._time_scale
-        ):
-            slot_count = math.ceil(SLOT_INCREASE_RATIO * self.slot_count)
-            self.slot_count = int(min(slot_count, self._max_slot_count, limit))

@@ -51,6 +51,7 @@ class ServerInfo(msgspec.Struct, kw_only=True):
             host_tier=None,
             is_server=True,
             can_preempt=False,
+            confidence=0.0,
         )
         if self.prefill_token_s and self.step_s:
             spec.speed = spec.cost_model.prefill_token_ps / PS_PER_S / self.prefill_token_s

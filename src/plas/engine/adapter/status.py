@@ -32,10 +32,16 @@ class StatusReporter:
         status.promoted_count = sum(item.scheduling.level == PROMOTED_LEVEL for item in waiting)
         requests.cache.fill_status(status)
         calibration = requests.calibration
-        if previous is None or slot_count != spec.max_num_seqs or calibration.speed != spec.speed:
+        confidence = calibration.get_confidence()
+        if (
+            previous is None
+            or (slot_count, confidence) != (spec.max_num_seqs, spec.confidence)
+            or calibration.cost_model is not spec.cost_model
+        ):
             status.spec = self._spec = msgspec.structs.replace(
                 spec,
                 max_num_seqs=slot_count,
+                confidence=confidence,
                 speed=calibration.speed,
                 cost_model=calibration.cost_model,
             )

@@ -28,6 +28,7 @@ from plas.protocol.engines import (
     OfferContext,
     Progress,
     ReleaseContext,
+    ReturnCalls,
     SetService,
     Work,
 )
@@ -85,6 +86,8 @@ class SimulatedEngine:
                 loader.host_cache.set_eviction_key(owner, EVICT_FIRST, command.kept_prompt)
         elif isinstance(command, OfferContext):
             self._offer_context(command)
+        elif isinstance(command, ReturnCalls):
+            return  # Only real servers get it.
         elif (sequence := self.sequences.get(command.attempt_id)) is None:
             return
         elif isinstance(command, Grant):

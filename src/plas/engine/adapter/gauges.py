@@ -1,0 +1,95 @@
+"""The load that vLLM reports. It shows what unstreamed requests hide: tokens, and a queue."""
+
+import asyncio
+import contextlib
+from collections import deque
+from collections.abc import Callable
+
+import msgspec
+from prometheus_client.parser import text_string_to_metric_families
+
+from plas.engine.adapter.client import ServerClient, ServerError
+from plas.engine.adapter.open_requests import QUEUE_TIMEOUT_S, OpenRequests
+from plas.engine.adapter.server_info import ServerInfo
+from plas.engine.adapter.slots import QUEUED_DELAY_S
+
+POLL_INTERVAL_S = 1.0
+METRIC_NAMES = (
+    "vllm:num_requests_running",
+    "vllm:num_requests_waiting",
+    "vllm:generation_tokens_total",
+)
+
+
+class ServerLoad(msgspec.Struct, frozen=True):
+    running_count: int
+    waiting_count: int
+    output_tokens: int
+    """The total since the server's start."""
+
+
+async def fetch_load(client: ServerClient, info: ServerInfo) -> ServerLoad | None:
+    """Return None if the server does not report its load."""
+    if info.kind == "vllm":
+        with contextlib.suppress(ServerError, KeyError, ValueError, OverflowError):
+            lines = (await client.fetch("/metrics")).decode().splitlines()
+            text = "\n".join(line for line in lines if line.startswith(METRIC_NAMES))
+            totals: dict[str, int] = {}
+            for family in text_string_to_metric_families(text):
+                for sample in family.samples:
+                    totals[sample.name] = totals.get(sample.name, 0) + int(sample.value)
+            return ServerLoad(*(totals[name] for name in METRIC_NAMES))
+    return None
+
+
+class _Sample(msgspec.Struct):
+    time: float
+    total_prefill_s: float
+    load: ServerLoad
+
+
+class QueueDetector:
+    """Sets the slots of `requests` from the loads of consecutive polls."""
+
+    def __init__(self, requests: OpenRequests) -> None:
+        self._requests = requests
+        self._queued: deque[_Sample] = deque(maxlen=int(QUEUE_TIMEOUT_S / POLL_INTERVAL_S))
+        """The latest samples, all with waiting requests."""
+        self._largest_batch = 0
+
+    def needs_load(self) -> bool:
+        requests = self._requests
+        is_untested = len(requests.by_attempt) > self._largest_batch or not requests.has_free_slot()
+        return is_untested or bool(self._queued)
+
+    def record_load(self, load: ServerLoad | None, now: float) -> None:
+        slots, queued = self._requests.slots, self._queued
+        if load is None or not load.waiting_count:
+            queued.clear()
+            if load is not None:
+                self._largest_batch = max(self._largest_batch, load.running_count)
+                slots.increase(load.running_count, now, is_observed=True)
+            return
+        queued.append(_Sample(now, self._requests.total_prefill_s, load))
+        first, last = queued[0], queued[-1]
+        # Requests also wait behind prefills, or in a server that hangs.
+        is_decoding = (
+            2 * (last.total_prefill_s - first.total_prefill_s) < now - first.time
+            and load.output_tokens > first.load.output_tokens
+        )
+        batch_sizes = [sample.load.running_count for sample in queued]
+        is_growing = max(batch_sizes[-2:]) > max(batch_sizes[:-2], default=0)
+        if len(queued) == queued.maxlen and is_decoding and not is_growing:
+            self._largest_batch = max(batch_sizes)
+            slots.decrease(self._largest_batch, QUEUED_DELAY_S, now)
+
+
+async def follow_load(
+    client: ServerClient, info: ServerInfo, requests: OpenRequests, get_time: Callable[[], float]
+) -> None:
+    """Adjust the slots of `requests` until cancelled."""
+    detector = QueueDetector(requests)
+    while True:
+        await asyncio.sleep(POLL_INTERVAL_S)
+        if detector.needs_load():
+            detector.record_load(await fetch_load(client, info), get_time())
