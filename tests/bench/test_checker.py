@@ -286,10 +286,62 @@ def test_proved_bound_depends_on_the_prompt(add_wait, wait_s, prompt_tokens, exp
     assert list_violations_of_proved_bound(run) == expected
 
 
+@pytest.mark.parametrize(
+    ("wait_s", "prompt_tokens", "expected"),
+    [(215, 2000, []), (221, 2000, ["P5"]), (1000, 250_000, []), (1200, 250_000, ["P5"])],
+)
+def test_reported_bound_cannot_exceed_that_of_the_configuration(wait_s, prompt_tokens, expected):
+    run = Run()
+    add_wait_seen_by_client(run, wait_s)
+    run.records[-1].prompt_tokens = prompt_tokens
+    assert list_violations_of_proved_bound(run, ProvedBounds(1.0, [(None, 43_000.0)])) == expected
+
+
+def test_command_takes_the_limits_from_a_configuration_file(tmp_path):
+    run = Run()
+    add_wait_seen_by_client(run, 1500)
+    run.records[-1].prompt_tokens = 60_000
+    run.records.append(ProvedBounds(0.0, [(None, 43_000.0)]))
+    arguments, config_path = write_run(run, tmp_path), tmp_path / "settings.toml"
+    config_path.write_text("batch_pause_s = 0.0\n[limits]\nactive_programs_per_engine = 1280\n")
+    assert main(arguments) == 1
+    assert main([*arguments, "--config", str(config_path)]) == 0
+    assert main([*arguments, "--engine-speeds", "1,0.5"]) == 0
+
+
+@pytest.mark.parametrize(("cancelled_at", "expected"), [(170.0, []), (30.0, ["P5"])])
+def test_cancelling_a_promoted_call_restarts_its_programs_wait(cancelled_at, expected):
+    run = Run()
+    add_wait_seen_by_client(run, 300)
+    run.records += [
+        Submitted(20.0, *KEY, "d"),
+        build_result(cancelled_at, "d", 0, status="cancelled"),
+    ]
+    assert list_violations_of_proved_bound(run) == expected
+
+
+@pytest.mark.parametrize("time_scale", [1, 40])
+@pytest.mark.parametrize(
+    ("gap_s", "waited_s", "expected"), [(119, 0, []), (110, 0, ["rerun"]), (110, 10, [])]
+)
+def test_rerun_margin_is_in_model_seconds(time_scale, gap_s, waited_s, expected):
+    run = Run()
+    run.records[0] = Bounds(time_scale, 10_000.0, GRANT_US, promotion_threshold_s=120.0)
+    run.add_call_c(build_result(200.0, "c", 3))
+    run.ledger += [
+        msgspec.structs.replace(build_line(21.0, "c", 500), waited_s=waited_s),
+        build_line(21.0 + gap_s / time_scale, "c", 1000, attempt=2),
+    ]
+    assert run.list_failed_checks() == expected
+
+
 @pytest.mark.parametrize(("loss_at", "expected"), [(100.0, []), (900.0, ["P5"])])
 def test_proved_bound_rises_with_a_loss_of_engines_during_the_wait(loss_at, expected):
     run = Run()
-    add_wait_seen_by_client(run, 300)
+    add_wait_seen_by_client(run, 240)
+    run.ledger.append(build_line(6.0, "other", 0, engine="host-1/0"))
+    run.ledger[-1].program_id = "other"
+    run.records.append(Outage("kill", "host-1", loss_at, loss_at + 1, ("host-1/",)))
     samples = [ProvedBounds(loss_at - 5, [(None, 200.0)]), ProvedBounds(loss_at, [(None, 400.0)])]
     assert list_violations_of_proved_bound(run, *samples) == expected
 

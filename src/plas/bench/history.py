@@ -13,7 +13,6 @@ import msgspec
 from xxhash import xxh3_64_hexdigest
 
 from plas.bench.files import read_json_lines
-from plas.protocol.settings import PolicySettings
 from plas.runtime.config import ConfigError
 
 
@@ -27,7 +26,8 @@ class Bounds(Record):
     time_scale: float
     progress_bound_s: float
     grant_us: int
-    promotion_threshold_s: float = PolicySettings().promotion_threshold_s
+    promotion_threshold_s: float = 120.0
+    """Histories omit this value, so it must not follow the default of `PolicySettings`."""
 
 
 class ProvedBounds(Record):

@@ -9,11 +9,19 @@ from pathlib import Path
 
 import uvloop
 
+from plas.bench.checker.configured_bound import ConfiguredBound
 from plas.bench.checker.evidence import load_evidence
 from plas.bench.checker.reread import reread_history
 from plas.bench.checker.verdict import check_evidence, publish_verdict
-from plas.cli.options import parse_non_negative_float, parse_output_path, parse_url
-from plas.runtime.config import ConfigError
+from plas.cli.options import parse_non_negative_float, parse_output_path, parse_speeds, parse_url
+from plas.protocol.settings import Limits, Settings
+from plas.runtime.config import ConfigError, load_settings
+
+
+class LimitsFile(Settings, frozen=True, forbid_unknown_fields=False):
+    """The part that the configuration files of `plas up` and of the nodes have in common."""
+
+    limits: Limits = Limits()
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -60,12 +68,27 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="also require a token for every call within progress_bound_s, the target of admission",
     )
+    add(
+        "--config",
+        type=Path,
+        metavar="FILE",
+        help="the cluster's configuration, whose [limits] set the progress bound (default: the "
+        "default limits)",
+    )
+    add(
+        "--engine-speeds",
+        type=parse_speeds,
+        default=(1.0,),
+        metavar="X,Y,...",
+        help="the engines' speeds, whose lowest sets the progress bound (default: 1)",
+    )
     add("--report", type=parse_output_path, metavar="FILE", help="write the verdict as JSON")
 
 
 def run(arguments: argparse.Namespace) -> int:
     if arguments.reread_out and not arguments.url:
         raise ConfigError("--reread-out requires --url")
+    settings = load_settings(arguments.config, LimitsFile) if arguments.config else LimitsFile()
     paths: list[Path] = list(dict.fromkeys(arguments.histories))
     with tempfile.TemporaryDirectory() as directory:
         if arguments.url:
@@ -75,6 +98,7 @@ def run(arguments: argparse.Namespace) -> int:
             uvloop.run(reread_history(paths, arguments.url, reread_path, arguments.timeout_s))
             paths.append(reread_path)
         evidence = load_evidence(paths, arguments.ledger, arguments.max_clock_skew_s)
+    evidence.configured_bound = ConfiguredBound(settings.limits, arguments.engine_speeds)
     verdict = check_evidence(evidence, arguments.progress_target)
     publish_verdict(verdict, arguments.report)
     return int(bool(verdict.violations))

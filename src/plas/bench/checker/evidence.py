@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 
+from plas.bench.checker.configured_bound import ConfiguredBound
 from plas.bench.files import read_json_lines
 from plas.bench.history import (
     AnyEvent,
@@ -38,12 +39,15 @@ class LedgerLine(msgspec.Struct, gc=False):
     time_unix_s: float
     decode_tokens: int
     service_us: int
+    waited_s: float = 0.0
 
 
 class WorkSample(msgspec.Struct, gc=False):
     at: float
     service_us: int
     decode_tokens: int
+    waited_s: float
+    """Model seconds from the last token to `at`."""
 
 
 class AttemptLog(msgspec.Struct, gc=False):
@@ -122,6 +126,9 @@ class Evidence:
         self.outages: list[Outage] = []
         self.stalls: list[Stall] = []
         self.proved_bounds: list[ProvedBounds] = []
+        self.configured_bound = ConfiguredBound()
+        self.engine_names: set[str] = set()
+        """The engines that occur in the ledgers."""
         self.has_ledger = ledger_lines is not None
         self.max_clock_skew_s = max_clock_skew_s
         bounds = None
@@ -200,6 +207,7 @@ class Evidence:
             call.submission = event
 
     def _add_ledger_line(self, line: LedgerLine) -> None:
+        self.engine_names.add(line.engine)
         program = self.programs.get((line.tenant, line.program_id))
         if program is None:
             return  # The program's client kept no history.
@@ -210,7 +218,9 @@ class Evidence:
         else:
             attempt = AttemptLog(line.attempt, line.engine)
             attempts.append(attempt)
-        attempt.samples.append(WorkSample(line.time_unix_s, line.service_us, line.decode_tokens))
+        attempt.samples.append(
+            WorkSample(line.time_unix_s, line.service_us, line.decode_tokens, line.waited_s)
+        )
 
 
 def read_ledgers(directories: Iterable[Path]) -> Iterator[LedgerLine]:

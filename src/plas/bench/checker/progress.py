@@ -88,16 +88,19 @@ def check_proved_bound(evidence: Evidence, program: ProgramLog) -> Iterator[Viol
     """A program with a runnable call gets a token for some call within `worst_case_bound_s`."""
     if not evidence.proved_bounds:
         return
+    time_scale, threshold_s = evidence.bounds.time_scale, evidence.bounds.promotion_threshold_s
     waits = {
         call_id: list(find_waits(evidence, program, call))
         for call_id, call in program.calls.items()
     }
     if not any(
-        (end - start) * evidence.bounds.time_scale > _find_proved_bound_s(evidence, start, end, 0)
+        (end - start) * time_scale > _find_proved_bound_s(evidence, start, end, 0)
         for start, end in chain.from_iterable(waits.values())
+        if (end - start) * time_scale > threshold_s
     ):
         return
-    for start, end, call_ids in _find_program_waits(program, waits):
+    cancel_times = _find_cancelled_promotions(program, threshold_s / time_scale)
+    for start, end, call_ids in _find_program_waits(program, waits, cancel_times):
         prompt_tokens = max(_get_prompt_tokens(program.calls[call_id]) for call_id in call_ids)
         bound_s = _find_proved_bound_s(evidence, start, end, prompt_tokens)
         if message := _describe_excess(evidence, start, end, "worst_case_bound_s", bound_s):
@@ -116,18 +119,46 @@ def _get_prompt_tokens(call: CallLog) -> float:
 def _find_proved_bound_s(
     evidence: Evidence, start: float, end: float, prompt_tokens: float
 ) -> float:
-    """Return the highest bound from the last sample before `start` to the first after `end`."""
+    """Return the configuration's bound, or the one that the cluster reported if that is lower.
+
+    The latter is the highest from the last sample before `start` to the first after `end`.
+    """
     samples = evidence.proved_bounds
     first, last = (
         bisect(samples, time, key=lambda sample: sample.at) for time in sorted((start, end))
     )
-    return max(
+    reported_s = max(
         sample.get_bound_s(prompt_tokens) for sample in samples[max(first - 1, 0) : last + 1]
     )
+    excess_ratio = _measure_excess_ratio(evidence, end)
+    configured_s = evidence.configured_bound.compute_bound_s(
+        evidence.bounds, prompt_tokens, excess_ratio
+    )
+    return min(reported_s, configured_s)
+
+
+def _measure_excess_ratio(evidence: Evidence, end: float) -> float:
+    """Return the most by which a fault before `end` has multiplied the programs per engine."""
+    names, ratio = evidence.engine_names, 1.0
+    for outage in evidence.find_outages(-math.inf, end):
+        if kept_count := sum(not name.startswith(outage.lost_engine_prefixes) for name in names):
+            ratio = max(ratio, len(names) / kept_count)
+    return ratio
+
+
+def _find_cancelled_promotions(program: ProgramLog, threshold_wall_s: float) -> set[float]:
+    """Return when calls that can have been promoted were cancelled, which counts as progress."""
+    return {
+        result.at
+        for call in program.calls.values()
+        for result in call.results[:1]
+        if result.status == "cancelled"
+        and (call.submission is None or result.at - call.submission.at >= threshold_wall_s)
+    }
 
 
 def _find_program_waits(
-    program: ProgramLog, waits: dict[str, list[tuple[float, float]]]
+    program: ProgramLog, waits: dict[str, list[tuple[float, float]]], cancel_times: set[float]
 ) -> Iterator[tuple[float, float, set[str]]]:
     """Yield each interval in which no call can have got a token, with the calls that waited."""
     spans = {
@@ -156,7 +187,7 @@ def _find_program_waits(
 
     intervals = [*spans.values(), *chain.from_iterable(waits.values())]
     # A call can have got a token at the end of a wait that none of its other waits covers.
-    token_times = {
+    token_times = cancel_times | {
         end
         for call_waits in waits.values()
         for _, end in call_waits

@@ -19,6 +19,8 @@ from plas.protocol.cost_model import DEFAULT_COST_MODEL
 
 MAX_UNREPORTED_S = PROGRESS_INTERVAL_S + 1
 """Wall seconds. A host looks for due progress reports once a second."""
+TOKEN_TIME_MARGIN_S = 2.0
+"""Model seconds by which a ledger line can misstate the time of the last token."""
 
 
 def check_service_floor(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:
@@ -77,7 +79,8 @@ def _find_returned_attempts(evidence: Evidence, call: CallLog) -> dict[int, tupl
         samples = _list_reported_samples(evidence, attempt)
         if decode_tokens := samples and samples[-1].decode_tokens:
             last_token = next(item for item in samples if item.decode_tokens == decode_tokens)
-            waiting_since = last_token.at - 2 * LEDGER_INTERVAL_S - skew_s
+            waited_s = last_token.waited_s + TOKEN_TIME_MARGIN_S
+            waiting_since = last_token.at - waited_s / bounds.time_scale - skew_s
         earlier_number = attempt.number
     return returned
 
