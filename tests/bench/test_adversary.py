@@ -24,6 +24,22 @@ def test_small_prompts_come_within_a_factor_of_two_of_their_bound():
     assert large.wait_s <= large.bound_s
 
 
+@pytest.mark.parametrize(
+    "attackers",
+    [
+        Group(380, 250_000),
+        Group(380, 250_000, has_small_sibling=True),
+        Group(40, 60_000, fan_out=64, cancels_promotions=True),
+    ],
+    ids=["largest calls", "largest calls beside open ones", "cancellations"],
+)
+def test_call_of_any_size_waits_at_most_1200_s(attackers):
+    groups = (attackers, Group(3, 250_000, return_at_s=5.0))
+    waits = run_case(Case(groups, promotion_threshold_s=480.0))
+    assert waits[0].wait_s > 400
+    assert all(wait.wait_s <= wait.bound_s <= 1200 for wait in waits)
+
+
 @pytest.mark.parametrize("preset", ["small-cache", "tiered-cache-slow"])
 def test_bound_holds_after_a_loss_of_engines(preset):
     groups = (Group(150, 60_000), Group(5, 250_000, fan_out=8), VICTIMS)
@@ -32,7 +48,9 @@ def test_bound_holds_after_a_loss_of_engines(preset):
     assert all(wait.wait_s <= wait.bound_s for wait in waits)
 
 
-@pytest.mark.parametrize(("seed", "prompt_tokens"), [(1, 2000), (2, 2000), (0, 60_000)])
+@pytest.mark.parametrize(
+    ("seed", "prompt_tokens"), [(1, 2000), (2, 2000), (0, 250_000)]
+)
 def test_search_never_exceeds_the_bound(seed, prompt_tokens):
     def check_case(case, waits):
         assert all(wait.wait_s <= wait.bound_s for wait in waits), case

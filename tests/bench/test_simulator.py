@@ -6,7 +6,7 @@ import pytest
 from plas.bench.report import build_report
 from plas.bench.scenarios.generator import GeneratedWorkload
 from plas.bench.simulator.fleet import simulate_fleet
-from plas.bench.simulator.settings import SimulationSettings
+from plas.bench.simulator.settings import EngineFailure, SimulationSettings
 from plas.bench.workload import ScoringWindow, WorkloadCall, WorkloadProgram, write_workload
 from plas.cli.main import main
 from plas.deploy.policies import POLICY_NAMES
@@ -174,3 +174,26 @@ def test_sweep_runs_the_product_and_compare_plots_it(tmp_path, capsys):
     assert "<script" not in page and "<td>&lt;script&gt;$_$</td>" in page
     assert page.count("<svg") >= 9
     assert ">fcfs:max_num_seqs=8<" in (tmp_path / "curve.svg").read_text()
+
+
+@pytest.mark.parametrize("name", POLICY_NAMES)
+def test_every_program_finishes_across_engine_failures_and_takeovers(workload_path, name):
+    settings = SimulationSettings(
+        engine_count=4,
+        shard_count=2,
+        policy=PolicySettings(name=name),
+        engine_failures=(EngineFailure(20, 50, 0.25), EngineFailure(40, 40, 0.5)),
+        takeover_times_s=(25, 50),
+    )
+    result = simulate_fleet(workload_path, settings)
+    assert all(outcome.finish_s for outcome in result.outcomes)
+    assert [sample.engine_count for sample in result.timeline[:3]] == [3, 1, 4]
+
+
+@pytest.mark.parametrize(
+    "text", ["10:20", "10:0:0.5", "10:20:1.5", "-1:20:0.5", "a:b:c", "1:2:nan"]
+)
+def test_malformed_engine_failure_is_rejected(workload_path, capsys, text):
+    with pytest.raises(SystemExit):
+        run_command("simulate", workload_path, f"--engine-failure={text}")
+    assert "--engine-failure: expected" in capsys.readouterr().err

@@ -11,13 +11,18 @@ import msgspec
 from plas.bench.simulator.settings import EngineFailure, SimulationSettings
 from plas.bench.simulator.shard import ShardSimulation
 from plas.bench.workload import ScoringWindow, WorkloadCall, WorkloadProgram, write_workload
+from plas.protocol.calls import CancelCall
 from plas.protocol.cost_model import ENGINE_PRESETS
+from plas.protocol.routing import build_program_key
+from plas.protocol.settings import PolicySettings
+from plas.scheduler.core.state import CallPhase
 
 ADMISSION_S = 200.0
 """Every program arrives within this time with a tiny call, so that admission lets it in."""
 DURATION_S = 3000.0
 MAX_CALLS_PER_GROUP = 6000
 MAX_GROUP_COUNT = 5
+CANCELLING_PEER = 2
 
 
 class Group(msgspec.Struct, frozen=True):
@@ -33,6 +38,10 @@ class Group(msgspec.Struct, frozen=True):
     return_at_s: float = 0.0
     return_spread_s: float = 0.0
     tenant_count: int = 1000
+    has_small_sibling: bool = False
+    """Whether each round starts with a small call, which is open when the others are submitted."""
+    cancels_promotions: bool = False
+    """Whether a program cancels each call as soon as it is promoted, and one queued sibling."""
 
 
 class Case(msgspec.Struct, frozen=True):
@@ -42,6 +51,7 @@ class Case(msgspec.Struct, frozen=True):
     engine_speeds: tuple[float, ...] = ()
     failure_times_s: tuple[float, ...] = ()
     """An engine fails at each of these times after `ADMISSION_S`, except the last engine."""
+    promotion_threshold_s: float = PolicySettings().promotion_threshold_s
 
 
 class Wait(msgspec.Struct, frozen=True):
@@ -56,8 +66,8 @@ class Wait(msgspec.Struct, frozen=True):
 
 
 _GROUP_CHOICES: dict[str, tuple[Any, ...]] = {
-    "programs_per_engine": (1, 5, 30, 100, 200, 300, 380, 450),
-    "prompt_tokens": (100, 2000, 2000, 8000, 16_000, 30_000, 60_000, 60_000, 120_000, 250_000),
+    "programs_per_engine": (1, 5, 30, 100, 200, 300, 380, 630),
+    "prompt_tokens": (100, 2000, 2000, 8000, 16_000, 36_000, 36_000, 60_000, 120_000, 250_000),
     "output_tokens": (1, 63, 65, 300, 2000),
     "fan_out": (1, 1, 2, 8, 64),
     "round_count": (1, 2, 5, 30),
@@ -65,12 +75,15 @@ _GROUP_CHOICES: dict[str, tuple[Any, ...]] = {
     "return_at_s": (0.0, 0.5, 5.0, 60.0, 119.0, 125.0, 400.0, 1200.0),
     "return_spread_s": (0.0, 0.0, 5.0, 120.0, 600.0),
     "tenant_count": (1, 10, 1000),
+    "has_small_sibling": (False, False, True),
+    "cancels_promotions": (False, False, True),
 }
 _CASE_CHOICES: dict[str, tuple[Any, ...]] = {
     "engine_count": (1, 1, 2, 3),
     "engine_preset": tuple(ENGINE_PRESETS),
     "engine_speeds": ((), (), (1.4, 0.6), (1.0, 0.1)),
     "failure_times_s": ((), (), (1.0,), (130.0,), (119.0, 400.0), (600.0, 601.0)),
+    "promotion_threshold_s": (120.0, 480.0),
 }
 
 
@@ -113,6 +126,9 @@ def _generate_programs(group: Group, name: str, engine_count: int) -> Iterator[W
         depends_on: tuple[str, ...] = ("c0",)
         for round_index in range(round_count):
             delay_s = group.pause_s if round_index else return_s - arrival_s
+            if group.has_small_sibling:
+                calls.append(WorkloadCall(f"c{len(calls)}", depends_on, None, delay_s, 100, 2000))
+                delay_s += 1
             shape = (depends_on, None, delay_s, group.prompt_tokens, group.output_tokens)
             depends_on = tuple(f"c{len(calls) + branch}" for branch in range(fan_out))
             calls += [WorkloadCall(call_id, *shape) for call_id in depends_on]
@@ -120,8 +136,32 @@ def _generate_programs(group: Group, name: str, engine_count: int) -> Iterator[W
         yield WorkloadProgram(f"{name}-{index}", tenant, arrival_s, (), calls)
 
 
+def _get_group_index(program_id: str) -> int:
+    return int(program_id.partition("-")[0])
+
+
+class _CancellingSimulation(ShardSimulation):
+    def __init__(self, path: Path, settings: SimulationSettings, case: Case) -> None:
+        super().__init__(path, settings, 0)
+        self._groups = case.groups
+
+    def _run_until(self, end: float) -> None:
+        super()._run_until(end)
+        for dispatch in list(self.group.dispatches.values()):
+            if dispatch.priority.overdue_in_s is None:
+                continue
+            if self._groups[_get_group_index(dispatch.program_id)].cancels_promotions:
+                names = (dispatch.tenant, dispatch.program_id)
+                calls = self.shard.programs.by_key[build_program_key(*names)].open_calls
+                queued_ids = [key for key, call in calls.items() if call.phase is CallPhase.QUEUED]
+                for call_id in (dispatch.call_id, *queued_ids[:1]):
+                    request = CancelCall(0, 0, *names, call_id)
+                    self.shard.handle_request(CANCELLING_PEER, request, end)
+        self._exchange_messages()
+
+
 def run_case(case: Case) -> list[Wait]:
-    """Simulate `case` with the default policy and limits, and return the wait of each group."""
+    """Simulate `case` with the default limits, and return the wait of each group."""
     programs = [
         program
         for index, group in enumerate(case.groups)
@@ -131,6 +171,7 @@ def run_case(case: Case) -> list[Wait]:
         engine_count=case.engine_count,
         engine_preset=case.engine_preset,
         engine_speeds=case.engine_speeds,
+        policy=PolicySettings(promotion_threshold_s=case.promotion_threshold_s),
         scoring=ScoringWindow(stop_s=ADMISSION_S + DURATION_S),
         engine_failures=tuple(
             EngineFailure(ADMISSION_S + time_s, DURATION_S, 1 / case.engine_count)
@@ -149,11 +190,11 @@ def run_case(case: Case) -> list[Wait]:
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory) / "workload.jsonl"
         write_workload(path, sorted(programs, key=lambda program: program.arrival_s))
-        simulation = ShardSimulation(path, settings, 0)
+        simulation = _CancellingSimulation(path, settings, case)
         outcomes = simulation.run(record_bounds).outcomes
     waits_s = [0.0] * len(case.groups)
     for outcome in outcomes:
-        index = int(outcome.program_id.partition("-")[0])
+        index = _get_group_index(outcome.program_id)
         waits_s[index] = max(waits_s[index], outcome.max_program_wait_s or 0.0)
     return [
         Wait(group.prompt_tokens, *pair)

@@ -84,7 +84,7 @@ class SimulatedClients:
         """Return whether a request was sent."""
         run, call, program_id, submitted_at = self._submitted.pop(reply.request_id)
         result, outcome, sample = reply.call, run.outcome, self.sample
-        if result.status != "completed":
+        if result.status == "failed":
             raise _build_call_error(run, call, result.error)
         timing, prompt_tokens = result.timing, result.prompt_tokens
         outcome.record_call(

@@ -9,7 +9,7 @@ from typing import cast
 import msgspec
 
 from plas.bench.outcomes import ProgramOutcome
-from plas.bench.simulator.clients import SimulatedClients
+from plas.bench.simulator.clients import CLIENT_PEER, SimulatedClients
 from plas.bench.simulator.engines import ShardEngines
 from plas.bench.simulator.settings import SimulationSettings, WorkloadSource, iterate_shard_programs
 from plas.bench.simulator.takeover import ReplaceablePolicy, create_replaceable_policy
@@ -112,9 +112,11 @@ class ShardSimulation:
             messages = outbox.copy()
             outbox.clear()
             self._needs_commit = False
-            for _, message in messages:
+            for peer, message in messages:
                 if type(message) is CommandFrame:
                     self.group.handle_frame(message, now)
+                elif peer != CLIENT_PEER:
+                    continue
                 elif type(message) is CallState:
                     self._needs_commit |= self._clients.handle_result(message, now)
                 elif type(message) is Error:
