@@ -98,7 +98,7 @@ class PromotionCosts:
     def compute_bound_s(
         self, settings: PolicySettings, slots: ActiveSlots, prompt_tokens: int
     ) -> float:
-        """Return the longest wait for a token of a program with a call of `prompt_tokens`."""
+        """Return the longest wait for a token of a program with calls up to `prompt_tokens`."""
         threshold_s = settings.promotion_threshold_s
         max_cost_s = self.compute_cost_s(self._context_tokens)
         slot_count = (1 + OUTPUT_ALLOWANCE) * slots.get_limit() + count_slots(self._context_tokens)
