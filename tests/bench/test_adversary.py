@@ -48,9 +48,7 @@ def test_bound_holds_after_a_loss_of_engines(preset):
     assert all(wait.wait_s <= wait.bound_s for wait in waits)
 
 
-@pytest.mark.parametrize(
-    ("seed", "prompt_tokens"), [(1, 2000), (2, 2000), (0, 250_000)]
-)
+@pytest.mark.parametrize(("seed", "prompt_tokens"), [(1, 2000), (2, 2000), (0, 250_000)])
 def test_search_never_exceeds_the_bound(seed, prompt_tokens):
     def check_case(case, waits):
         assert all(wait.wait_s <= wait.bound_s for wait in waits), case

@@ -27,7 +27,7 @@ class Bounds(Record):
     progress_bound_s: float
     grant_us: int
     promotion_threshold_s: float = 120.0
-    """Histories omit this value, so it must not follow the default of `PolicySettings`."""
+    """The default is the threshold of the histories that lack this field."""
 
 
 class ProvedBounds(Record):

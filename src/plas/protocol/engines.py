@@ -173,7 +173,12 @@ class Report(Message):
     engine: int
 
 
-class Work(Report):
+class _TimedReport(Report, kw_only=True):
+    waited_s: float = 0.0
+    """For how long an unfinished attempt's call has had no token, `Dispatch.waited_s` included."""
+
+
+class Work(_TimedReport):
     """Running totals of one attempt."""
 
     attempt_id: int

@@ -7,6 +7,7 @@ from urllib.parse import quote
 
 import msgspec
 
+from plas.engine.clock import ModelClock
 from plas.engine.host.group import EngineGroup
 from plas.protocol.engines import HostReport, Snapshot, Work
 from plas.runtime.config import ConfigError
@@ -17,7 +18,7 @@ LEDGER_INTERVAL_S = 0.5
 _encoder = msgspec.json.Encoder()
 
 
-class LedgerEntry(msgspec.Struct, gc=False):
+class LedgerEntry(msgspec.Struct, gc=False, omit_defaults=True):
     """Running totals of one attempt."""
 
     tenant: str
@@ -29,6 +30,8 @@ class LedgerEntry(msgspec.Struct, gc=False):
     prefill_tokens: int
     decode_tokens: int
     service_us: int
+    waited_s: float | None = None
+    """Model seconds since the last token, if the call is waiting."""
 
 
 class Ledger:
@@ -38,7 +41,8 @@ class Ledger:
     process. Each incarnation has its own file, so a torn last line precedes no other line.
     """
 
-    def __init__(self, directory: Path, host: str, incarnation: int) -> None:
+    def __init__(self, directory: Path, host: str, incarnation: int, clock: ModelClock) -> None:
+        self._clock = clock
         path = directory / f"{quote(host, safe='')}-{incarnation:016x}.jsonl"
         try:
             directory.mkdir(parents=True, exist_ok=True)
@@ -59,6 +63,7 @@ class Ledger:
         recorded_service_us = self._recorded_service_us.setdefault(group.shard, {})
         # After a pause of this process, the engines catch up only to the end of their lease.
         time_unix_s = time.time() - group.measure_suspension_s(now)
+        lag_s = self._clock.get_time() - now
         entries = []
         for report in reports:
             if isinstance(report, Snapshot):
@@ -79,6 +84,7 @@ class Ledger:
                         report.prefill_tokens,
                         report.decode_tokens,
                         report.service_us,
+                        report.waited_s + lag_s if report.waited_s else None,
                     )
                 )
         if entries:

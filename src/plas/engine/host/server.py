@@ -58,7 +58,9 @@ class EngineHost:
             EngineGroup, host=name, incarnation=incarnation, time_scale=config.time_scale
         )
         self._group_by_engine: dict[int, EngineGroup] = {}
-        self._ledger = Ledger(ledger_directory, name, incarnation) if ledger_directory else None
+        self._ledger = (
+            Ledger(ledger_directory, name, incarnation, self.clock) if ledger_directory else None
+        )
         self._rebalancer = Rebalancer(random.Random())
         self._request_ids = itertools.count(1)
         self._pending_replies: dict[int, tuple[int, asyncio.Future[AnyReply | None]]] = {}

@@ -147,7 +147,9 @@ class SimulatedEngine:
         return [sequence.build_progress(self._rng, now, 0) for sequence in self._settle_all(now)]
 
     def get_work(self, now: float) -> list[Work]:
-        return [sequence.build_work() for sequence in self._settle_all(now) if sequence.service_ps]
+        return [
+            sequence.build_work(now) for sequence in self._settle_all(now) if sequence.service_ps
+        ]
 
     def get_load(self) -> tuple[int, int, int]:
         """Return the running count, the waiting count, and the running sequences' cache tokens."""

@@ -75,8 +75,11 @@ class Sequence(msgspec.Struct, gc=False, eq=False):
     def get_context_tokens(self) -> int:
         return self.dispatch.prompt_tokens + self.output_tokens
 
-    def build_work(self) -> Work:
-        return Work(*self._get_totals())
+    def measure_wait_s(self, now: float) -> float:
+        return 0.0 if self.decode_event else now - self.wait_started_at
+
+    def build_work(self, now: float) -> Work:
+        return Work(*self._get_totals(), waited_s=self.measure_wait_s(now))
 
     def build_progress(self, rng: random.Random, now: float, text_offset: int) -> Progress:
         """Report the text from `text_offset` on, and the grant request if one is open."""
@@ -89,6 +92,7 @@ class Sequence(msgspec.Struct, gc=False, eq=False):
             self.text[text_offset:],
             self.is_grant_requested,
             -(-self.requested_ps // PS_PER_US),
+            waited_s=self.measure_wait_s(now),
         )
 
     def build_finished(

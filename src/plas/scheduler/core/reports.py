@@ -117,7 +117,7 @@ class ReportHandler:
         for delta in progress.deltas or ():
             self._waiters.send_preview(call, delta)
         if new_text or has_new_tokens:
-            call.wait_started_at = now
+            call.wait_started_at = now - progress.waited_s
         if progress.needs_grant:
             self._attempts.renew_grant(attempt, progress)
 
