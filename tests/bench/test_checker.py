@@ -413,6 +413,11 @@ def test_command_merges_files_and_skips_a_torn_ledger_line(tmp_path, capsys):
     assert capsys.readouterr().out.endswith("no violations\n")
 
 
+def test_command_reads_a_file_once_whatever_its_names(tmp_path):
+    arguments = write_run(Run(), tmp_path)
+    assert main([*arguments, "--ledger", str(tmp_path / "ledger" / ".." / "ledger")]) == 0
+
+
 def test_command_accepts_a_bom_and_blank_lines(tmp_path):
     arguments, path = write_run(Run(), tmp_path / "new"), tmp_path / "new" / "first.jsonl"
     path.write_text(f"{path.read_text()}\r\n \n", encoding="utf-8-sig")

@@ -89,7 +89,7 @@ def run(arguments: argparse.Namespace) -> int:
     if arguments.reread_out and not arguments.url:
         raise ConfigError("--reread-out requires --url")
     settings = load_settings(arguments.config, LimitsFile) if arguments.config else LimitsFile()
-    paths: list[Path] = list(dict.fromkeys(arguments.histories))
+    paths: list[Path] = list({path.resolve(): path for path in arguments.histories}.values())
     with tempfile.TemporaryDirectory() as directory:
         if arguments.url:
             reread_path = arguments.reread_out or Path(directory) / "reread.jsonl"

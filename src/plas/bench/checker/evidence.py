@@ -225,11 +225,14 @@ class Evidence:
 
 def read_ledgers(directories: Iterable[Path]) -> Iterator[LedgerLine]:
     decode = msgspec.json.Decoder(LedgerLine).decode
+    read_paths: set[Path] = set()
     for directory in directories:
-        paths = sorted(directory.rglob("*.jsonl"))
+        paths = sorted(directory.resolve().rglob("*.jsonl"))
         if not paths:
             raise ConfigError(f"ledger directory {directory} has no *.jsonl file")
-        for path in paths:
+        new_paths = [path for path in paths if path not in read_paths]
+        read_paths.update(paths)
+        for path in new_paths:
             yield from read_json_lines(path, "ledger", decode, skips_truncated_line=True)
 
 
