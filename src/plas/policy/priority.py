@@ -25,7 +25,8 @@ BIN_BOUNDS_US = [2 ** (index / BINS_PER_DOUBLING) for index in range(80, 36 * BI
 class SavedScale(msgspec.Struct, array_like=True):
     scale_us: float
     mean_us: float
-    differences: list[float]
+    differences: dict[int, float]
+    """Those that are not 0, by bin index."""
 
 
 class ServiceScale:
@@ -45,12 +46,13 @@ class ServiceScale:
         self._restored_us.append(attained_us)
 
     def save_state(self) -> SavedScale:
-        return SavedScale(self.scale_us, self.mean_us, self._differences)
+        differences = {index: value for index, value in enumerate(self._differences) if value}
+        return SavedScale(self.scale_us, self.mean_us, differences)
 
     def restore_state(self, saved: SavedScale) -> None:
         self.scale_us, self.mean_us = saved.scale_us, saved.mean_us
-        if len(saved.differences) == len(self._differences):
-            self._differences = saved.differences
+        indexes = range(len(self._differences))
+        self._differences = [saved.differences.get(index, 0.0) for index in indexes]
 
     def add_service(self, earlier_us: int, attained_us: int) -> None:
         """Record that a program's attained service has risen from `earlier_us` to `attained_us`."""
