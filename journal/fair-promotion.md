@@ -1,5 +1,7 @@
 # A progress bound that can be proved
 
+[weighted-slots.md](weighted-slots.md) replaced this queue and its proof. The engine's rules below remain.
+
 The first policy promised 240 s, kept it with forecasts, and could prove only 14 years. With no fault, 300 idle
 programs of 60,000 tokens that returned to one engine waited 462 s, and small programs waited as long. The goal was a
 proved bound of at most 900 s at 60,000 tokens and 240 s at 2,000. docs/scheduling.md has the result and its proof.
