@@ -57,7 +57,7 @@ def test_empty_frame_is_answered(channel):
 
 def test_invalid_requests_fail_alone(channel):
     requests = [
-        Request(1, "PUT", CALL, "", bytes(9 << 20)),
+        Request(1, "PUT", CALL, "", bytes(33 << 20)),
         Request(2, "POST", "/v1/chat/completions", "", b"{}"),
         Request(3, "GET", CALL, "a\x1fb", b""),
     ]

@@ -87,7 +87,7 @@ def test_simulated_tool_call_is_part_of_the_output(http, program):
         ("c", {**BODY, "depends_on": ["c"] * 257}, 413, "256"),
         ("c", {"messages": [{"role": "user", "content": "x" * 1_100_000}]}, 413, "262144"),
         ("c", {"messages": [{"role": "user", "content": ""}] * 20_001}, 413, "20000"),
-        ("c", b" " * (9 << 20), 413, "8388608"),
+        ("c", b" " * (33 << 20), 413, "33554432"),
         ("c?wait_s=-1", BODY, 400, "wait_s"),
         ("c?wait_s=nan", BODY, 400, "wait_s"),
         ("c%00", BODY, 400, "call_id"),

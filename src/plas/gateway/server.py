@@ -14,6 +14,7 @@ from plas.gateway.compatible.errors import send_api_error
 from plas.gateway.context import HEALTH_PATH, Gateway
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.http.router import Router
+from plas.gateway.large_bodies import LargeBodyPacer
 from plas.gateway.multiplex import open_channel
 from plas.gateway.native import NativeApi
 from plas.gateway.openapi import build_openapi_document
@@ -38,11 +39,15 @@ def build_gateway(config: ClusterConfig, cell: int) -> Gateway:
     multiplexed_router = Router()
     native_api.add_routes(multiplexed_router)
     gateway.router.add("GET", MULTIPLEX_PATH, partial(open_channel, gateway, multiplexed_router))
+    pacer = LargeBodyPacer(gateway)
+    for path, post_handler in (
+        ("/v1/chat/completions", chat.create_chat_completion),
+        ("/v1/responses", responses.create_response),
+        ("/v1/messages", messages.create_message),
+        ("/v1/messages/count_tokens", messages.count_message_tokens),
+    ):
+        gateway.router.add("POST", path, partial(pacer.dispatch, partial(post_handler, gateway)))
     for method, path, handler in (
-        ("POST", "/v1/chat/completions", chat.create_chat_completion),
-        ("POST", "/v1/responses", responses.create_response),
-        ("POST", "/v1/messages", messages.create_message),
-        ("POST", "/v1/messages/count_tokens", messages.count_message_tokens),
         ("GET", "/v1/models", models.list_models),
         ("GET", HEALTH_PATH, check_health),
         ("HEAD", HEALTH_PATH, check_health),

@@ -49,7 +49,12 @@ class Router:
         if coroutine is None:
             # A response can wait for minutes, and the request is most of its memory.
             exchange.release_request()
-        elif len(self._tasks[exchange.route]) >= MAX_TASKS_PER_ROUTE:
+        else:
+            self.start_task(exchange, coroutine)
+
+    def start_task(self, exchange: Exchange, coroutine: Coroutine[Any, Any, None]) -> None:
+        """Run `coroutine` until it ends or the client leaves. Its exception is the response."""
+        if len(self._tasks[exchange.route]) >= MAX_TASKS_PER_ROUTE:
             coroutine.close()
             message = f"the gateway is at its limit of {MAX_TASKS_PER_ROUTE} requests to this route"
             self._send_error(exchange, HttpError(503, "gateway_overloaded", message, 1.0))
@@ -85,6 +90,7 @@ class Router:
         self._tasks[exchange.route].discard(task)
         if not task.cancelled() and (error := task.exception()) is not None:
             self._send_error(exchange, convert_exception(error, _describe_request(exchange)))
+        exchange.release_request()
 
 
 def _describe_request(exchange: Exchange) -> str:
