@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: An engine of cell {{ $labels.cell }} failed while it ran calls.
 
+      - alert: PlasEnginesMissing
+        expr: max by (cell) (plas_missing_engines) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Cell {{ $labels.cell }} lacks {{ $value }} of its engines; see `plas status`.
+
       - alert: PlasOverloaded
         expr: max by (cell, reason) (rate(plas_rejections_total{reason!~"tenant_.*_limit"}[1m])) > 0
         for: 5m

@@ -1,15 +1,27 @@
 """`plas backup`, `plas restore` and `plas store --backup-to`."""
 
+import logging
+import random
 import resource
 import secrets
+import sqlite3
+from contextlib import closing
 
 import httpx
+import msgspec
 import pytest
 
 from plas.client import CallRequest, Client, Simulation
-from plas.deploy.backup import back_up_store
+from plas.deploy.backup import back_up_store, restore_backup
+from plas.deploy.backup_directory import create_atomically
+from plas.deploy.data_directory import lock_cluster
 from plas.deploy.local import LocalCluster
+from plas.protocol.calls import DeleteProgram
+from plas.protocol.slots import CellEntry, Resize, build_initial_map
+from plas.runtime.config import ConfigError
+from tests.engine.helpers import wait_until
 from tests.operations.helpers import run_plas
+from tests.scheduler.shard_harness import Harness
 from tests.store.upgrade.fixtures import unpack_fixture
 
 
@@ -94,3 +106,67 @@ def test_store_of_the_first_release_is_backed_up_before_its_migration(tmp_path):
     texts = [programs[name]["results"][0]["output"]["content"] for name in ("live-0", "deleted-0")]
     texts += ["live-0 step 1", "deleted-0 step 1"]
     assert find_texts(tmp_path / "backup", texts) == texts[::2]
+
+
+def back_up_harness(harness, directory):
+    with closing(harness.database), closing(sqlite3.connect(directory / "store.sqlite")) as store:
+        harness.database._connection.backup(store)
+    back_up_store(None, 0, None, directory, directory / "backup")
+    return directory / "backup"
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_backup_erases_exactly_the_deleted_prompts_of_a_shared_commit(tmp_path, monkeypatch, seed):
+    rng, harness = random.Random(seed), Harness()
+    texts = {program_id: [] for program_id in "abcdef"}
+    deleted_ids = ["a", *rng.sample("bcde", k=rng.randrange(4))]
+
+    def submit_call(program_id, call_id):
+        harness.program_id, text = program_id, rng.randbytes(16).hex()
+        texts[program_id].append(text)
+        harness.submit(call_id, content=text.encode() * rng.choice([1, 3000]))
+
+    for program_id in texts:
+        submit_call(program_id, "first")
+    batches = harness.record_batches()
+    with monkeypatch.context() as patch:
+        patch.setattr(harness, "commit", lambda: None)
+        for index, program_id in enumerate(rng.sample(list(texts) * 2, k=12)):
+            submit_call(program_id, f"c{index}")
+        for harness.program_id in deleted_ids:
+            harness.send(DeleteProgram)
+    harness.commit()
+    all_texts = [text for items in texts.values() for text in items]
+    assert any(texts["a"][-1].encode() in batch.prompts for batch in batches)
+    expected = [text for key, items in texts.items() if key not in deleted_ids for text in items]
+    assert find_texts(back_up_harness(harness, tmp_path), all_texts) == expected
+
+
+def test_backup_of_one_store_fails_during_a_resize(tmp_path):
+    harness, slot_map = Harness(), build_initial_map([CellEntry(1)])
+    slot_map.version, slot_map.resize = 1, Resize(1, slot_map.assignment, {1: CellEntry(1)})
+    harness.database.exchange_slot_map(1, msgspec.msgpack.encode(slot_map), 1)
+    with pytest.raises(ConfigError, match="a resize of cell 0 is in progress"):
+        back_up_harness(harness, tmp_path)
+    assert not (tmp_path / "backup").exists()
+
+
+def test_restore_into_an_existing_directory_does_not_write_to_its_parent(tmp_path):
+    backup_dir, data_dir = back_up_harness(Harness(), tmp_path), tmp_path / "state" / "plas"
+    (data_dir / "lost+found").mkdir(parents=True)
+    parent_time_ns = data_dir.parent.stat().st_mtime_ns
+    restore_backup(backup_dir, data_dir)
+    assert data_dir.parent.stat().st_mtime_ns == parent_time_ns
+    assert {path.name for path in data_dir.iterdir()} == {"lost+found", "store.sqlite"}
+    assert data_dir.stat().st_mode & 0o077 == 0
+
+
+def test_unfinished_restore_reports_progress_and_cannot_be_started(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr("plas.runtime.progress.PROGRESS_INTERVAL_S", 0.01)
+    caplog.set_level(logging.INFO, "plas")
+    with pytest.raises(ConfigError, match="has not ended"), create_atomically(tmp_path) as staging:
+        (staging / "store.sqlite").write_bytes(bytes(2_000_000))
+        wait_until(lambda: "2 MB written" in caplog.text)
+        with lock_cluster(tmp_path):
+            pass
+    assert list(tmp_path.iterdir()) == []

@@ -1,16 +1,24 @@
 """Show a cluster's engines, programs and shard owners.
 
-Exits with 1 if a shard cannot serve: its owner does not answer, it has no engine, or its store is
-down.
+Exits with 1, and says why, if a shard cannot serve, an engine is missing, or a member of a
+replicated store is not ready for a failover. Wait for 0 between the steps of a rolling restart.
 """
 
 import argparse
 import json
+import time
+from collections import Counter
+from collections.abc import Iterator
 from typing import Any
+
+import httpx
 
 from plas.cli.gateway_options import add_gateway_arguments, connect_to_gateway
 from plas.deploy.status_client import fetch_cluster_status
 
+POLL_INTERVAL_S = 0.2
+STORE_STATUS_TIMEOUT_S = 5.0
+MAX_LISTED_HOSTS = 10
 SHARD_COLUMNS = {
     "cell": "cell",
     "shard": "shard",
@@ -31,9 +39,58 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     with connect_to_gateway(arguments) as (client, url):
+        status = fetch_current_status(client, url)
+    problems = [f"Problem   {problem}" for problem in iterate_problems(status)]
+    if arguments.json:
+        print(json.dumps(status, indent=2))
+    else:
+        print(format_status(url, status), *[""] * bool(problems), *problems, sep="\n")
+    return 1 if problems else 0
+
+
+def fetch_current_status(client: httpx.Client, url: str) -> dict[str, Any]:
+    """Wait for readings of the stores that are newer than this call, or else mark them unknown.
+
+    An older reading can still count a member that the operator has just stopped.
+    """
+    started_at = time.monotonic()
+    while True:
+        elapsed_s = time.monotonic() - started_at
         status = fetch_cluster_status(client, url)
-    print(json.dumps(status, indent=2) if arguments.json else format_status(url, status))
-    return 1 if status["unavailable_shard_count"] else 0
+        stores = [
+            store for store in status.get("replicated_stores", ()) if store["age_s"] > elapsed_s
+        ]
+        if not stores or status["unavailable_shard_count"]:
+            return status
+        if elapsed_s > STORE_STATUS_TIMEOUT_S:
+            for store in stores:
+                store["unready_member_count"] = None
+            return status
+        time.sleep(POLL_INTERVAL_S)
+
+
+def iterate_problems(status: dict[str, Any]) -> Iterator[str]:
+    if count := status["unavailable_shard_count"]:
+        yield f"{count} of the shards cannot serve"
+    for cell in sorted({row["cell"] for row in status["shards"] if row["state"] == "no_engines"}):
+        rows = [row for row in status["shards"] if row["cell"] == cell]
+        if 0 < (count := sum(row["engine_count"] for row in rows)) < len(rows):
+            yield (
+                f"cell {cell} has {len(rows)} shards, but engines for only {count}; add engines, "
+                "or remove shards with `plas resize`"
+            )
+    if count := status.get("missing_engine_count"):
+        hosts = Counter(status["missing_engines"]).most_common(MAX_LISTED_HOSTS)
+        details = ", ".join(f"{host_count} on {name}" for name, host_count in hosts)
+        yield f"{count} of the engines should serve, and do not{details and f': {details}'}"
+    for store in status.get("replicated_stores", ()):
+        if (count := store["unready_member_count"]) is None:
+            yield f"the state of the store of cell {store['cell']} is unknown"
+        elif count:
+            yield (
+                f"{count} of the store members of cell {store['cell']} cannot take part in a "
+                "failover; stop no other member"
+            )
 
 
 def format_status(url: str, status: dict[str, Any]) -> str:

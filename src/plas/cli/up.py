@@ -16,7 +16,6 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from plas.bench.baselines.registry import check_policy_settings
 from plas.cli.options import (
     add_fleet_arguments,
     build_policy_settings,
@@ -35,6 +34,7 @@ from plas.deploy.data_directory import (
 )
 from plas.deploy.launcher import run_cluster
 from plas.deploy.local_models import ModelOptions, assign_models, group_servers
+from plas.deploy.policies import check_policy_settings
 from plas.deploy.server_models import ServerModels
 from plas.deploy.topology import (
     DEFAULT_DATA_DIR,

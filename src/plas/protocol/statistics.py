@@ -67,6 +67,8 @@ class StoreStatus(msgspec.Struct, gc=False):
     standby_count: int | None = None
     synchronous_standby_count: int | None = None
     replication_lag_bytes: int | None = None
+    unready_member_count: int | None = None
+    """Members of the replicated store that could not take part in a failover now."""
 
 
 class EngineStats(msgspec.Struct, array_like=True, gc=False):
@@ -131,6 +133,10 @@ class ShardLoad(msgspec.Struct, gc=False):
     """Programs that were rejected at least once since the last takeover."""
     hosts: list[HostStats] = []
     store: StoreStatus | None = None
+    store_age_s: float = 0.0
+    """Wall seconds since the last successful read of the store's status began."""
+    missing_engine_counts: dict[str, int] = {}
+    """By host, the engines of the whole cell that should serve, and do not."""
 
 
 class ShardActivity(msgspec.Struct, gc=False):

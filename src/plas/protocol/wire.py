@@ -2,6 +2,8 @@
 
 from typing import Literal
 
+import msgspec
+
 from plas.protocol.base import Message
 from plas.protocol.calls import AnyReply, GetStats, GetUsage, MergeUsage, ProgramRequest
 from plas.protocol.engines import CommandFrame, Hello, ReportFrame
@@ -12,12 +14,22 @@ PeerRole = Literal["gateway", "engine_host", "remote"]
 """A `remote` peer is a gateway of another cell, or a command."""
 
 
+class HostSummary(msgspec.Struct, array_like=True, gc=False):
+    name: str
+    incarnation: int
+    engine_count: int
+    """The engines that the host should have, which is 0 once it drains in order to stop."""
+    missing_count: int
+    """Those of them whose server does not serve."""
+
+
 class Ping(Message):
     """Tells a scheduler that the connection is alive."""
 
     role: PeerRole = "gateway"
     map_version: int = 0
     """The scheduler answers with its `SlotMap` if that is later."""
+    host: HostSummary | None = None
 
 
 class Announcement(Message):

@@ -11,7 +11,7 @@ from plas.protocol.calls import AnyReply
 from plas.protocol.engines import CommandFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMap, SlotMapCache
-from plas.protocol.wire import Announcement, FromScheduler, PeerRole, Ping
+from plas.protocol.wire import Announcement, FromScheduler, HostSummary, PeerRole, Ping
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.security import build_credentials
 
@@ -58,6 +58,7 @@ class Directory:
         self._connections: dict[str, rpc.Connection | None] = {}
         self._needs_connections = asyncio.Event()
         self._has_connected = False
+        self._host_summary: HostSummary | None = None
         self._on_message = on_message
         self._on_owner_change = on_owner_change
 
@@ -83,6 +84,12 @@ class Directory:
         for connection in filter(None, self._connections.values()):
             connection.send(slot_map)
 
+    def set_host_summary(self, summary: HostSummary) -> None:
+        """Send `summary` to every scheduler, now and with each later ping."""
+        self._host_summary = summary
+        for connection in filter(None, self._connections.values()):
+            connection.send_now([self._build_ping()])
+
     async def run(self) -> None:
         """Run until cancelled. Raises `ConfigError` if the first scheduler rejects this node."""
         try:
@@ -96,6 +103,9 @@ class Directory:
                     await self._needs_connections.wait()
         except* ConfigError as errors:
             raise errors.exceptions[0] from None
+
+    def _build_ping(self) -> Ping:
+        return Ping(self.role, self._slot_maps.current.version, self._host_summary)
 
     def _list_addresses(self) -> set[str]:
         addresses = set(self._announced_addresses)
@@ -113,7 +123,7 @@ class Directory:
             self._has_connected = True
             while connection.is_open and connection.silent_ticks < MAX_SILENT_TICKS:
                 tick_count = REMOTE_PING_TICKS if self.role == "remote" else 1
-                connection.send(Ping(self.role, self._slot_maps.current.version))
+                connection.send(self._build_ping())
                 connection.silent_ticks += tick_count
                 await asyncio.wait([connection.closed], timeout=tick_count * HEARTBEAT_INTERVAL_S)
         except rpc.HandshakeError as error:
@@ -145,7 +155,7 @@ class Directory:
         if announcement.map_version < self._slot_maps.current.version:
             connection.send(self._slot_maps.current)
         elif not self.has_current_map():
-            connection.send(Ping(self.role, self._slot_maps.current.version))
+            connection.send(self._build_ping())
         for shard, epoch, engine_count in announcement.shards:
             owner = self._owners[shard]
             # One scheduler can be connected under two addresses, so an equal epoch keeps the first.

@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from plas.protocol.statistics import StoreStatus
+from plas.store.postgres.replication import MEMBER_COUNT
 
 Position = tuple[int, int]
 """The timeline and the LSN of the end of a member's WAL."""
@@ -86,12 +87,13 @@ def summarize_store(primary: MemberStatus, peers: list[MemberStatus]) -> StoreSt
     standbys = [peer for peer in peers if peer.database.is_following(primary)]
     lsns = [member.database.position[1] for member in (primary, *standbys)]
     free_bytes, total_bytes = min(member.disk_space for member in (primary, *peers))
+    synchronous = [peer for peer in standbys if f'"{peer.name}"' in primary.database.standby_names]
+    ready_count = sum(m.is_caught_up and m.etcd.has_quorum for m in (primary, *synchronous))
     return StoreStatus(
         disk_free_bytes=free_bytes,
         disk_total_bytes=total_bytes,
         standby_count=len(standbys),
-        synchronous_standby_count=sum(
-            f'"{standby.name}"' in primary.database.standby_names for standby in standbys
-        ),
+        synchronous_standby_count=len(synchronous),
         replication_lag_bytes=lsns[0] - min(lsns),
+        unready_member_count=MEMBER_COUNT - ready_count,
     )

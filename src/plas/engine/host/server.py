@@ -24,6 +24,7 @@ from plas.protocol.calls import AnyReply, GetPrompt, Prompt
 from plas.protocol.engines import CommandFrame, Dispatch, Hello, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMapCache
+from plas.protocol.wire import HostSummary
 from plas.runtime.config import ClusterConfig
 from plas.runtime.directory import Directory
 
@@ -37,9 +38,17 @@ logger = logging.getLogger(__name__)
 
 class EngineHost:
     def __init__(
-        self, config: ClusterConfig, cell: int, name: str, ledger_directory: Path | None = None
+        self,
+        config: ClusterConfig,
+        cell: int,
+        name: str,
+        engine_count: int,
+        ledger_directory: Path | None = None,
     ) -> None:
+        """`engine_count` includes the servers that are down."""
         incarnation = secrets.randbits(63)
+        self._create_summary = partial(HostSummary, name, incarnation)
+        self._engine_count = engine_count
         self.is_draining = False
         self.clock = ModelClock(config.time_scale)
         self._alarm = Alarm(self.clock, self._advance_groups, FLUSH_INTERVAL_S)
@@ -64,6 +73,7 @@ class EngineHost:
         self._rebalancer = Rebalancer(random.Random())
         self._request_ids = itertools.count(1)
         self._pending_replies: dict[int, tuple[int, asyncio.Future[AnyReply | None]]] = {}
+        self._send_summary()
 
     async def run(self) -> None:
         """Serve until cancelled."""
@@ -91,6 +101,7 @@ class EngineHost:
     async def drain(self, timeout_s: float) -> None:
         """Take no more calls, and return once the owners have settled all attempts."""
         self.is_draining = True
+        self._send_summary()
         for group in self._groups.values():
             for index in group.engines:
                 group.drain_engine(index)
@@ -110,6 +121,7 @@ class EngineHost:
         if self._ledger is not None:
             self._ledger.engine_names[engine.spec.engine] = engine.spec.name
         group.add_engine(engine, self.clock.get_time())
+        self._send_summary()
         self._schedule_flush()
 
     def remove_engine(self, engine: Engine, reason: str) -> int:
@@ -119,6 +131,7 @@ class EngineHost:
             group.drained.remove(engine)
         else:
             group.fail_engine(engine.spec.engine, reason)
+        self._send_summary()
         self._schedule_flush()
         return group.shard
 
@@ -185,6 +198,11 @@ class EngineHost:
             self._ledger.record_reports(self._groups[shard], message.reports, message.sent_at)
         if (connection := self._directory.get_owner(shard).connection) is not None:
             connection.send(message)
+
+    def _send_summary(self) -> None:
+        engine_count = 0 if self.is_draining else self._engine_count
+        missing_count = max(0, engine_count - len(self._group_by_engine))
+        self._directory.set_host_summary(self._create_summary(engine_count, missing_count))
 
     def _schedule_flush(self) -> None:
         self._alarm.bring_forward(self.clock.get_time())

@@ -14,6 +14,11 @@ from plas.gateway.operations.collection import (
     collect_stats,
     parse_cell,
 )
+from plas.gateway.operations.redundancy import (
+    StoreRedundancy,
+    list_store_redundancy,
+    merge_missing_engines,
+)
 from plas.protocol.calls import GetStats, ShardStats
 from plas.protocol.models import ModelTable
 from plas.protocol.slots import CellEntry, SlotMap
@@ -79,12 +84,17 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     """Shards that did not answer, have no engine that can serve, or cannot commit."""
     engine_count: int
     """Engines that can serve now."""
+    missing_engine_count: int
+    """Engines whose server is down, or whose host was lost in the last 30 minutes."""
+    replicated_stores: list[StoreRedundancy]
     live_program_count: int
     waiting_call_count: int
     running_call_count: int
     waiter_count: int
     shards: list[ShardStatus]
-    """For operators only, like `counters`."""
+    """For operators only, like `missing_engines` and `counters`."""
+    missing_engines: dict[str, int]
+    """The counts by engine host."""
     counters: dict[str, int]
     """Sums of each shard's totals since its last takeover."""
 
@@ -123,6 +133,7 @@ def build_cluster_status(
     shards = [build_shard_status(*address, stats) for address, stats in stats_by_shard.items()]
     cells = [slot_map.cells.get(cell, CellEntry(0)) for cell in range(max(slot_map.cells) + 1)]
     has_changed = slot_map.assignment != config.build_initial_map().assignment
+    missing_engines = merge_missing_engines(answers)
     counters: Counter[str] = Counter()
     for stats in answers:
         counters.update(stats.counters)
@@ -143,11 +154,14 @@ def build_cluster_status(
         models=list_model_statuses(slot_map),
         unavailable_shard_count=sum(shard.state not in AVAILABLE_STATES for shard in shards),
         engine_count=sum(shard.engine_count for shard in shards),
+        missing_engine_count=missing_engines.total(),
+        replicated_stores=list_store_redundancy(stats_by_shard),
         live_program_count=sum(shard.live_program_count for shard in shards),
         waiting_call_count=sum(shard.waiting_call_count for shard in shards),
         running_call_count=sum(shard.running_call_count for shard in shards),
         waiter_count=sum(shard.waiter_count for shard in shards),
         shards=shards if is_operator else [],
+        missing_engines=dict(missing_engines) if is_operator else {},
         counters=dict(counters) if is_operator else {},
     )
 

@@ -23,6 +23,7 @@ from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange
 from plas.gateway.operations.cluster_status import AVAILABLE_STATES, ObservedState, get_shard_state
 from plas.gateway.operations.collection import StatsByShard, collect_stats
+from plas.gateway.operations.redundancy import merge_missing_engines
 from plas.policy.interface import RejectionReason
 from plas.protocol.calls import Counters, GetStats, ShardStats
 from plas.protocol.statistics import CALL_COUNT_LABELS, LOAD_WINDOW_S, Histogram
@@ -80,6 +81,7 @@ STORE_GAUGES = {
     "standby_count": "Standbys that stream from the primary",
     "synchronous_standby_count": "Standbys that confirm commits",
     "replication_lag_bytes": "How far the slowest standby is behind the primary",
+    "unready_member_count": "Members that could not take part in a failover",
 }
 
 
@@ -139,6 +141,11 @@ class GatewayCollector(Collector):
         if len(answers) == len(self._shards):  # A partial sum would make an autoscaler scale in.
             description = "Engines that the cell's recent demand needs"
             gauges.append(("desired_engines", description, sum_desired_engines(answers)))
+        if answers:
+            missing_count = sum(merge_missing_engines(answers).values())
+            gauges.append(
+                ("missing_engines", "Engines that should serve, and do not", missing_count)
+            )
         if store := next((stats.load.store for stats in answers if stats.load.store), None):
             for field, value in msgspec.structs.asdict(store).items():
                 # Prometheus reserves the suffix `_count` for histograms.

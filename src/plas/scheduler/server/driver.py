@@ -22,6 +22,7 @@ from plas.scheduler.core.shard import Shard
 from plas.scheduler.resize.slot_guard import SlotGuard
 from plas.scheduler.server.model_publisher import ModelPublisher
 from plas.scheduler.server.pipeline import CommitPipeline, choose_commit_interval_s
+from plas.scheduler.server.roster import HostRoster
 from plas.scheduler.server.slot_maps import StoredSlotMap
 from plas.scheduler.server.stats_reply import build_stats
 from plas.store.interface import (
@@ -38,7 +39,7 @@ REQUEST_OVERHEAD_BYTES = 1024
 RESPONSIVE_SILENT_TICKS = 4
 MAX_SILENT_TICKS = 24
 EXPIRY_INTERVAL_TICKS = 8
-STORE_STATUS_INTERVAL_S = 5.0
+STORE_STATUS_INTERVAL_S = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -57,6 +58,8 @@ class SchedulerServer:
         self.store_heartbeat_at = time.monotonic()
         """When the store last answered a heartbeat."""
         self.store_status: StoreStatus | None = None
+        self._store_status_at = 0.0
+        self._roster = HostRoster()
         self._config = config
         self._name = name
         self._cell = cell
@@ -244,9 +247,10 @@ class SchedulerServer:
 
     async def poll_store_status(self) -> None:
         while True:
-            status = None
+            status, started_at = None, time.monotonic()
             with suppress(StoreUnavailableError):
                 status = await self._store.read_status()
+                self._store_status_at = started_at
             self.store_status = status
             await asyncio.sleep(STORE_STATUS_INTERVAL_S)
 
@@ -298,7 +302,7 @@ class SchedulerServer:
         shard.outbox.clear()
 
     def _build_stats(self, shard: Shard, request: GetStats, now: float) -> ShardStats:
-        return build_stats(
+        stats = build_stats(
             shard,
             request,
             now,
@@ -306,6 +310,9 @@ class SchedulerServer:
             store_heartbeat_age_s=time.monotonic() - self.store_heartbeat_at,
             store_status=self.store_status,
         )
+        stats.load.store_age_s = time.monotonic() - self._store_status_at
+        stats.load.missing_engine_counts = self._roster.count_missing_engines(time.monotonic())
+        return stats
 
     def _build_announcement(self) -> Announcement:
         shards = self.shards.values()
@@ -327,6 +334,8 @@ class SchedulerServer:
 
     def _handle_ping(self, connection: rpc.Connection, ping: Ping) -> None:
         self._roles[connection] = ping.role
+        if ping.host is not None:
+            self._roster.record_ping(ping.host, connection, time.monotonic())
         if ping.map_version < self.slot_maps.current.version:
             connection.send(self.slot_maps.current)
         if ping.role == "remote":

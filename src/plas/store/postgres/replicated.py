@@ -45,6 +45,8 @@ class ReplicatedStore(PostgresStore):
             report = await read_member_status(address, self._credentials, MemberReport)
         except (OSError, rpc.HandshakeError) as error:
             raise StoreUnavailableError(f"no status from {address}: {error!r}") from error
+        if report.store.unready_member_count is None:
+            raise StoreUnavailableError(f"the member at {address} is not the primary")
         return msgspec.structs.replace(report.store, size_bytes=size_bytes)
 
 

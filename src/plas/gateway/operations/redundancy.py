@@ -1,0 +1,37 @@
+"""What a fleet that still serves has lost: engines, and members of replicated stores."""
+
+from collections import Counter
+from collections.abc import Iterable
+
+import msgspec
+
+from plas.gateway.operations.collection import StatsByShard, group_by_cell
+from plas.protocol.calls import ShardStats
+
+
+class StoreRedundancy(msgspec.Struct):
+    cell: int
+    unready_member_count: int | None
+    """Members that could not take part in a failover. It is null while that is unknown."""
+    age_s: float
+    """Wall seconds since a scheduler last read that count."""
+
+
+def merge_missing_engines(answers: Iterable[ShardStats]) -> Counter[str]:
+    """Return the missing engines by host. A scheduler knows the losses since its own start."""
+    counts: Counter[str] = Counter()
+    for stats in answers:
+        counts |= Counter(stats.load.missing_engine_counts)
+    return counts
+
+
+def list_store_redundancy(stats_by_shard: StatsByShard) -> list[StoreRedundancy]:
+    """Return an entry for each cell that answers, unless its store is known to have no members."""
+    stores = []
+    for cell, answers in group_by_cell(stats_by_shard).items():
+        if loads := [stats.load for stats in answers if stats is not None]:
+            load = min(loads, key=lambda load: load.store_age_s)
+            unready_count = load.store.unready_member_count if load.store else None
+            if load.store is None or unready_count is not None:
+                stores.append(StoreRedundancy(cell, unready_count, load.store_age_s))
+    return stores

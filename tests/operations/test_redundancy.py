@@ -1,0 +1,92 @@
+"""`plas status` fails while a fleet that still serves has lost an engine or a store member."""
+
+import re
+import signal
+import tomllib
+from contextlib import ExitStack
+from types import SimpleNamespace
+
+import pytest
+
+from plas.bench.chaos.nodes import Nodes
+from plas.protocol.wire import HostSummary
+from plas.scheduler.server.roster import MISSING_HOST_RETENTION_S, HostRoster
+from tests.engine.helpers import wait_until
+from tests.engine.mock_server import run_mock_server
+from tests.operations.helpers import (
+    DEPLOY_DIRECTORY,
+    get_status,
+    read_metrics,
+    run_plas,
+    signal_process,
+)
+
+
+def read_problems(cluster):
+    result = run_plas("status", "--data-dir", cluster.data_dir)
+    problems = re.findall(r"^Problem +(.*)", result.stdout, re.MULTILINE)
+    assert result.returncode == int(bool(problems)), result.stderr
+    return problems
+
+
+def test_status_reports_one_of_two_servers_until_it_returns(start_cluster):
+    with ExitStack() as stack:
+        servers = [stack.enter_context(run_mock_server()) for _ in range(2)]
+        cluster = start_cluster(*(f"--server-url={server.url}" for server in servers))
+        wait_until(lambda: read_problems(cluster) == [])
+        servers[1].stop()
+        expected = ["1 of the engines should serve, and do not: 1 on engine-0"]
+        wait_until(lambda: read_problems(cluster) == expected)
+        assert read_metrics(cluster.url)["plas_missing_engines", "0"] == 1
+        signal_process(cluster, "scheduler", signal.SIGKILL)
+        wait_until(lambda: get_status(cluster.url)["shards"][0]["epoch"] > 1)
+        wait_until(lambda: read_problems(cluster) == expected)
+        servers[1].start()
+        wait_until(lambda: read_problems(cluster) == [])
+
+
+def test_status_reports_a_killed_host_but_not_a_drained_one(start_cluster):
+    cluster = start_cluster("--engines", 6, "--engine-hosts", 3, "--shards", 1)
+    with Nodes(cluster).suspend_restarts():
+        signal_process(cluster, "engine", signal.SIGTERM, 0)
+        wait_until(lambda: get_status(cluster.url)["engine_count"] == 4)
+        assert read_problems(cluster) == []
+        signal_process(cluster, "engine", signal.SIGKILL, 1)
+        wait_until(lambda: get_status(cluster.url)["missing_engines"] == {"engine-1": 2})
+        assert len(read_problems(cluster)) == 1
+    wait_until(lambda: read_problems(cluster) == [])
+
+
+def test_first_status_after_a_store_member_stops_reports_it(start_cluster):
+    cluster = start_cluster("--engines", 1, "--store", "postgres")
+    wait_until(lambda: read_problems(cluster) == [])
+    with Nodes(cluster).suspend_restarts():
+        signal_process(cluster, "store", signal.SIGKILL, 2)
+        assert read_problems(cluster)
+        wait_until(lambda: any("1 of the store members" in text for text in read_problems(cluster)))
+    wait_until(lambda: read_problems(cluster) == [])
+    assert read_metrics(cluster.url)["plas_store_unready_members", "0"] == 0
+
+
+def test_roster_forgets_a_lost_host_but_not_for_the_drain_of_its_predecessor():
+    roster, connection = HostRoster(), SimpleNamespace(is_open=True, silent_ticks=0)
+    roster.record_ping(HostSummary("gpu", 2, 4, 1), connection, 0.0)
+    roster.record_ping(HostSummary("gpu", 1, 0, 0), connection, 0.0)
+    assert roster.count_missing_engines(0.0) == {"gpu": 1}
+    connection.silent_ticks = 20
+    assert roster.count_missing_engines(MISSING_HOST_RETENTION_S) == {"gpu": 4}
+    assert roster.count_missing_engines(MISSING_HOST_RETENTION_S + 1) == {}
+
+
+def test_documented_fleet_needs_only_one_engine():
+    text = (DEPLOY_DIRECTORY.parent / "docs" / "operations.md").read_text()
+    [example] = re.findall(r"```toml\n(secret.*?)```", text, re.DOTALL)
+    assert tomllib.loads(example).get("shard_count", 1) == 1
+
+
+@pytest.mark.parametrize("unit", ["plas.service", "plas@.service"])
+def test_unit_has_a_home_that_its_sandbox_allows(unit):
+    """With TLS, asyncpg and libpq fail if they are denied a look at ~/.postgresql."""
+    text = (DEPLOY_DIRECTORY / unit).read_text()
+    [state_directory] = re.findall(r"^StateDirectory=(.*)", text, re.MULTILINE)
+    assert f"\nEnvironment=HOME=/var/lib/{state_directory}\n" in text
