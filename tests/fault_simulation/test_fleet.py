@@ -4,15 +4,9 @@ import pytest
 
 from plas.scheduler.core.shard import Shard
 from plas.scheduler.resize.slot_guard import SlotGuard
-from tests.fault_simulation.fleet import agents
 from tests.fault_simulation.fleet.scenario import FleetScenario
 
 SEEDS_PER_TEST = 4
-
-
-@pytest.fixture(autouse=True)
-def use_explicit_programs(monkeypatch):
-    monkeypatch.setattr(agents, "KINDS", ("native", "explicit"))
 
 
 @pytest.mark.parametrize("first_seed", range(0, 8, SEEDS_PER_TEST))

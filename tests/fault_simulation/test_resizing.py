@@ -14,7 +14,7 @@ def test_promises_hold_during_resizes_under_seeded_faults(first_seed):
 
 
 def test_simulation_catches_a_target_that_serves_before_its_import(monkeypatch):
-    monkeypatch.setattr(SlotGuard, "find_detour", lambda *_: None)
+    monkeypatch.setattr(SlotGuard, "find_redirect", lambda *_, **__: None)
     for seed in range(20):
         cluster = ResizingCluster(seed)
         try:

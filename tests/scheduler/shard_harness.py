@@ -2,7 +2,7 @@
 
 from itertools import count
 
-from plas.bench.baselines.registry import create_policy
+from plas.deploy.policies import create_policy
 from plas.protocol import calls
 from plas.protocol.engines import (
     CommandFrame,
@@ -40,10 +40,13 @@ class Host:
         self.sent_count = 0
         self.report(Snapshot([self.spec], [], list(attempts)))
 
-    def report(self, *reports):
+    def build_frame(self, *reports):
         frame = ReportFrame(0, "host", self.generation, self.sent_count, 0.0, list(reports))
         self.sent_count += 1
-        self.harness.shard.handle_frame(frame, self.harness.now)
+        return frame
+
+    def report(self, *reports):
+        self.harness.shard.handle_frame(self.build_frame(*reports), self.harness.now)
         self.harness.commit()
 
     def take_commands(self, command_type):
@@ -128,6 +131,9 @@ class Harness:
             [outcome] = self.database.commit([batch])
             if outcome.status == CommitStatus.COMMITTED:
                 self.shard.complete_batch(outcome.reads, self.now)
+        self.deliver_messages()
+
+    def deliver_messages(self):
         for peer, message in self.shard.outbox:
             if isinstance(message, CommandFrame):
                 self.hosts[peer].generation = message.generation

@@ -21,7 +21,10 @@ STOCK_FIELDS = {
 
 def submit(harness, program_id, call_id, **fields):
     harness.program_id = program_id
-    return harness.submit(call_id, **STOCK_FIELDS | fields)[0]
+    reply = harness.submit(call_id, **STOCK_FIELDS | fields)[0]
+    if isinstance(reply, calls.Error) and reply.code == "other_program":  # As a gateway does.
+        return submit(harness, reply.program_id, call_id, **fields)
+    return reply
 
 
 def test_reply_without_tool_calls_ends_the_program(harness):

@@ -15,11 +15,11 @@ BACK_ENDS = ["sqlite", "postgres"]
 
 
 @contextmanager
-def start_upgraded_cluster(directory, back_end, *arguments):
+def start_upgraded_cluster(directory, back_end, *arguments, fixture_prefix=""):
     """Yield an HTTP client, and a function that returns the programs in the given states."""
     with ExitStack() as stack:
         postgres = None if back_end == "sqlite" else stack.enter_context(PostgresServer(directory))
-        programs = unpack_fixture(directory / "cluster", postgres)
+        programs = unpack_fixture(directory / "cluster", postgres, fixture_prefix)
         arguments += ("--time-scale", 20, "--store", postgres.url if postgres else "sqlite")
         cluster = stack.enter_context(LocalCluster(directory / "cluster", *arguments))
         with httpx.Client(base_url=cluster.url, timeout=180, trust_env=False) as client:

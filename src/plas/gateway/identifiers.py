@@ -4,11 +4,11 @@ import os
 import re
 
 from plas.gateway.http.exchange import HttpError
-from plas.protocol.calls import GENERATED_CALL_ID_PREFIX
 
 MAX_ID_LENGTH = 256
 ID_PATTERN = r"^[^\x00-\x1f\x7f-\x9f]+$"
 
+GENERATED_CALL_ID_PREFIX = "plas-"
 DERIVED_ID_PREFIX = "prompt-"
 PROGRAM_ID_HEADERS = (b"x-program-id",)
 CALL_ID_HEADERS = (b"x-call-id", b"idempotency-key")

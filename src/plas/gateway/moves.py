@@ -2,6 +2,8 @@
 
 from collections.abc import Awaitable, Callable
 
+from msgspec.structs import replace
+
 from plas.protocol.calls import AnyReply
 from plas.protocol.moves import (
     ExportProgram,
@@ -21,7 +23,9 @@ async def move_program(
     """Copy the program page by page. `fetch(cell, request)` returns a shard's reply."""
     (source_cell, source_shard), (target_cell, target_shard) = move.source, move.target
     outcome = MoveOutcome(0, "incomplete")
-    while outcome.status == "incomplete":
+    while outcome.status in ("incomplete", "other_program"):
+        if outcome.key:
+            move = replace(move, key=outcome.key, call_keys=())
         export = ExportProgram(0, source_shard, move, outcome.offset, aborts_attempts)
         reply = await fetch(source_cell, export)
         if isinstance(reply, ProgramPage):

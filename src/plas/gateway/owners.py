@@ -36,7 +36,7 @@ class Owners:
         self._operations_by_id: dict[int, Operation] = {}
         self._last_request_id = 0
         self.slot_maps = SlotMapCache(config.build_initial_map(), self._leave_removed_shards)
-        self._moves: dict[str, asyncio.Task[ShardAddress | None]] = {}
+        self._moves: dict[Move, asyncio.Task[ShardAddress | None]] = {}
         self._timers = TimerWheel(self._check_deadlines)
         self.cells = CellLinks(config, cell, self.slot_maps, self._receive, self._resend_all, role)
         self._tenant_usages: defaultdict[str, Usage] = defaultdict(Usage)
@@ -170,6 +170,8 @@ class Owners:
     def _resend(self, operation: Operation, request: Request | ShardRequest) -> None:
         self._unsubscribe(operation)
         operation.request = request
+        if type(request) is Submit:
+            request.is_first_send = False
         if operation.unconfirmed_since is None:
             operation.unconfirmed_since = self._loop.time()
         self._send(operation)
@@ -214,10 +216,10 @@ class Owners:
             delay_s = 0.0 if is_current else REDIRECT_DELAY_S
             self._loop.call_later(delay_s, self._reroute, operation)
             return
-        key = reply.move.key
-        if key not in self._moves:
-            self._moves[key] = asyncio.create_task(self._move_program(reply.move))
-        self._moves[key].add_done_callback(
+        move = reply.move
+        if move not in self._moves:
+            self._moves[move] = asyncio.create_task(self._move_program(move))
+        self._moves[move].add_done_callback(
             lambda task: None if task.cancelled() else self._reroute(operation, task.result())
         )
 
@@ -233,7 +235,7 @@ class Owners:
             await asyncio.sleep(REDIRECT_DELAY_S)
             return None  # The waiting requests have their own deadlines.
         finally:
-            del self._moves[move.key]
+            del self._moves[move]
 
     def _stop_waiting(self, operation: Operation) -> None:
         operation.wait_deadline = math.inf
@@ -318,7 +320,7 @@ class Owners:
             operation.unconfirmed_since = operation.unconfirmed_since or self._loop.time()
         elif error.code == "scheduler_overloaded":
             self.fail(operation, _build_unavailable_error(error.code, error.message))
-        elif operation.resubmit and (submit := operation.resubmit(error.code)):
+        elif operation.resubmit and (submit := operation.resubmit(error)):
             self.cancel(operation)
             submit()
         else:

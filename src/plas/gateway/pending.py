@@ -13,7 +13,7 @@ from plas.protocol.rpc import Connection
 from plas.protocol.wire import ShardRequest
 from plas.runtime.directory import Owner
 
-Resubmitter = Callable[[calls.ErrorCode], Callable[[], None] | None]
+Resubmitter = Callable[[calls.Error], Callable[[], None] | None]
 """Returns a function that submits the call in a form that avoids the error, if there is one."""
 
 

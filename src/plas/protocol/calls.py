@@ -25,13 +25,12 @@ from plas.protocol.usage import UsageRecord
 
 PromptKey = int | bytes
 """An opaque key of a whole prompt. 0 means none."""
-GENERATED_CALL_ID_PREFIX = "plas-"
-"""Starts the ID of a call whose client has chosen none."""
 
 CallStatus = Literal["waiting", "running", "completed", "cancelled", "failed"]
 ErrorCode = Literal[
     "not_owner",  # The scheduler does not own the shard. The gateway resends to the next owner.
     "base_unknown",  # `Submit.base_key` matches no call. The gateway resends the whole prompt.
+    "other_program",  # The call continues `Error.program_id`. The gateway submits it there.
     "program_not_found",
     "call_not_found",
     "program_deleted",
@@ -97,7 +96,10 @@ class Submit(Request):
     No client can name such a call, so the shard cancels it if nobody waits for its result.
     """
     is_inferred: bool = False
-    """The gateway chose `program_id`, and starts a successor if this program takes no new call."""
+    """The gateway chose `program_id`, and starts a successor if this program takes no new call.
+
+    The call ID then names one call in all programs that have the root of `program_id`.
+    """
     ends_program: bool = False
     """The program ends if this call completes without tool calls."""
     alias: bytes = b""
@@ -107,6 +109,12 @@ class Submit(Request):
     registered under the last segment of a completed call's prompt plus its output segment."""
     retains_prompt: bool = True
     """Whether a later call can name this one as its `parent`, which needs the prompt's text."""
+    call_digest: bytes = b""
+    """The result of `compute_call_digest`, if the request has a `prompt_cache_key`."""
+    is_first_send: bool = False
+    """The gateway has generated `call_id`, and no shard can have admitted it yet."""
+    is_lookup: bool = False
+    """Admit nothing. If the call is unknown, the reply is the error `call_not_found`."""
 
 
 class GetCall(Request):
@@ -290,6 +298,7 @@ class Error(Reply):
     message: str
     retry_after_s: float = 0.0
     """In model seconds."""
+    program_id: str = ""
 
 
 class ShardStats(Reply):

@@ -21,6 +21,8 @@ class Move(msgspec.Struct, array_like=True, frozen=True):
     """A version of the slot map in which `target` has the program's slot."""
     source: ShardAddress
     target: ShardAddress
+    call_keys: tuple[bytes, ...] = ()
+    """If the source's call index has one of these keys, that entry's program moves instead."""
 
 
 class Redirect(Message):
@@ -39,10 +41,12 @@ class MoveNeeded(Message):
 
 class MoveOutcome(Message):
     request_id: int
-    status: Literal["done", "incomplete", "running", "not_ready"]
+    status: Literal["done", "incomplete", "running", "not_ready", "other_program"]
     """`running`: the program has an attempt. `not_ready`: the maps differ, or a commit is full."""
     offset: int = 0
     """For `incomplete`, the number of calls that the target has stored."""
+    key: str = ""
+    """For `other_program`, the program that the source has indexed under `Move.call_keys`."""
 
 
 class ProgramPage(Message):
@@ -56,7 +60,8 @@ class ProgramPage(Message):
     """By call index."""
     results: list[bytes] = []
     snapshot: bytes = b""
-    """The program's stored state, in the last page."""
+    call_keys: list[bytes] = []
+    """The last page has the program's stored state, and the keys of its call index entries."""
 
 
 class ProgramKeys(Message):

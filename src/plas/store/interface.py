@@ -8,7 +8,7 @@ import msgspec
 
 from plas.protocol.statistics import StoreStatus
 
-SCHEMA_VERSION = 9
+SCHEMA_VERSION = 11
 LOG_PAGE_BYTES = 8 << 20
 """A takeover reads the log in pages, each of which ends once it has this size."""
 MAX_READ_BYTES = 4 << 20
@@ -47,6 +47,18 @@ PromptReference = tuple[str, int, int, int, int]
 
 
 class ReadProgram(Row, tag="program"):
+    """The program's row, and the call index entries that have one of `call_keys`.
+
+    Each entry is a value: its call key, followed by its program's key.
+    """
+
+    key: str
+    call_keys: list[bytes] = []
+
+
+class ReadCallKeys(Row, tag="call_keys"):
+    """The keys of the program's entries in the call index, as values."""
+
     key: str
 
 
@@ -77,7 +89,7 @@ class ReadPrompts(Row, tag="prompts"):
     references: list[PromptReference]
 
 
-Read = ReadProgram | ReadExpired | ReadProgramKeys | ReadResults | ReadPrompts
+Read = ReadProgram | ReadCallKeys | ReadExpired | ReadProgramKeys | ReadResults | ReadPrompts
 
 
 class StoredProgram(Row):
@@ -87,8 +99,6 @@ class StoredProgram(Row):
 
 
 class ReadResult(Row):
-    """Only the field that belongs to the read's type is filled."""
-
     programs: list[StoredProgram] = []
     values: list[bytes] = []
     """The result bodies or prompts that exist, in the order of the request."""
@@ -119,7 +129,9 @@ class Batch(Row):
     dropped_results: list[int] = []
     reads: list[Read] = []
     dropped_programs: list[str] = []
-    """Programs whose rows are deleted, with no tombstone."""
+    """Programs whose rows and call index entries are deleted, with no tombstone."""
+    call_keys: list[tuple[str, bytes]] = []
+    """Program keys with their concatenated call keys. A call key keeps its first program."""
 
 
 class CommitStatus(IntEnum):

@@ -12,6 +12,7 @@ from xxhash import xxh3_64, xxh3_64_hexdigest
 from plas.gateway.hashing import EncodedMessage
 from plas.gateway.identifiers import DERIVED_ID_PREFIX, MAX_ID_LENGTH, is_valid_id
 from plas.gateway.prompts import decode_message
+from plas.protocol.call_keys import get_root
 from plas.protocol.chat import build_message_segment
 from plas.protocol.routing import SUCCESSOR_SEPARATOR
 
@@ -29,6 +30,7 @@ SESSION_HEADERS = (
     b"x-session-id",
     b"x-litellm-session-id",
 )
+SCHEMA_6_PROGRAM_HEADERS = (b"x-claude-code-prompt-id", *SESSION_HEADERS[2:])
 MAX_ROOT_LENGTH = MAX_ID_LENGTH - len(SUCCESSOR_SEPARATOR + xxh3_64_hexdigest(b""))
 
 
@@ -62,10 +64,16 @@ def derive_root(tenant: str, messages: Sequence[EncodedMessage]) -> str:
     return DERIVED_ID_PREFIX + hasher.hexdigest()
 
 
-def build_successor_id(program_id: str, call_key: str) -> str:
-    """Return the ID of a new program, which every submission of the call `call_key` finds again."""
-    root = program_id.partition(SUCCESSOR_SEPARATOR)[0]
-    return f"{root}{SUCCESSOR_SEPARATOR}{xxh3_64_hexdigest(call_key.encode())}"
+def build_successor_id(program_id: str, call_digest: bytes) -> str:
+    """Return the ID of the program that the call with `call_digest` starts after `program_id`."""
+    return f"{get_root(program_id)}{SUCCESSOR_SEPARATOR}{call_digest.hex()}"
+
+
+def find_schema_6_program(headers: dict[bytes, bytes], prompt_cache_key: str | None) -> str:
+    """Return the program ID that the request names under the rules of store schema 6, or ""."""
+    value = next(filter(None, map(headers.get, SCHEMA_6_PROGRAM_HEADERS)), b"")
+    program_id = value.strip().decode("utf-8", "surrogateescape") or prompt_cache_key or ""
+    return program_id if is_valid_id(program_id) else ""
 
 
 def build_reply_alias(messages: Sequence[EncodedMessage]) -> bytes:

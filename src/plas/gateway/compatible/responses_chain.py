@@ -73,11 +73,10 @@ def continue_response(
         response_id.instructions_digest = previous.instructions_digest
         response_id.instructions_length = previous.instructions_length
     is_unchanged = previous.instructions_digest == response_id.instructions_digest
-    copy_prompt = partial(
-        _copy_prompt, call, "" if is_unchanged else instructions, previous.instructions_length
-    )
+    new_instructions = "" if is_unchanged else instructions
+    copy_prompt = partial(_copy_prompt, call, new_instructions, previous.instructions_length)
     return response_id, Parent(
-        previous.program_id, previous.call_id, previous.is_inferred, is_unchanged, copy_prompt
+        previous.program_id, previous.call_id, previous.is_inferred, new_instructions, copy_prompt
     )
 
 

@@ -120,10 +120,7 @@ class ResponseRenderer(Renderer):
             self._response.id = self._id.encode()
             events = self._render_event("created", response=self._response)
             return StreamedError(error, events + self.render_stream_error(error))
-        is_missing = error.code in _MISSING_PARENT_CODES or (
-            self.is_inferred and error.code == "program_deleted"
-        )
-        if is_missing and self._response.previous_response_id:
+        if error.code in _MISSING_PARENT_CODES and self._response.previous_response_id:
             return build_previous_response_error(error.message)
         return error
 

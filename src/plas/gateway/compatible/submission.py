@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
+from hashlib import sha256
 from math import inf
 from typing import Any, Protocol
 
@@ -19,12 +20,13 @@ from plas.gateway.compatible.programs import (
     build_reply_alias,
     build_successor_id,
     derive_root,
+    find_schema_6_program,
     find_session,
 )
 from plas.gateway.compatible.rendering import Renderer
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
-from plas.gateway.hashing import EncodedMessage
+from plas.gateway.hashing import KEY_BYTES, KEY_ID_BYTES, EncodedMessage
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import (
     CALL_ID_HEADERS,
@@ -32,13 +34,13 @@ from plas.gateway.identifiers import (
     find_header_id,
     generate_call_id,
     is_sdk_retry,
-    is_valid_id,
 )
 from plas.gateway.pending import Resubmitter
 from plas.gateway.prompts import CallInput, PromptEncoder
 from plas.gateway.tool_call_ids import decode_program_tag, find_program_tag
 from plas.protocol import calls
-from plas.protocol.calls import ErrorCode, Submit, Wait
+from plas.protocol.call_keys import compute_call_digest, get_root
+from plas.protocol.calls import Submit, Wait
 
 FULL_PROGRAM_RETRY_AFTER_S = 1.0
 
@@ -48,18 +50,9 @@ _SUCCESSOR_CAUSES = (
     "program_too_large",
     "too_many_pending_calls",
 )
-_CALL_FIELDS = (
-    "program_id",
-    "parent",
-    "base_key",
-    "prompt_key",
-    "segments",
-    "content",
-    "sampling",
-    "body_hash",
-    "body_mac",
-)
+_PROMPT_FIELDS = ("parent", "base_key", "prompt_key", "segments", "content", "sampling")
 """The fields of a `Submit` that depend on the form of its prompt."""
+_HASH_FIELDS = ("body_hash", "body_mac")
 
 
 class Parent(msgspec.Struct, gc=False):
@@ -68,8 +61,8 @@ class Parent(msgspec.Struct, gc=False):
     program_id: str
     call_id: str
     is_inferred: bool
-    can_be_extended: bool
-    """If false, the request changes the start of the parent's prompt."""
+    new_instructions: str
+    """If not empty, the request replaces the start of the parent's prompt with this."""
     copy_prompt: Callable[[list[calls.PromptPart]], CallInput]
     """Given the parent's prompt and output, returns the request's call without a parent."""
 
@@ -122,14 +115,20 @@ def submit_request(
         raise request.renderer.translate_error(error) from None
 
 
-class _Lookup(Completion):
-    """A read that precedes the submission."""
+class _ParentRead(Completion):
+    """The read of a parent's prompt, which precedes the submission."""
 
     __slots__ = ("on_reply",)
     on_reply: Callable[[Any], None]
 
     def handle_reply(self, reply: calls.AnyReply) -> None:
         self.on_reply(reply)
+
+    def handle_error(self, error: HttpError) -> None:
+        if error.code == "program_deleted" and self._renderer.is_inferred:
+            # Status 410 would say that the new call has run.
+            error = HttpError(404, "program_not_found", error.message)
+        super().handle_error(error)
 
 
 class _Submission(msgspec.Struct):
@@ -147,7 +146,9 @@ class _Submission(msgspec.Struct):
     is_retry: bool = False
     # `start` sets these.
     parent: Parent | None = None
-    prompt_cache_key: str | None = None
+    call_digest: bytes = b""
+    after_lookup: Callable[[], None] | None = None
+    """Submits the call if a `Submit.is_lookup` does not find it."""
     renderer: Renderer = None  # type: ignore[assignment]
     submit: Submit = None  # type: ignore[assignment]
 
@@ -159,11 +160,14 @@ class _Submission(msgspec.Struct):
         )
         submit.wait = _STREAM if request.is_streaming else _ADMISSION_AND_FINAL
         self.submit, self.renderer = submit, request.renderer
-        self.parent, self.prompt_cache_key = parent, request.prompt_cache_key
+        self.parent = parent
+        if program_id is None:
+            self.call_digest = compute_call_digest(self.call_id, request.prompt_cache_key)
+            submit.call_digest = b"" if request.prompt_cache_key is None else self.call_digest
         if self.has_generated_id:
             scope = f"{self.tenant}\n{program_id or (self.session and self.session.root)}".encode()
             submit.retry_key = prompts.hash.compute_digest(data, submit.body_mac + scope)
-            submit.is_retry = self.is_retry
+            submit.is_retry, submit.is_first_send = self.is_retry, True
         if parent is not None:
             self._submit_to_parent(parent, request.call)
         elif program_id is None:
@@ -178,30 +182,29 @@ class _Submission(msgspec.Struct):
         tag = find_program_tag(output) if output else ""
         if session or tag:
             submit.program_id = decode_program_tag(tag, session.root if session else None)
-            prompt_id = self.exchange.headers.get(b"x-claude-code-prompt-id", b"")
-            self._send_unless_admitted_to(prompt_id.decode(errors="replace"))
-            return
-        messages = (
-            request.translate_outline()
-            if request.translate_outline
-            else expose_opening(request.call.messages)
-        )
-        root = derive_root(self.tenant, messages)
-        submit.program_id = self._build_successor_id(root)
-        submit.alias = build_reply_alias(messages) if submit.base_key else b""
-        cache_key = request.prompt_cache_key
-        self._send_unless_admitted_to(cache_key if cache_key and is_valid_id(cache_key) else root)
-
-    def _send_unless_admitted_to(self, program_id: str) -> None:
-        """First look for a client's call ID in `program_id`, where store schema 6 would have it."""
-        if self.has_generated_id or not is_valid_id(program_id):
+        else:
+            messages = (
+                request.translate_outline()
+                if request.translate_outline
+                else expose_opening(request.call.messages)
+            )
+            root = derive_root(self.tenant, messages)
+            submit.program_id = build_successor_id(root, self.call_digest)
+            submit.alias = build_reply_alias(messages) if submit.base_key else b""
+        if self.has_generated_id:
             self._send_submit()
             return
-        self._start_lookup(
-            calls.GetCall(0, 0, self.tenant, program_id, self.call_id),
-            lambda _: self._resubmit(program_id=program_id),
-            lambda _: self._send_submit,
-        )
+        # Store schema 6 can have the call under another root, and so in another shard's index.
+        root = find_schema_6_program(self.exchange.headers, request.prompt_cache_key)
+        if root in ("", get_root(submit.program_id)):
+            self._send_submit()
+        else:
+            self._look_up_call(root, partial(self._send_instead, submit))
+
+    def _look_up_call(self, program_id: str, after_lookup: Callable[[], None]) -> None:
+        """Deliver the call if it has been admitted, and otherwise run `after_lookup`."""
+        self.after_lookup = after_lookup
+        self._resubmit(program_id=program_id, is_lookup=True, alias=b"")
 
     def _submit_to_parent(self, parent: Parent, call: CallInput) -> None:
         if self.explicit_program_id not in (None, parent.program_id):
@@ -212,10 +215,17 @@ class _Submission(msgspec.Struct):
         self.submit.program_id = parent.program_id
         if parent.is_inferred and self.explicit_program_id is None:
             self._mark_inferred(call)
-        if parent.can_be_extended:
+        if not parent.new_instructions:
             self._send_submit()
-        else:
-            self._copy_parent_prompt(parent, parent.program_id)
+            return
+        submit = self.submit
+        digest = sha256(submit.body_mac + parent.new_instructions.encode()).digest()
+        submit.body_mac = submit.body_mac[:KEY_ID_BYTES] + digest[:KEY_BYTES]
+        submit_copy = partial(self._submit_copy, parent, submit)
+        if self.has_generated_id:
+            submit_copy()
+        else:  # The result can outlive the text of the parent.
+            self._look_up_call(parent.program_id, submit_copy)
 
     def _mark_inferred(self, call: CallInput) -> None:
         submit, session = self.submit, self.session
@@ -225,9 +235,6 @@ class _Submission(msgspec.Struct):
             submit.alias, submit.is_session_alias = session.root.encode(), True
             submit.ends_program &= not session.is_subagent
 
-    def _build_successor_id(self, program_id: str) -> str:
-        return build_successor_id(program_id, f"{self.call_id}\n{self.prompt_cache_key}")
-
     def _send_submit(self) -> None:
         operation_type = StreamedCompletion if self.submit.wait is _STREAM else Completion
         operation = operation_type(self.gateway, self.exchange, self.renderer)
@@ -235,58 +242,61 @@ class _Submission(msgspec.Struct):
         sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
         self._start_operation(operation, self.submit, self._choose_fallback)
 
-    def _start_lookup(
-        self, request: calls.Request, on_reply: Callable[[Any], None], on_error: Resubmitter
-    ) -> None:
-        operation = _Lookup(self.gateway, self.exchange, self.renderer)
-        operation.on_reply = on_reply
-        self._start_operation(operation, request, on_error)
-
     def _start_operation(
-        self, operation: Completion, request: calls.Request, on_error: Resubmitter
+        self, operation: Completion, request: calls.Request, on_error: Resubmitter | None
     ) -> None:
         owners = self.gateway.owners
         owners.start(operation, owners.locate(request), request, inf, len(self.body), on_error)
         self.exchange.on_disconnect = operation.handle_disconnect
 
-    def _choose_fallback(self, code: ErrorCode) -> Callable[[], None] | None:
-        submit = self.submit
+    def _choose_fallback(self, error: calls.Error) -> Callable[[], None] | None:
+        submit, parent, code = self.submit, self.parent, error.code
         # A wrong base also changes `body_hash`, so a resubmission can look like a reused ID.
         if code in ("base_unknown", "call_id_reused") and submit.base_key:
             return self._submit_whole_prompt
-        successor_id = self._build_successor_id(submit.program_id)
+        if code == "call_not_found":
+            return self.after_lookup
+        if code == "other_program":
+            return partial(self._resubmit, program_id=error.program_id)
+        successor_id = build_successor_id(submit.program_id, self.call_digest)
         if not submit.is_inferred or submit.program_id == successor_id:
             return None
         if code == "too_many_pending_calls" and not self.has_generated_id:
             return _reject_call_of_full_program
         if code not in _SUCCESSOR_CAUSES:
             return None
-        if self.parent is not None:
-            return partial(self._copy_parent_prompt, self.parent, successor_id)
-        return partial(self._resubmit, program_id=successor_id)
+        successor = msgspec.structs.replace(submit, program_id=successor_id)
+        if parent is not None and submit.parent is not None:
+            return partial(self._submit_copy, parent, successor)
+        return partial(self._send_instead, successor)
 
     def _resubmit(self, **changes: Any) -> None:
+        self._send_instead(self.submit, **changes)
+
+    def _send_instead(self, submit: Submit, **changes: Any) -> None:
         # The previous message can still be in the outbox of a connection.
-        self.submit = msgspec.structs.replace(self.submit, request_id=0, **changes)
+        self.submit = msgspec.structs.replace(submit, request_id=0, **changes)
         self._send_submit()
 
     def _submit_whole_prompt(self) -> None:
         request = self.decode(self.gateway.prompts, self.body, None, True)
-        self._replace_call(request.call, self.submit.program_id)
+        self._send_with_call(self.submit, request.call, _PROMPT_FIELDS + _HASH_FIELDS)
 
-    def _copy_parent_prompt(self, parent: Parent, program_id: str) -> None:
-        """Read the text of the parent, and submit the whole prompt to `program_id`."""
-        self._start_lookup(
-            calls.GetPrompt(0, 0, self.tenant, parent.program_id, parent.call_id),
-            lambda prompt: self._replace_call(parent.copy_prompt(prompt.parts), program_id),
-            lambda _: None,
-        )
+    def _submit_copy(self, parent: Parent, submit: Submit) -> None:
+        """Read the text of the parent, and send `submit` with the whole prompt.
 
-    def _replace_call(self, call: CallInput, program_id: str) -> None:
-        whole = self.gateway.prompts.build_submit(
-            self.tenant, program_id, self.call_id, call, False
+        The call keeps its hashes, so a resubmission matches it without reading that text again.
+        """
+        operation = _ParentRead(self.gateway, self.exchange, self.renderer)
+        operation.on_reply = lambda prompt: self._send_with_call(
+            submit, parent.copy_prompt(prompt.parts), _PROMPT_FIELDS
         )
-        self._resubmit(**{name: getattr(whole, name) for name in _CALL_FIELDS})
+        read = calls.GetPrompt(0, 0, self.tenant, parent.program_id, parent.call_id)
+        self._start_operation(operation, read, None)
+
+    def _send_with_call(self, submit: Submit, call: CallInput, fields: tuple[str, ...]) -> None:
+        whole = self.gateway.prompts.build_submit(self.tenant, "", self.call_id, call, False)
+        self._send_instead(submit, **{name: getattr(whole, name) for name in fields})
 
 
 def _reject_call_of_full_program() -> None:

@@ -1,8 +1,8 @@
 """Admits new calls, and with a first call its program."""
 
 from plas.policy.interface import Policy
+from plas.protocol.call_keys import get_root
 from plas.protocol.calls import Counters, Submit, Wait
-from plas.protocol.routing import hash_program
 from plas.protocol.segments import count_tokens
 from plas.protocol.settings import Limits
 from plas.scheduler.core import submission
@@ -62,9 +62,9 @@ class Admission:
         aliased = self._programs.live.get(target.program_key)
         if aliased is None or submission.find_program_error(aliased, request, self._limits):
             return program
-        # A client's call ID needs a stored redirect, which a resize must keep with its target.
-        hashes = {hash_program(request.tenant, item.program_id) for item in (program, aliased)}
-        return aliased if request.retry_key or len(hashes) == 1 else program
+        # A client's resubmission looks for its call under the root of `program`.
+        has_same_root = get_root(aliased.key) == get_root(program.key)
+        return aliased if request.retry_key or has_same_root else program
 
     def admit_call(self, program: Program, request: Submit, waiter: Waiter, now: float) -> None:
         """Open the call of `request`, or raise `RequestError` and change no program."""

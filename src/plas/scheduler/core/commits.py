@@ -61,6 +61,8 @@ class Transaction(msgspec.Struct):
     scan_lengths: dict[str, int] = {}
     """By tenant, the work that `reserve_scan` has allowed during this transaction."""
     moved_rows: MovedRows | None = None
+    call_keys: dict[str, list[bytes]] = {}
+    """The new rows of the call index, by program."""
 
     def is_empty(self) -> bool:
         return not (self.programs or self.replies or self.commands)
@@ -73,6 +75,8 @@ class CommitQueue:
         self.transaction = Transaction(last_commit_number + 1)
         self.completed_number = last_commit_number
         """The last commit whose messages have been sent."""
+        self.in_flight: deque[Transaction] = deque()
+        """The transactions whose batches the store is committing, oldest first."""
         self.reads = ReadQueue()
         self._deferred_replies: deque[tuple[int, AnyReply, int]] = deque()
 
@@ -81,6 +85,13 @@ class CommitQueue:
 
     def mark_changed(self, program: Program) -> None:
         self.transaction.programs[program.key] = program
+
+    def has_uncommitted_change(self, key: str) -> bool:
+        """Return whether a row that a completed commit has read for `key` can be out of date."""
+        return any(key in item.programs for item in (*self.in_flight, self.transaction))
+
+    def add_call_keys(self, program_key: str, call_keys: list[bytes]) -> None:
+        self.transaction.call_keys.setdefault(program_key, []).extend(call_keys)
 
     def reserve_snapshot(self, program: Program) -> bool:
         """Reserve capacity for the program's history in the next commit, or return false."""

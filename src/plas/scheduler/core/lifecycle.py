@@ -31,7 +31,6 @@ from plas.scheduler.core.state import (
 )
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import find_prompt_overflow
-from plas.scheduler.core.tombstones import build_tombstone
 from plas.scheduler.core.usage import UsageTotals
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.log.records import CallSummary
@@ -79,6 +78,8 @@ class Lifecycle:
         program, record = call.program, call.record
         program.open_calls[record.call_id] = call
         program.pending_bytes += record.measure_parameters()
+        if record.digest:
+            self._programs.call_index.add_calls(program, [record.digest])
         for dependency_id in record.depends_on:
             dependency = program.open_calls.get(dependency_id)
             if dependency is not None:
@@ -127,7 +128,6 @@ class Lifecycle:
 
     def delete_program(self, program: Program, now: float) -> None:
         program.is_finished = program.is_deleted = True
-        program.tombstone = build_tombstone(program)
         self._waiters.end_program(program)
         for call in program.open_calls.values():
             self._usage.add_call(program.tenant, describe_open_call(call, now))
@@ -307,6 +307,7 @@ class Lifecycle:
             measure_result(result),
             record.prompt_location,
             body_mac=record.body_mac,
+            digest=record.digest,
         )
         call.phase = CallPhase.FINAL
         del program.open_calls[record.call_id]

@@ -6,12 +6,13 @@ import msgspec
 
 from plas.policy.interface import Policy
 from plas.protocol.routing import split_program_key
+from plas.scheduler.core.call_index import CallIndex
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import decode_summary
 from plas.scheduler.core.state import Program
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.waiters import Waiters
-from plas.scheduler.log.records import PACKED_LOCATION, ProgramSnapshot
+from plas.scheduler.log.records import PACKED_LOCATION, CallSummary, ProgramSnapshot
 from plas.scheduler.log.writer import LogWriter
 from plas.store.interface import ProgramStatus, StoredProgram
 
@@ -24,21 +25,16 @@ decode_snapshot = msgspec.msgpack.Decoder(ProgramSnapshot).decode
 def restore_dormant_program(stored: StoredProgram, now: float) -> Program:
     key = stored.key
     if stored.status == ProgramStatus.DELETED:
-        return Program(
-            key,
-            *split_program_key(key),
-            now,
-            now,
-            is_finished=True,
-            is_deleted=True,
-            tombstone=stored.state,
-        )
-    return restore_program(key, decode_snapshot(stored.state), now)
+        return Program(key, *split_program_key(key), now, now, is_finished=True, is_deleted=True)
+    snapshot = decode_snapshot(stored.state)
+    return restore_program(key, snapshot, list(map(decode_summary, snapshot.summaries)), now)
 
 
-def restore_program(key: str, snapshot: ProgramSnapshot, now: float) -> Program:
-    """Return the program without its open calls and attempts."""
-    record, summaries = snapshot.record, list(map(decode_summary, snapshot.summaries))
+def restore_program(
+    key: str, snapshot: ProgramSnapshot, summaries: list[CallSummary], now: float
+) -> Program:
+    """Return the program without its open calls and attempts. `summaries` are the snapshot's."""
+    record = snapshot.record
     locations = [(summary.index, summary.prompt_location) for summary in summaries]
     locations += [(call.index, call.prompt_location) for call in record.calls]
     assert len(locations) == record.call_count, f"the snapshot of program {key!r} lacks a call"
@@ -68,7 +64,6 @@ def restore_program(key: str, snapshot: ProgramSnapshot, now: float) -> Program:
         is_inferred=record.is_inferred,
         has_ended=record.has_ended,
         session_alias=record.session_alias,
-        redirect_id=record.redirect_id,
     )
 
 
@@ -81,6 +76,7 @@ class Programs:
         commits: CommitQueue,
         waiters: Waiters,
         statistics: Statistics,
+        call_index: CallIndex,
     ) -> None:
         self.by_key: dict[str, Program] = {}
         self.live: OrderedDict[str, Program] = OrderedDict()
@@ -97,6 +93,7 @@ class Programs:
         self._commits = commits
         self._waiters = waiters
         self._statistics = statistics
+        self.call_index = call_index
 
     def mark_active(self, program: Program, now: float) -> None:
         program.last_active_at = now
@@ -177,4 +174,5 @@ class Programs:
             self._remove_idle(program)
             self._policy.remove_program(program, now)
         self._commits.mark_changed(program)
+        self.call_index.store_calls(program)
         self.forget_if_unused(program)

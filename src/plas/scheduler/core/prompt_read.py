@@ -4,10 +4,10 @@ from collections.abc import Callable
 
 from plas.protocol.calls import PromptPart
 from plas.scheduler.core.history import decode_call, iterate_ancestors
-from plas.scheduler.core.reads import PendingRead, ReadQueue
+from plas.scheduler.core.reads import ReadQueue
 from plas.scheduler.core.state import Program
 from plas.scheduler.log.records import CallRecord, CallSummary
-from plas.store.interface import ReadPrompts, ReadResult, ReadResults
+from plas.store.interface import Read, ReadPrompts, ReadResults
 
 
 def read_prompt(
@@ -23,18 +23,12 @@ def read_prompt(
     chain = [(call, isinstance(call, CallSummary)), *iterate_ancestors(program, call)][::-1]
     references = [(program.key, item.index, *item.prompt_location) for item, _ in chain]
     outputs = [item for item, has_output in chain if has_output and isinstance(item, CallSummary)]
-    contents: list[bytes] = []
 
-    def receive_contents(result: ReadResult, now: float) -> None:
-        contents.extend(result.values)
-        if not outputs:
-            receive_outputs(ReadResult(), now)
-
-    def receive_outputs(result: ReadResult, _now: float) -> None:
-        if len(contents) < len(chain) or len(result.values) < len(outputs):
+    def build_parts(contents: list[bytes], bodies: list[bytes]) -> None:
+        if len(contents) < len(chain) or len(bodies) < len(outputs):
             on_parts(None)
             return
-        results = map(decode_call, result.values)
+        results = map(decode_call, bodies)
         on_parts(
             [
                 PromptPart(content, next(results) if has_output else None)
@@ -42,11 +36,8 @@ def read_prompt(
             ]
         )
 
-    # The reads of one program complete in order.
-    owner = (program.tenant, program.program_id)
-    content_bytes = sum(reference[-1] for reference in references)
-    reads.add(PendingRead(*owner, ReadPrompts(references), receive_contents, content_bytes))
-    if outputs:
-        read = ReadResults([output.result_id for output in outputs])
-        output_bytes = sum(output.result_bytes for output in outputs)
-        reads.add(PendingRead(*owner, read, receive_outputs, output_bytes))
+    sized_reads: list[tuple[Read, int]] = [
+        (ReadPrompts(references), sum(reference[-1] for reference in references)),
+        (ReadResults([o.result_id for o in outputs]), sum(o.result_bytes for o in outputs)),
+    ]
+    reads.gather_values(program.tenant, program.program_id, sized_reads, build_parts)

@@ -1,7 +1,8 @@
 """Shares the reads that fit one commit between tenants, and between each tenant's programs."""
 
 from collections import OrderedDict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from functools import partial
 
 import msgspec
 
@@ -22,9 +23,10 @@ class PendingRead(msgspec.Struct):
 
 
 class ReadQueue:
-    """A round robin over tenants, then over programs. One program's reads keep their order.
+    """A round robin over tenants, then over programs.
 
     One read can fill a commit, so in a FIFO queue one program's backlog would delay all others.
+    Reads complete in any order: one that did not fit its commit follows the commits in flight.
     """
 
     def __init__(self) -> None:
@@ -41,6 +43,25 @@ class ReadQueue:
     def add(self, pending: PendingRead) -> None:
         self._get_program_queue(pending).append(pending)
         self._count += 1
+
+    def gather_values(
+        self,
+        tenant: str,
+        program_id: str,
+        reads: Sequence[tuple[Read, int]],
+        on_values: Callable[..., None],
+    ) -> None:
+        """Pass each read's values to `on_values`. `reads` come with their expected sizes."""
+        values: dict[int, list[bytes]] = {}
+
+        def keep_values(position: int, result: ReadResult, _now: float) -> None:
+            values[position] = result.values
+            if len(values) == len(reads):
+                on_values(*(values[key] for key in sorted(values)))
+
+        for position, (read, size_bytes) in enumerate(reads):
+            on_result = partial(keep_values, position)
+            self.add(PendingRead(tenant, program_id, read, on_result, size_bytes))
 
     def requeue(self, reads: list[PendingRead]) -> None:
         """Put `reads`, which were taken but not performed, before all other reads."""

@@ -1,15 +1,12 @@
 """What a shard does with the requests of gateways."""
 
 from collections.abc import Callable
-from functools import partial
 from typing import Any
 
-import msgspec
-
 from plas.protocol import calls
+from plas.protocol.call_keys import get_root
 from plas.protocol.calls import ProgramRequest, Wait
 from plas.protocol.engines import Poll
-from plas.protocol.routing import build_program_key
 from plas.scheduler.core import submission
 from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.admission import Admission
@@ -19,17 +16,15 @@ from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import decode_call, select_page
 from plas.scheduler.core.hosts import Outbox
 from plas.scheduler.core.lifecycle import Lifecycle
-from plas.scheduler.core.programs import Programs, restore_dormant_program
+from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.prompt_read import read_prompt
 from plas.scheduler.core.reads import PendingRead
 from plas.scheduler.core.state import OpenCall, Program, Waiter
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import RequestError
-from plas.scheduler.core.tombstones import had_call
 from plas.scheduler.core.waiters import Waiters, build_deleted_error
 from plas.scheduler.log.records import CallSummary
-from plas.scheduler.resize.slot_guard import SlotGuard
-from plas.store.interface import ReadProgram, ReadResult, ReadResults
+from plas.store.interface import ReadResult, ReadResults
 
 # The costs of describing an open call and of skipping a summary, in the unit of `reserve_scan`.
 OPEN_CALL_SCAN_LENGTH = 4
@@ -39,7 +34,6 @@ SKIPPED_SUMMARIES_PER_SCAN = 64
 class RequestHandler:
     def __init__(
         self,
-        has_store: bool,
         admission: Admission,
         commits: CommitQueue,
         outbox: Outbox,
@@ -49,12 +43,7 @@ class RequestHandler:
         waiters: Waiters,
         statistics: Statistics,
         abandoned: AbandonedCalls,
-        guard: SlotGuard | None,
     ) -> None:
-        self._guard = guard
-        self.loading: dict[str, list[tuple[int, ProgramRequest]]] = {}
-        """Requests, with their peers, for each program that is being read from the store."""
-        self._has_store = has_store
         self._admission = admission
         self._commits = commits
         self._outbox = outbox
@@ -72,86 +61,20 @@ class RequestHandler:
             calls.GetProgram: self._get_program,
             calls.FinishProgram: self._finish_program,
             calls.DeleteProgram: self._delete_program,
-            calls.Unsubscribe: self._unsubscribe,
             calls.GetPrompt: self._get_prompt,
         }
 
-    def handle_request(self, peer: int, request: ProgramRequest, now: float) -> None:
-        key = build_program_key(request.tenant, request.program_id)
-        program = self._programs.by_key.get(key)
-        if program is not None and program.is_live:
-            self._serve_request(peer, request, program, now)
-        elif self._guard and not (self._guard.owns_slot(key) or type(request) is calls.Unsubscribe):
-            self._outbox.append((peer, self._guard.build_redirect(request.request_id)))
-        elif program is not None or not self._has_store:
-            self._serve_dormant(key, program, [(peer, request)], now)
-        elif key in self.loading:
-            self.loading[key].append((peer, request))
-        elif isinstance(request, calls.Unsubscribe):  # It can wait for another program's call.
-            self._unsubscribe(peer, request, None, now)
-        elif self._commits.reads.is_full(request.tenant):
-            self._commits.add_reply(peer, _build_read_error().build_reply(request.request_id))
-        else:
-            self.loading[key] = [(peer, request)]
-            on_result = partial(self._finish_load, key)
-            read = PendingRead(request.tenant, request.program_id, ReadProgram(key), on_result)
-            self._commits.reads.add(read)
-
-    def handle_disconnect(self, peer: int, now: float) -> None:
-        for requests in self.loading.values():
-            requests[:] = [entry for entry in requests if entry[0] != peer]
-        for program in self._waiters.remove_peer(peer, now):
-            self._programs.forget_if_unused(program)
-
-    def _finish_load(self, key: str, result: ReadResult, now: float) -> None:
-        if (program := self._programs.by_key.get(key)) is not None:  # A resize has imported it.
-            self._serve_dormant(key, program, self.loading.pop(key), now)
-            return
-        stored = result.programs[0] if result.programs else None
-        if self._guard and (detour := self._guard.find_detour(key, stored)):
-            for peer, request in self.loading.pop(key):
-                if isinstance(request, calls.Unsubscribe):
-                    self._unsubscribe(peer, request, None, now)
-                else:
-                    reply = msgspec.structs.replace(detour, request_id=request.request_id)
-                    self._outbox.append((peer, reply))
-            return
-        program = restore_dormant_program(stored, now) if stored else None
-        self._serve_dormant(key, program, self.loading.pop(key), now)
-
-    def _serve_dormant(
-        self,
-        key: str,
-        program: Program | None,
-        requests: list[tuple[int, ProgramRequest]],
-        now: float,
-    ) -> None:
-        """Serve the requests for a program that is not live, or with None, does not exist."""
-        for peer, request in requests:
-            if program is None:
-                program = Program(key, request.tenant, request.program_id, now, now)
-            self._serve_request(peer, request, program, now)
-        if program is not None and not program.is_live:
-            if program.result_waiters:
-                self._programs.by_key[key] = program
-            self._programs.forget_if_unused(program)
-
-    def _serve_request(
+    def serve_request(
         self, peer: int, request: ProgramRequest, program: Program, now: float
     ) -> None:
         request_type = type(request)
-        if program.is_deleted and request_type is not calls.Unsubscribe:
+        # The call index lacks the ID of an inferred call, so a successor can admit it.
+        if program.is_deleted and not (type(request) is calls.Submit and request.is_inferred):
             reply = build_deleted_error(request.request_id, request.program_id)
-            if (
-                type(request) is calls.Submit
-                and request.is_inferred
-                and not had_call(program, request.call_id)
-            ):
-                reply.code = "program_finished"  # The gateway starts a successor.
             self._commits.add_reply(peer, reply)
             return
         try:
-            if not program.call_count and request_type not in (calls.Submit, calls.Unsubscribe):
+            if not program.call_count and request_type is not calls.Submit:
                 message = f"program {request.program_id!r} has no admitted call"
                 message += self._statistics.describe_rejections(program, now)
                 raise RequestError("program_not_found", message)
@@ -160,30 +83,26 @@ class RequestHandler:
             self._commits.add_reply(peer, error.build_reply(request.request_id))
 
     def _submit_call(self, peer: int, request: calls.Submit, program: Program, now: float) -> None:
-        if program.redirect_id:
-            redirected = msgspec.structs.replace(
-                request, program_id=program.redirect_id, alias=b"", is_session_alias=False
-            )
-            self.handle_request(peer, redirected, now)
-            return
         waiter = Waiter(peer, request.request_id, request.wait)
         target = self._admission.select_program(program, request)
-        if request.is_inferred:
+        if request.is_inferred or request.is_lookup:
             waiter.program_id = target.program_id
         call = submission.find_submitted_call(target, request)
         if call is not None:
             self._watch_call(target.tenant, target.program_id, call, waiter, now)
+        elif request.is_lookup:
+            raise _build_unknown_call_error(target, request.call_id)
         elif request.is_retry and (
             abandoned := self._abandoned.claim(request.tenant, request.retry_key, now)
         ):
             waiter.program_id = abandoned.program_id
             self._watch_call(request.tenant, abandoned.program_id, abandoned.call, waiter, now)
+        elif target is not program and get_root(target.key) != get_root(program.key):
+            # A resend must compute the call key of `target`, and reach its shard after a resize.
+            reply = calls.Error(request.request_id, "other_program", "", 0.0, target.program_id)
+            self._commits.add_reply(peer, reply)
         else:
             self._admission.admit_call(target, request, waiter, now)
-            if target is not program and not request.retry_key:
-                # A resubmission of the client's call ID must find the call without the alias (P1).
-                program.redirect_id = target.program_id
-                self._commits.mark_changed(program)
 
     def _get_call(self, peer: int, request: calls.GetCall, program: Program, now: float) -> None:
         waiter = Waiter(peer, request.request_id, request.wait)
@@ -232,7 +151,7 @@ class RequestHandler:
             self._outbox.append((waiter.peer, reply))
 
         if self._commits.reads.is_full(tenant):
-            raise _build_read_error()
+            raise submission.build_read_error()
         self._commits.reads.add(PendingRead(tenant, program_id, read, send_reply, expected_bytes))
 
     def _cancel_call(
@@ -305,12 +224,6 @@ class RequestHandler:
         self._lifecycle.delete_program(program, now)
         self._get_program(peer, request, program, now)
 
-    def _unsubscribe(
-        self, peer: int, request: calls.Unsubscribe, _program: Program | None, now: float
-    ) -> None:
-        if (program := self._waiters.unsubscribe(peer, request.request_id, now)) is not None:
-            self._programs.forget_if_unused(program)
-
     def _get_prompt(
         self, peer: int, request: calls.GetPrompt, program: Program, now: float
     ) -> None:
@@ -334,13 +247,13 @@ class RequestHandler:
         read_prompt(self._commits.reads, program, record, send_reply)
 
 
-def _build_read_error() -> RequestError:
-    return RequestError("scheduler_overloaded", "too many requests wait for a read from the store")
+def _build_unknown_call_error(program: Program, call_id: str) -> RequestError:
+    message = f"call {call_id!r} of program {program.program_id!r} was never admitted"
+    return RequestError("call_not_found", message)
 
 
 def _require_call(program: Program, call_id: str) -> OpenCall | CallSummary:
     call = submission.find_call(program, call_id)
     if call is None:
-        message = f"call {call_id!r} of program {program.program_id!r} was never admitted"
-        raise RequestError("call_not_found", message)
+        raise _build_unknown_call_error(program, call_id)
     return call

@@ -1,13 +1,13 @@
 """One shard under one epoch: a sans-I/O state machine over its programs and engines."""
 
 import math
-from collections import deque
 from copy import copy
 from typing import cast
 
 import msgspec
 
 from plas.policy.interface import Dispatcher, PolicyFactory
+from plas.protocol.call_keys import build_migrated_keys, hash_id
 from plas.protocol.calls import Counters, GetUsage, MergeUsage, ProgramRequest, ShardUsage
 from plas.protocol.engines import Hello, ReportFrame
 from plas.protocol.models import ModelTable
@@ -23,16 +23,18 @@ from plas.scheduler.core.abandoned import AbandonedCalls, Abandonment
 from plas.scheduler.core.admission import Admission
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.attempts import Attempts
+from plas.scheduler.core.call_index import CallIndex
 from plas.scheduler.core.commits import CommitQueue, Transaction
 from plas.scheduler.core.enrolment import Enrolment
-from plas.scheduler.core.history import iterate_newest_first
+from plas.scheduler.core.history import decode_summary
 from plas.scheduler.core.hosts import HostLinks, Outbox
 from plas.scheduler.core.lifecycle import Lifecycle
+from plas.scheduler.core.loader import ProgramLoader
 from plas.scheduler.core.programs import Programs, restore_dormant_program, restore_program
 from plas.scheduler.core.reads import PendingRead
 from plas.scheduler.core.reports import ReportHandler
 from plas.scheduler.core.requests import RequestHandler
-from plas.scheduler.core.state import Attempt, CallPhase, OpenCall
+from plas.scheduler.core.state import Attempt, CallPhase, OpenCall, Program
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.usage import UsageTotals
 from plas.scheduler.core.waiters import Waiters
@@ -88,8 +90,6 @@ class Shard:
         self._time_scale = time_scale
         self._ticked_at = now
         self._holds_calls_until = now + ATTACH_GRACE_S * time_scale
-        self._committing: deque[Transaction] = deque()
-        """The transactions whose batches are in flight, oldest first."""
         self._commits = commits = CommitQueue(self.commit_number)
         self.limits = limits = copy(limits)
         self.hosts = hosts = HostLinks(index, self.epoch, commits, self.outbox)
@@ -112,8 +112,9 @@ class Shard:
         )
         # A policy passes back only the calls and engines that it has received from the shard.
         self.policy = policy = create_policy(settings, limits, cast(Dispatcher, attempts))
+        self.call_index = call_index = CallIndex(commits)
         self.programs = programs = Programs(
-            settings.idle_timeout_s, self._log, policy, commits, waiters, statistics
+            settings.idle_timeout_s, self._log, policy, commits, waiters, statistics, call_index
         )
         self.lifecycle = lifecycle = Lifecycle(
             limits=limits,
@@ -145,8 +146,7 @@ class Shard:
             enrolment=self._enrolment,
             aliases=aliases,
         )
-        self._requests = RequestHandler(
-            has_store=has_store,
+        requests = RequestHandler(
             admission=admission,
             commits=commits,
             outbox=self.outbox,
@@ -156,16 +156,27 @@ class Shard:
             waiters=waiters,
             statistics=statistics,
             abandoned=abandoned,
+        )
+        self._loader = ProgramLoader(
+            has_store=has_store,
+            commits=commits,
+            programs=programs,
+            call_index=call_index,
+            waiters=waiters,
             guard=guard,
+            serve_request=requests.serve_request,
         )
         self._guard = guard
         if guard is not None:
-            self._exporter = Exporter(guard, commits, self.outbox, programs, lifecycle)
+            self._exporter = Exporter(guard, commits, call_index, programs, lifecycle)
             self._importer = Importer(guard, commits, programs, self._take_over_program)
         if replay.snapshots:
             lifecycle.held_calls = {}
         for key, snapshot in replay.snapshots.items():
-            self._take_over_program(key, snapshot, now)
+            program = self._take_over_program(key, snapshot, now)
+            if not (replay.shard and replay.shard.has_call_index):
+                id_hashes = map(hash_id, (*program.history, *program.open_calls))
+                commits.add_call_keys(key, build_migrated_keys(key, id_hashes))
 
     def set_limits(self, limits: Limits) -> None:
         """Update the shard's own copy of the limits, which its parts and its policy share."""
@@ -179,7 +190,7 @@ class Shard:
         return [engine.spec.model for engine in self._enrolment.iterate_engines()]
 
     def handle_request(self, peer: int, request: ProgramRequest, now: float) -> None:
-        self._requests.handle_request(peer, request, now)
+        self._loader.handle_request(peer, request, now)
 
     def handle_usage_request(self, peer: int, request: GetUsage) -> None:
         if isinstance(request, MergeUsage):
@@ -209,7 +220,7 @@ class Shard:
 
     def handle_disconnect(self, peer: int) -> None:
         self.hosts.handle_disconnect(peer)
-        self._requests.handle_disconnect(peer, self._ticked_at)
+        self._loader.handle_disconnect(peer, self._ticked_at)
 
     def tick(self, now: float) -> None:
         elapsed_wall_s = (now - self._ticked_at) / self._time_scale
@@ -238,7 +249,7 @@ class Shard:
             has_deleted = False
             for stored in result.programs:
                 key = stored.key
-                is_in_use = key in self.programs.by_key or key in self._requests.loading
+                is_in_use = key in self.programs.by_key or key in self._loader.loading
                 if not (is_in_use or self.has_uncommitted_change(key)):
                     self.lifecycle.delete_program(restore_dormant_program(stored, now), now)
                     has_deleted = True
@@ -248,13 +259,11 @@ class Shard:
         self._commits.reads.add(PendingRead("", "", read, delete_programs))
 
     def has_uncommitted_change(self, key: str) -> bool:
-        """Return whether a row that a completed commit has read for `key` can be out of date."""
-        transactions = (*self._committing, self._commits.transaction)
-        return any(key in transaction.programs for transaction in transactions)
+        return self._commits.has_uncommitted_change(key)
 
     def take_batch(self, now: float, max_in_flight: int = 1) -> Batch | None:
         """Run the policy and return the next commit, if one is needed and the limit allows it."""
-        if len(self._committing) >= max_in_flight:
+        if len(self._commits.in_flight) >= max_in_flight:
             return None
         self._schedule(now)
         assert self._log is not None
@@ -263,22 +272,23 @@ class Shard:
             return None
         transaction = self._commits.take_transaction()
         transaction.started_at = now
-        self._committing.append(transaction)
-        self.statistics.commit_started_at = self._committing[0].started_at
-        shard_record = ShardRecord(self._usage.origin, self.hosts.model)
+        self._commits.in_flight.append(transaction)
+        self.statistics.commit_started_at = self._commits.in_flight[0].started_at
+        shard_record = ShardRecord(self._usage.origin, self.hosts.model, has_call_index=True)
         return self._log.build_batch(transaction, self.programs.live, shard_record, wall_time)
 
     def complete_batch(self, results: list[ReadResult], now: float) -> None:
         """Send what waited for the oldest batch in flight. `results` are that batch's reads."""
-        transaction = self._committing.popleft()
+        transaction = self._commits.in_flight.popleft()
         self.commit_number += 1
         self.counters.commits += 1
         self.statistics.record_commit_end(now)
-        if self._committing:
-            self.statistics.commit_started_at = self._committing[0].started_at
+        if self._commits.in_flight:
+            self.statistics.commit_started_at = self._commits.in_flight[0].started_at
         self._commits.reads.requeue(transaction.reads[len(results) :])
         for pending, result in zip(transaction.reads, results, strict=False):
             pending.on_result(result, now)
+        self.call_index.forget_stored(transaction.call_keys)
         self._send_messages(transaction)
 
     def commit_in_memory(self, now: float) -> None:
@@ -316,8 +326,11 @@ class Shard:
         self.outbox += transaction.replies
         self.hosts.send_commands(transaction.commands)
 
-    def _take_over_program(self, key: str, snapshot: ProgramSnapshot, now: float) -> None:
-        program, record = restore_program(key, snapshot, now), snapshot.record
+    def _take_over_program(self, key: str, snapshot: ProgramSnapshot, now: float) -> Program:
+        summaries, record = list(map(decode_summary, snapshot.summaries)), snapshot.record
+        program = restore_program(key, snapshot, summaries, now)
+        if digests := [summary.digest for summary in summaries if summary.digest]:
+            self.call_index.add_calls(program, digests)
         self.programs.mark_active(program, now)
         for call_record in record.calls:
             # Another machine's clock wrote these times. They affect only the call's priority.
@@ -328,7 +341,7 @@ class Shard:
         if program.session_alias:
             self._aliases.register_session(program)
         elif program.is_inferred and not record.calls:
-            last_call = next(iterate_newest_first(program))
+            last_call = summaries[-1]
             self._aliases.register_reply(program, last_call.segments, last_call.output_segment)
         for attempt_record in record.attempts:
             attempt = Attempt(None, program, attempt_record, started_at=now)
@@ -345,3 +358,4 @@ class Shard:
         ]
         self.lifecycle.start_calls(unbound, now)
         self.programs.retire_if_done(program, now)
+        return program

@@ -109,10 +109,8 @@ class Program(msgspec.Struct, gc=False, eq=False):
     has_ended: bool = False
     """Set by `Submit.ends_program`. The program then takes no new inferred call."""
     session_alias: bytes = b""
-    tombstone: bytes = b""
-    """The stored state of a deleted program."""
-    redirect_id: str = ""
-    """If set, this program has no calls, and submissions go to the program with this ID."""
+    unstored_call_keys: list[bytes] = []
+    """Its entries in the call index that have no row yet."""
 
     def expects_calls(self) -> bool:
         return not (self.is_finished or (self.has_ended and self.is_inferred))

@@ -5,6 +5,7 @@ from itertools import islice
 from plas.protocol.calls import Error, ErrorCode, PromptKey, Submit
 from plas.protocol.segments import SEGMENT_BYTES, find_context_overflow
 from plas.protocol.settings import Limits
+from plas.scheduler.core.call_index import get_call_digest
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import decode_summary, iterate_newest_first
 from plas.scheduler.core.state import OpenCall, Program
@@ -29,6 +30,10 @@ class RequestError(Exception):
 
     def build_reply(self, request_id: int) -> Error:
         return Error(request_id, self.code, str(self), self.retry_after_s)
+
+
+def build_read_error() -> RequestError:
+    return RequestError("scheduler_overloaded", "too many requests wait for a read from the store")
 
 
 def reserve_snapshot(commits: CommitQueue, program: Program) -> None:
@@ -57,6 +62,12 @@ def find_submitted_call(program: Program, request: Submit) -> OpenCall | CallSum
     if call is None:
         return None
     known = call.record if isinstance(call, OpenCall) else call
+    # Store schema 9 hashed the copy of a parent's prompt, so only the new input is comparable.
+    is_old_copy = (
+        request.is_lookup and request.parent and (known.digest, known.parent) == (None, None)
+    )
+    if is_old_copy and known.segments.endswith(request.segments[-SEGMENT_BYTES:]):
+        return call
     has_same_key = known.body_mac[:MAC_KEY_ID_BYTES] == request.body_mac[:MAC_KEY_ID_BYTES]
     if known.body_hash != request.body_hash or (
         has_same_key and known.body_mac != request.body_mac
@@ -126,6 +137,7 @@ def build_call_record(program: Program, request: Submit, limits: Limits, now: fl
         body_mac=request.body_mac,
         retry_key=request.retry_key,
         ends_program=request.ends_program,
+        digest=get_call_digest(request),
     )
     if program.open_calls:
         pending_bytes = program.pending_bytes + record.measure_parameters()

@@ -52,6 +52,8 @@ class CallRecord(Record):
     retry_key: bytes = b""
     ends_program: bool = False
     """This field and the two before it are those of `Submit`."""
+    digest: bytes | None = None
+    """The end of its call key. Empty if its client named the program; None before schema 10."""
 
     def measure_parameters(self) -> int:
         """Return the size in bytes of the fields whose size the client chooses."""
@@ -115,7 +117,8 @@ class ProgramRecord(Record):
     is_inferred: bool = False
     has_ended: bool = False
     session_alias: bytes = b""
-    redirect_id: str = ""
+    reserved: str = ""
+    """Store schema 9 has a value in this position."""
 
 
 class ProgramSnapshot(Record):
@@ -141,6 +144,7 @@ class CallSummary(Record):
     prompt_location: PromptLocation
     result_id: int = 0
     body_mac: bytes = b""
+    digest: bytes | None = None
 
 
 class Entry(Record, Generic[State]):
@@ -168,6 +172,8 @@ class ShardRecord(Record):
     """The `UsageRecord.origin` of this shard's own work."""
     model: str
     """The model of the shard's engines, or empty if no engine has ever enrolled."""
+    has_call_index: bool = False
+    """False until the live programs of store schema 6 to 9 have their index rows."""
 
 
 class CommitRecord(Record, Generic[State]):

@@ -97,6 +97,7 @@ class LogWriter:
         batch.prompts = b"".join(transaction.prompts)
         batch.results = [(id_, encode_record(call)) for id_, call in transaction.results]
         batch.reads = [pending.read for pending in transaction.reads]
+        batch.call_keys = [(key, b"".join(keys)) for key, keys in transaction.call_keys.items()]
         batch.archived_prompts = self._archived_prompts
         batch.dropped_prompts = self._dropped_prompts
         compaction = self._compaction
@@ -204,7 +205,7 @@ class LogWriter:
 
 def _write_dormant_program(batch: Batch, program: Program) -> None:
     if program.is_deleted:
-        batch.programs.append((program.key, ProgramStatus.DELETED, program.tombstone))
+        batch.programs.append((program.key, ProgramStatus.DELETED, b""))
         batch.dropped_results += [call.result_id for call in iterate_newest_first(program)]
     else:
         snapshot = ProgramSnapshot(_build_full_record(program), list(program.history.values()))
@@ -284,5 +285,4 @@ def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
         program.is_inferred,
         program.has_ended,
         program.session_alias,
-        program.redirect_id,
     )

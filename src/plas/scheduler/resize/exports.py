@@ -3,7 +3,6 @@
 from collections.abc import Callable
 from functools import partial
 
-from plas.protocol.calls import AnyReply
 from plas.protocol.moves import (
     ExportProgram,
     ListPrograms,
@@ -13,18 +12,19 @@ from plas.protocol.moves import (
     PurgeProgram,
 )
 from plas.protocol.routing import split_program_key
+from plas.scheduler.core.call_index import CallIndex, decode_entries
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import decode_summary
-from plas.scheduler.core.hosts import Outbox
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs, decode_snapshot
-from plas.scheduler.core.reads import MIN_READ_BYTES, PendingRead
+from plas.scheduler.core.reads import PendingRead
 from plas.scheduler.log.records import CallRecord, CallSummary
 from plas.scheduler.resize.slot_guard import SlotGuard
 from plas.store.interface import (
     ProgramStatus,
     PromptReference,
     Read,
+    ReadCallKeys,
     ReadProgram,
     ReadProgramKeys,
     ReadPrompts,
@@ -41,13 +41,13 @@ class Exporter:
         self,
         guard: SlotGuard,
         commits: CommitQueue,
-        outbox: Outbox,
+        call_index: CallIndex,
         programs: Programs,
         lifecycle: Lifecycle,
     ) -> None:
         self._guard = guard
         self._commits = commits
-        self._outbox = outbox
+        self._call_index = call_index
         self._programs = programs
         self._lifecycle = lifecycle
 
@@ -69,6 +69,21 @@ class Exporter:
             self._commits.reads.add(PendingRead("", "", read, send_stored_keys))
 
     def export_program(self, peer: int, request: ExportProgram, now: float) -> None:
+        move = request.move
+
+        def follow_index(result: ReadResult, now: float) -> None:
+            if key := self._call_index.find_program(move.call_keys, decode_entries(result)):
+                outcome = MoveOutcome(request.request_id, "other_program", key=key)
+                self._commits.add_reply(peer, outcome)
+            else:
+                self._hand_over_program(peer, request, now)
+
+        if move.call_keys:
+            self._read(move.key, ReadProgram(move.key, list(move.call_keys)), follow_index)
+        else:
+            self._hand_over_program(peer, request, now)
+
+    def _hand_over_program(self, peer: int, request: ExportProgram, now: float) -> None:
         """Make the program dormant, and send a page of what that commit has stored."""
         key = request.move.key
         if (program := self._programs.by_key.get(key)) is not None:
@@ -94,24 +109,21 @@ class Exporter:
 
         self._read(key, ReadProgram(key), drop_rows)
 
-    def _read(
-        self,
-        key: str,
-        read: Read,
-        on_result: Callable[[ReadResult, float], None],
-        expected_bytes: int = 0,
-    ) -> None:
-        expected_bytes = max(expected_bytes, MIN_READ_BYTES)
-        self._commits.reads.add(
-            PendingRead(*split_program_key(key), read, on_result, expected_bytes)
-        )
+    def _read(self, key: str, read: Read, on_result: Callable[[ReadResult, float], None]) -> None:
+        self._commits.reads.add(PendingRead(*split_program_key(key), read, on_result))
 
     def _read_page(self, peer: int, request: ExportProgram, row: ReadResult, _now: float) -> None:
         key, page = request.move.key, ProgramPage(request.request_id, request.offset, "absent")
-        if not row.programs or row.programs[0].status == ProgramStatus.DELETED:
-            for stored in row.programs:
-                page.status, page.snapshot = "deleted", stored.state
-            self._outbox.append((peer, page))
+
+        def send_tombstone(call_keys: ReadResult, _now: float) -> None:
+            page.status, page.call_keys = "deleted", call_keys.values
+            self._commits.add_reply(peer, page)
+
+        if not row.programs:
+            self._commits.add_reply(peer, page)
+            return
+        if row.programs[0].status == ProgramStatus.DELETED:
+            self._read(key, ReadCallKeys(key), send_tombstone)
             return
         snapshot = decode_snapshot(row.programs[0].state)
         record, summaries = snapshot.record, snapshot.summaries
@@ -139,16 +151,18 @@ class Exporter:
         else:
             page.status, page.snapshot = "stored", row.programs[0].state
 
-        def keep_prompts(result: ReadResult, _now: float) -> None:
-            indexes = (index for _, index, *_ in references)
-            page.prompts = dict(zip(indexes, result.values, strict=False))
+        def send_page(prompts: list[bytes], results: list[bytes], call_keys: list[bytes]) -> None:
+            if (len(prompts), len(results)) != (len(references), len(result_ids)):  # It was purged.
+                self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
+                return
+            page.prompts = dict(zip((index for _, index, *_ in references), prompts, strict=True))
+            page.results = results
+            page.call_keys = call_keys if page.status == "stored" else []
+            self._commits.add_reply(peer, page)
 
-        def send_page(result: ReadResult, _now: float) -> None:
-            page.results = result.values
-            reply: AnyReply = page
-            if (len(page.prompts), len(page.results)) != (len(references), len(result_ids)):
-                reply = MoveOutcome(request.request_id, "not_ready")  # It has just been purged.
-            self._outbox.append((peer, reply))
-
-        self._read(key, ReadPrompts(references), keep_prompts, prompt_bytes)
-        self._read(key, ReadResults(result_ids), send_page, result_bytes)
+        reads: list[tuple[Read, int]] = [
+            (ReadPrompts(references), prompt_bytes),
+            (ReadResults(result_ids), result_bytes),
+            (ReadCallKeys(key), 0),
+        ]
+        self._commits.reads.gather_values(*split_program_key(key), reads, send_page)

@@ -23,7 +23,7 @@ class Importer:
         guard: SlotGuard,
         commits: CommitQueue,
         programs: Programs,
-        take_over_program: Callable[[str, ProgramSnapshot, float], None],
+        take_over_program: Callable[[str, ProgramSnapshot, float], object],
     ) -> None:
         self._guard = guard
         self._commits = commits
@@ -39,10 +39,12 @@ class Importer:
             stored = result.programs[0] if result.programs else None
             self._commits.add_reply(peer, self._store_page(request, stored, now))
 
+        if request.move.call_keys:
+            self._guard.mark_absent(request.move.resize_id, request.move.call_keys)
         if key in self._programs.by_key:
             self._commits.add_reply(peer, MoveOutcome(request.request_id, "done"))
         elif request.page.status == "absent":
-            self._guard.mark_absent(request.move)
+            self._guard.mark_absent(request.move.resize_id, key)
             self._commits.add_reply(peer, MoveOutcome(request.request_id, "done"))
         elif key in self._loading_keys:
             self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
@@ -60,7 +62,8 @@ class Importer:
             return MoveOutcome(request.request_id, "done")
         rows = self._commits.get_moved_rows()
         if page.status == "deleted":
-            rows.programs[key] = ProgramStatus.DELETED, page.snapshot
+            rows.programs[key] = ProgramStatus.DELETED, b""
+            self._commits.add_call_keys(key, page.call_keys)
             return MoveOutcome(request.request_id, "done")
         record = (
             msgspec.msgpack.decode(stored.state, type=ImportRecord) if stored else ImportRecord()
@@ -68,6 +71,7 @@ class Importer:
         if page.offset == record.call_count:
             self._store_calls(key, page, record)
             if page.status == "stored":
+                self._commits.add_call_keys(key, page.call_keys)
                 self._store_program(key, decode_snapshot(page.snapshot), record, now)
                 return MoveOutcome(request.request_id, "done")
             rows.programs[key] = ProgramStatus.IMPORTING, encode_record(record)

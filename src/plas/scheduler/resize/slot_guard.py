@@ -1,8 +1,7 @@
-"""Decides whether a shard may serve a program that is not live in it."""
+"""Decides whether a shard may serve a program that a resize can have moved."""
 
 from plas.protocol.moves import Move, MoveNeeded, Redirect
 from plas.protocol.slots import ShardAddress, SlotMapCache
-from plas.store.interface import ProgramStatus, StoredProgram
 
 MAX_ABSENT_KEY_COUNT = 50_000
 
@@ -11,8 +10,8 @@ class SlotGuard:
     def __init__(self, address: ShardAddress, slot_maps: SlotMapCache) -> None:
         self.address = address
         self.slot_maps = slot_maps
-        self._absent_keys: set[tuple[int, str]] = set()
-        """With their resize IDs, incoming programs that their source shards do not have."""
+        self._absent_keys: set[tuple[int, str | tuple[bytes, ...]]] = set()
+        """With their resize IDs, the program keys and call keys that their source shards lack."""
 
     def owns_slot(self, key: str) -> bool:
         return self.slot_maps.current.locate_key(key, self.address[0]) == self.address
@@ -28,21 +27,33 @@ class SlotGuard:
     def build_redirect(self, request_id: int) -> Redirect:
         return Redirect(request_id, self.slot_maps.current.version)
 
-    def mark_absent(self, move: Move) -> None:
+    def mark_absent(self, resize_id: int, key: str | tuple[bytes, ...]) -> None:
         if len(self._absent_keys) >= MAX_ABSENT_KEY_COUNT:
             self._absent_keys.clear()  # A forgotten key only repeats its move.
-        self._absent_keys.add((move.resize_id, move.key))
+        self._absent_keys.add((resize_id, key))
 
-    def find_detour(self, key: str, stored: StoredProgram | None) -> Redirect | MoveNeeded | None:
-        """Return the reply to requests for `key`, unless its row `stored` is authoritative."""
+    def find_redirect(
+        self,
+        request_id: int,
+        key: str,
+        call_keys: tuple[bytes, ...],
+        *,
+        is_live: bool,
+        is_present: bool,
+    ) -> Redirect | MoveNeeded | None:
+        """Return the reply to a request for `key`, unless this shard's state is authoritative.
+
+        `call_keys` are missing from its call index. `is_present` tells whether it has the program.
+        """
         if not self.owns_slot(key):
-            return self.build_redirect(0)
-        slot_map = self.slot_maps.current
-        resize = slot_map.resize
-        if resize is None or (resize.resize_id, key) in self._absent_keys:
+            return None if is_live else self.build_redirect(request_id)
+        slot_map, absent_keys = self.slot_maps.current, self._absent_keys
+        if (resize := slot_map.resize) is None:
             return None
         source = resize.source.get_shard(slot_map.compute_key_slot(key, self.address[0]))
-        is_imported = stored and stored.status in (ProgramStatus.DORMANT, ProgramStatus.DELETED)
-        if is_imported or source == self.address:
+        knows_program = is_present or (resize.resize_id, key) in absent_keys
+        knows_call = not call_keys or (resize.resize_id, call_keys) in absent_keys
+        if source == self.address or (knows_program and knows_call):
             return None
-        return MoveNeeded(0, Move(key, resize.resize_id, slot_map.version, source, self.address))
+        move = Move(key, resize.resize_id, slot_map.version, source, self.address, call_keys)
+        return MoveNeeded(request_id, move)

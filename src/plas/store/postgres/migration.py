@@ -2,10 +2,12 @@
 
 from contextlib import suppress
 from importlib.resources import files
+from typing import Any
 
 import asyncpg
 
 from plas.store.interface import SCHEMA_VERSION, Layout, PendingMigration
+from plas.store.migrations.call_index import PAGE_ROW_COUNT, index_programs
 from plas.store.migrations.catalog import (
     FIRST_SCHEMA_VERSION,
     check_layout,
@@ -40,7 +42,24 @@ async def fill_archive_shards(connection: asyncpg.Connection, layout: Layout) ->
         )
 
 
-BACKFILLS = {8: fill_archive_shards}
+async def fill_call_index(connection: asyncpg.Connection, _layout: Layout) -> None:
+    query = """SELECT shard, key, status, state FROM programs, layout
+               WHERE (shard, key) > ($1, $2) AND schema_version = 10 ORDER BY 1, 2 LIMIT $3"""
+    rows: list[Any] = [(0, "")]
+    while rows := await connection.fetch(query, *rows[-1][:2], PAGE_ROW_COUNT):
+        page = index_programs(map(tuple, rows))
+        await connection.execute(
+            """WITH deleted AS (
+                   DELETE FROM programs USING unnest($4::integer[], $5::text[]) AS r (s, k), layout
+                   WHERE shard = s AND key = k AND schema_version = 10)
+               INSERT INTO call_index SELECT * FROM unnest($1::integer[], $2::bytea[], $3::text[])
+               ON CONFLICT DO NOTHING""",
+            *([entry[column] for entry in page.entries] for column in range(3)),
+            *([redirect[column] for redirect in page.redirects] for column in range(2)),
+        )
+
+
+BACKFILLS = {8: fill_archive_shards, 11: fill_call_index}
 """Idempotent steps that need Python. Each runs before the migration with its version."""
 
 

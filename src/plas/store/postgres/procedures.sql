@@ -142,6 +142,15 @@ BEGIN
     IF batch['dropped_programs'] <> '[]' THEN
         DELETE FROM programs WHERE shard = batch_shard
         AND key = ANY (ARRAY(SELECT jsonb_array_elements_text(batch['dropped_programs'])));
+        DELETE FROM call_index WHERE shard = batch_shard
+        AND key = ANY (ARRAY(SELECT jsonb_array_elements_text(batch['dropped_programs'])));
+    END IF;
+    IF batch['call_keys'] <> '[]' THEN
+        INSERT INTO call_index
+        SELECT batch_shard, substr(data, start, 16), item ->> 2
+        FROM jsonb_array_elements(batch['call_keys']) AS item, generate_series(
+            item[0]::integer, item[0]::integer + item[1]::integer - 1, 16) AS start
+        ON CONFLICT DO NOTHING;
     END IF;
 END $$;
 
@@ -322,7 +331,17 @@ DECLARE
     item jsonb;
 BEGIN
     IF read ->> 0 = 'program' THEN
+        FOR item IN SELECT jsonb_array_elements(read[2]) LOOP
+            value := (
+                SELECT call_key || convert_to(key, 'UTF8') FROM call_index
+                WHERE shard = read_shard AND call_key = decode(item ->> 0, 'base64'));
+            CONTINUE WHEN value IS NULL;
+            RETURN NEXT;
+        END LOOP;
         RETURN QUERY SELECT key, status, state FROM programs
+            WHERE shard = read_shard AND key = read ->> 1;
+    ELSIF read ->> 0 = 'call_keys' THEN
+        RETURN QUERY SELECT NULL::text, NULL::smallint, call_key FROM call_index
             WHERE shard = read_shard AND key = read ->> 1;
     ELSIF read ->> 0 = 'keys' THEN
         RETURN QUERY SELECT key, status, ''::bytea FROM programs

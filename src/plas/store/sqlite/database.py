@@ -10,6 +10,7 @@ from typing import Any
 
 import msgspec
 
+from plas.protocol.call_keys import CALL_KEY_BYTES, split_bytes
 from plas.protocol.statistics import StoreStatus
 from plas.store.interface import (
     LOG_PAGE_BYTES,
@@ -25,6 +26,7 @@ from plas.store.interface import (
     ProgramStatus,
     PromptReference,
     Read,
+    ReadCallKeys,
     ReadExpired,
     ReadProgram,
     ReadProgramKeys,
@@ -290,9 +292,18 @@ class SqliteDatabase:
             "DELETE FROM archived_prompts WHERE shard = ? AND key = ?",
             [(shard, key) for key in batch.dropped_prompts],
         )
+        for table in ("programs", "call_index"):
+            self._execute_many(
+                f"DELETE FROM {table} WHERE shard = ? AND key = ?",
+                [(shard, key) for key in batch.dropped_programs],
+            )
         self._execute_many(
-            "DELETE FROM programs WHERE shard = ? AND key = ?",
-            [(shard, key) for key in batch.dropped_programs],
+            "INSERT INTO call_index VALUES (?, ?, ?) ON CONFLICT DO NOTHING",
+            [
+                (shard, call_key, key)
+                for key, call_keys in batch.call_keys
+                for call_key in split_bytes(call_keys, CALL_KEY_BYTES)
+            ],
         )
         self._execute_many(
             "DELETE FROM results WHERE shard = ? AND id = ?",
@@ -315,14 +326,23 @@ class SqliteDatabase:
         total_bytes = 0
         for read in batch.reads:
             yield (result := self._read(batch.shard, read))
-            total_bytes += sum(map(len, result.values or [row.state for row in result.programs]))
+            total_bytes += sum(map(len, result.values + [row.state for row in result.programs]))
             if total_bytes >= MAX_READ_BYTES:
                 return
 
     def _read(self, shard: int, read: Read) -> ReadResult:
         match read:
-            case ReadProgram(key):
-                return self._read_programs("shard = ? AND key = ?", shard, key)
+            case ReadProgram(key, call_keys):
+                result = self._read_programs("shard = ? AND key = ?", shard, key)
+                query = "SELECT key FROM call_index WHERE shard = ? AND call_key = ?"
+                for call_key in call_keys:
+                    rows = self._execute(query, (shard, call_key))
+                    result.values += [call_key + found_key.encode() for (found_key,) in rows]
+                return result
+            case ReadCallKeys(key):
+                query = """SELECT call_key FROM call_index INDEXED BY program_calls
+                           WHERE shard = ? AND key = ?"""
+                return ReadResult(values=[row[0] for row in self._execute(query, (shard, key))])
             case ReadProgramKeys(after_key, limit):
                 clause = "shard = ? AND key > ? ORDER BY key LIMIT ?"
                 return self._read_programs(clause, shard, after_key, limit, state_column="x''")

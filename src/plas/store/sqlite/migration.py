@@ -3,6 +3,7 @@
 import sqlite3
 
 from plas.store.interface import Layout
+from plas.store.migrations.call_index import PAGE_ROW_COUNT, index_programs
 from plas.store.migrations.catalog import (
     FIRST_SCHEMA_VERSION,
     check_layout,
@@ -21,9 +22,31 @@ def read_schema_version(connection: sqlite3.Connection, layout: Layout) -> int |
     return int(stored_version)
 
 
+def fill_call_index(connection: sqlite3.Connection) -> None:
+    query = """SELECT shard, key, status, state FROM programs
+               WHERE (shard, key) > (?, ?) ORDER BY 1, 2 LIMIT ?"""
+    rows = [(0, "", 0, b"")]
+    with connection:
+        connection.execute("BEGIN")
+        while rows := connection.execute(query, (*rows[-1][:2], PAGE_ROW_COUNT)).fetchall():
+            page = index_programs(rows)
+            connection.executemany(
+                "INSERT OR IGNORE INTO call_index VALUES (?, ?, ?)", page.entries
+            )
+            connection.executemany(
+                "DELETE FROM programs WHERE shard = ? AND key = ?", page.redirects
+            )
+
+
+BACKFILLS = {11: fill_call_index}
+"""Idempotent steps that need Python. Each runs before the migration with its version."""
+
+
 def migrate_database(connection: sqlite3.Connection, layout: Layout) -> None:
     """Run each missing migration in its own transaction. None may be open if one is missing."""
     for version, script in list_migrations("sqlite", read_schema_version(connection, layout)):
+        if version in BACKFILLS:
+            BACKFILLS[version](connection)
         if version == FIRST_SCHEMA_VERSION:
             script += f"""
                 INSERT INTO layout

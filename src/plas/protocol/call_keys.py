@@ -1,0 +1,64 @@
+"""The keys of the call index, which maps the call IDs of inferred programs to their programs.
+
+A key is a hash of the tenant and the program's root, followed by a digest of the call ID. A request
+determines its root, and with it the shard, so every submission of a call computes the same key.
+Stored data depends on these functions. See journal/call-index.md.
+"""
+
+from collections.abc import Iterable
+from hashlib import blake2b
+
+from xxhash import xxh3_64_digest
+
+from plas.protocol.routing import SUCCESSOR_SEPARATOR
+
+DIGEST_BYTES = 8
+CALL_KEY_BYTES = 2 * DIGEST_BYTES
+ANY_CALL = b""
+"""As the ID hash of a migrated key, matches every call ID that a client has chosen."""
+
+
+def get_root(program_key: str) -> str:
+    """Return the part of a program's key or ID that it shares with its successors."""
+    return program_key.partition(SUCCESSOR_SEPARATOR)[0]
+
+
+def hash_id(text: str) -> bytes:
+    return blake2b(text.encode(), digest_size=DIGEST_BYTES).digest()
+
+
+def compute_call_digest(call_id: str, prompt_cache_key: str | None = None) -> bytes:
+    """Return the call's digest, which also ends the ID of a program that the call starts."""
+    return xxh3_64_digest(f"{call_id}\n{prompt_cache_key}".encode())
+
+
+def build_call_keys(program_key: str, digests: Iterable[bytes]) -> list[bytes]:
+    root_hash = hash_id(get_root(program_key))
+    return [root_hash + digest for digest in digests]
+
+
+def compute_migrated_digest(program_key: str, id_hash: bytes) -> bytes:
+    """Return the digest of a call of store schema 6 to 9, with `id_hash = hash_id(call_id)`.
+
+    Those schemas lack the `prompt_cache_key`, and a call ID was unique only within its program.
+    """
+    return xxh3_64_digest(id_hash + program_key.encode())
+
+
+def build_migrated_keys(program_key: str, id_hashes: Iterable[bytes]) -> list[bytes]:
+    """Return the keys of a program of store schema 6 to 9 whose call IDs have `id_hashes`."""
+    digests = [compute_migrated_digest(program_key, id_hash) for id_hash in id_hashes]
+    return build_call_keys(program_key, digests + list_first_digests(program_key))
+
+
+def list_first_digests(program_key: str) -> list[bytes]:
+    """Return the digest of the call that started the program, if the program's ID contains it."""
+    try:
+        digest = bytes.fromhex(program_key.partition(SUCCESSOR_SEPARATOR)[2])
+    except ValueError:
+        return []
+    return [digest] if len(digest) == DIGEST_BYTES else []
+
+
+def split_bytes(data: bytes, length: int) -> list[bytes]:
+    return [data[start : start + length] for start in range(0, len(data), length)]

@@ -1,0 +1,76 @@
+"""A shard's index from the call IDs of inferred programs to those programs (P1).
+
+The commit that admits a call logs its digest. Like the rest of a live program, the entry is then in
+memory and in the log, and gets a row when the program leaves memory. The rows move with their
+program, and remain with its tombstone.
+"""
+
+from collections.abc import Iterable
+
+from plas.protocol import call_keys
+from plas.protocol.call_keys import ANY_CALL, CALL_KEY_BYTES, build_call_keys
+from plas.protocol.calls import ProgramRequest, Submit
+from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.state import Program
+from plas.store.interface import ReadResult
+
+
+def get_call_digest(request: Submit) -> bytes:
+    """Return the digest under which the call is indexed, or b"" if its client names the program."""
+    if not request.is_inferred:
+        return b""
+    return request.call_digest or call_keys.compute_call_digest(request.call_id)
+
+
+def list_call_keys(program_key: str, request: ProgramRequest) -> tuple[bytes, ...]:
+    """Return the keys under which the call of `request` can be indexed, in order of precedence."""
+    if type(request) is not Submit or not request.is_inferred:
+        return ()
+    digests = [get_call_digest(request)]
+    if not request.retry_key:
+        digests += (
+            call_keys.compute_migrated_digest(key, id_hash)
+            for id_hash in (call_keys.hash_id(request.call_id), ANY_CALL)
+            for key in dict.fromkeys((program_key, call_keys.get_root(program_key)))
+        )
+    return tuple(build_call_keys(program_key, digests))
+
+
+def decode_entries(result: ReadResult) -> dict[bytes, str]:
+    """Return the program keys that a `ReadProgram` has found, by call key."""
+    return {value[:CALL_KEY_BYTES]: value[CALL_KEY_BYTES:].decode() for value in result.values}
+
+
+class CallIndex:
+    def __init__(self, commits: CommitQueue) -> None:
+        self._commits = commits
+        self._program_keys: dict[bytes, str] = {}
+        """The entries whose rows may be missing from the results of reads in flight."""
+
+    def __len__(self) -> int:
+        return len(self._program_keys)
+
+    def find_program(self, keys: tuple[bytes, ...], stored: dict[bytes, str]) -> str | None:
+        """`stored` must have the entries for `keys` that the commit completing now has read."""
+        for key in keys:
+            if program_key := self._program_keys.get(key) or stored.get(key):
+                return program_key
+        return None
+
+    def add_calls(self, program: Program, digests: Iterable[bytes]) -> None:
+        for key in build_call_keys(program.key, digests):
+            if key not in self._program_keys:
+                self._program_keys[key] = program.key
+                program.unstored_call_keys.append(key)
+
+    def store_calls(self, program: Program) -> None:
+        """Write the rows of the program's new entries in the next commit."""
+        if program.unstored_call_keys:
+            self._commits.add_call_keys(program.key, program.unstored_call_keys)
+            program.unstored_call_keys = []
+
+    def forget_stored(self, stored_keys: dict[str, list[bytes]]) -> None:
+        """Drop the entries whose rows a completed commit has written."""
+        for keys in stored_keys.values():
+            for key in keys:
+                self._program_keys.pop(key, None)

@@ -1,0 +1,145 @@
+"""Finds the program of each request: through the call index, in memory, or in the store."""
+
+from collections.abc import Callable
+from functools import partial
+from itertools import islice
+
+from msgspec.structs import replace
+
+from plas.protocol.calls import ProgramRequest, Submit, Unsubscribe
+from plas.protocol.routing import build_program_key, split_program_key
+from plas.scheduler.core.call_index import CallIndex, decode_entries, list_call_keys
+from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.programs import Programs, restore_dormant_program
+from plas.scheduler.core.reads import PendingRead
+from plas.scheduler.core.state import Program
+from plas.scheduler.core.submission import build_read_error
+from plas.scheduler.core.waiters import Waiters
+from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.store.interface import ProgramStatus, ReadProgram, ReadResult
+
+MAX_LOOKUPS_PER_READ = 256
+
+_LOADABLE_STATUSES = (ProgramStatus.DORMANT, ProgramStatus.DELETED)
+
+QueuedRequest = tuple[int, ProgramRequest, tuple[bytes, ...]]
+"""A peer, its request, and the call keys to look up before the request is served."""
+
+
+class ProgramLoader:
+    """Passes the requests that name one program to `serve_request` in their order of arrival."""
+
+    def __init__(
+        self,
+        *,
+        has_store: bool,
+        commits: CommitQueue,
+        programs: Programs,
+        call_index: CallIndex,
+        waiters: Waiters,
+        guard: SlotGuard | None,
+        serve_request: Callable[[int, ProgramRequest, Program, float], None],
+    ) -> None:
+        self.loading: dict[str, list[QueuedRequest]] = {}
+        """The requests that wait for a read from the store, by the key that they name."""
+        self._has_store = has_store
+        self._commits = commits
+        self._programs = programs
+        self._call_index = call_index
+        self._waiters = waiters
+        self._guard = guard
+        self._serve_request = serve_request
+
+    def handle_request(self, peer: int, request: ProgramRequest, now: float) -> None:
+        key = build_program_key(request.tenant, request.program_id)
+        program = self._programs.live.get(key)
+        is_indexed = type(request) is Submit and request.is_inferred and not request.is_first_send
+        if key in self.loading:
+            self.loading[key].append((peer, request, list_call_keys(key, request)))
+        elif type(request) is Unsubscribe:  # It can wait for another program's call.
+            self._unsubscribe(peer, request, now)
+        elif program is not None and not is_indexed:
+            self._serve_request(peer, request, program, now)
+        else:
+            queued = (peer, request, list_call_keys(key, request))
+            if not self._has_store or (key in self._programs.by_key and not queued[2]):
+                self._serve_requests(key, [queued], set(queued[2]), ReadResult(), now)
+            elif self._commits.reads.is_full(request.tenant):
+                self._commits.add_reply(peer, build_read_error().build_reply(request.request_id))
+            else:
+                self._start_load(key, [queued])
+
+    def handle_disconnect(self, peer: int, now: float) -> None:
+        for requests in self.loading.values():
+            requests[:] = [entry for entry in requests if entry[0] != peer]
+        for program in self._waiters.remove_peer(peer, now):
+            self._programs.forget_if_unused(program)
+
+    def _unsubscribe(self, peer: int, request: Unsubscribe, now: float) -> None:
+        if (program := self._waiters.unsubscribe(peer, request.request_id, now)) is not None:
+            self._programs.forget_if_unused(program)
+
+    def _start_load(self, key: str, requests: list[QueuedRequest]) -> None:
+        self.loading[key] = requests
+        lookups = islice((keys for _, _, keys in requests if keys), MAX_LOOKUPS_PER_READ)
+        call_keys = [call_key for keys in lookups for call_key in keys]
+        on_result = partial(self._finish_load, key, set(call_keys))
+        read = PendingRead(*split_program_key(key), ReadProgram(key, call_keys), on_result)
+        self._commits.reads.add(read)
+
+    def _finish_load(self, key: str, read_keys: set[bytes], result: ReadResult, now: float) -> None:
+        requests = self.loading.pop(key)
+        if key not in self._programs.by_key and self._commits.has_uncommitted_change(key):
+            self._start_load(key, requests)  # The program has left memory after the read.
+        else:
+            self._serve_requests(key, requests, read_keys, result, now)
+
+    def _serve_requests(
+        self,
+        key: str,
+        requests: list[QueuedRequest],
+        read_keys: set[bytes],
+        result: ReadResult,
+        now: float,
+    ) -> None:
+        """`result` has the current row of `key`, and the index entries for `read_keys`."""
+        program, entries = self._programs.by_key.get(key), decode_entries(result)
+        stored = next((row for row in result.programs if row.status in _LOADABLE_STATUSES), None)
+        is_present = program is not None or stored is not None
+        for position, (peer, request, call_keys) in enumerate(requests):
+            if not read_keys.issuperset(call_keys):
+                self._start_load(key, requests[position:])
+                break
+            if type(request) is Unsubscribe:
+                self._unsubscribe(peer, request, now)
+                continue
+            if indexed_key := self._call_index.find_program(call_keys, entries):
+                request, call_keys = _build_lookup(request, indexed_key), ()
+                if request.program_id != split_program_key(key)[1]:
+                    self.handle_request(peer, request, now)
+                    continue
+            is_live = program is not None and program.is_live
+            if self._guard and (
+                redirect := self._guard.find_redirect(
+                    request.request_id, key, call_keys, is_live=is_live, is_present=is_present
+                )
+            ):
+                self._commits.add_reply(peer, redirect)
+                continue
+            program = program or (
+                restore_dormant_program(stored, now)
+                if stored
+                else Program(key, request.tenant, request.program_id, now, now)
+            )
+            self._serve_request(peer, request, program, now)
+        if program is not None and not program.is_live:
+            if program.result_waiters:
+                self._programs.by_key[key] = program
+            self._programs.forget_if_unused(program)
+
+
+def _build_lookup(request: ProgramRequest, program_key: str) -> Submit:
+    """Return `request` as a resubmission to the program that has admitted its call."""
+    assert type(request) is Submit
+    program_id = split_program_key(program_key)[1]
+    return replace(request, program_id=program_id, is_inferred=False, is_lookup=True, alias=b"")
