@@ -3,6 +3,7 @@
 import itertools
 import json
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import httpx
 import pytest
@@ -12,7 +13,7 @@ from plas.bench.workload import write_workload
 from plas.client import Client
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from tests.bench.test_live_commands import run_command
-from tests.engine.helpers import TIMEOUT_S, get_chunk_text, stream_chat, wait_until
+from tests.engine.helpers import TIMEOUT_S, build_request, get_chunk_text, stream_chat, wait_until
 from tests.engine.test_standalone import read_metrics
 from tests.vllm.servers import PARSER_ARGUMENTS, deploy_vllm
 
@@ -85,3 +86,17 @@ def test_calls_complete_and_survive_a_kill(tmp_path, start_cluster):
         check_replay(cluster, tmp_path)
         check_tool_call(cluster)
         check_kill_in_mid_call(cluster, engines)
+
+
+@pytest.mark.timeout(900)
+def test_limit_on_queued_requests_lowers_the_slots_and_rejects_nothing(tmp_path, start_cluster):
+    with deploy_vllm(tmp_path, "--max-num-queued-reqs=4", time_scale=4) as engines:
+        cluster = start_cluster(f"--server-url={engines.urls[0]}", "--time-scale=4")
+        wait_until(lambda: httpx.get(f"{cluster.url}/v1/cluster").json()["engine_count"])
+        with Client(cluster.url) as client, ThreadPoolExecutor(12) as executor:
+            request = build_request("text" * 100, max_tokens=100)
+            futures = [executor.submit(client.run_call, f"p{i}", "c0", request) for i in range(100)]
+            assert {future.result().status for future in futures} == {"completed"}
+    log = "".join(path.read_text() for path in cluster.data_dir.rglob("engine*.log"))
+    assert 0 < log.count("with status 503") <= 30
+    assert "gets no new requests" not in log and "has left" not in log

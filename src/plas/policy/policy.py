@@ -17,6 +17,7 @@ from plas.policy.contexts import ContextTracker, ProgramState
 from plas.policy.demand import DemandEstimator
 from plas.policy.engines import EngineLoad, EnginePool
 from plas.policy.interface import Dispatcher, Rejection
+from plas.policy.migration import plan_returns
 from plas.policy.parameters import TIERED_DEFAULTS, PlasParameters
 from plas.policy.placement import DEADLINE_SLACK_S, Placement
 from plas.policy.priority import HISTORY_S, SavedScale, ServiceScale, compute_priority
@@ -199,6 +200,9 @@ class PlasPolicy:
             self._serve_promotions(now)
             self._serve_queue(True, now)
             self._serve_queue(False, now)
+        else:
+            for engine, command in plan_returns(self._pool, self._parameters.restore_watermark):
+                self._dispatcher.send_command(engine, command)
         if now >= self._next_measure_at:
             self._measure_load(now)
 

@@ -141,9 +141,11 @@ class Calibration:
                 self._samples.popleft()
 
     def restart_from_step(self, step_s: float, now: float) -> None:
-        """Replace all samples by one step, whose duration is attributed to its overhead."""
+        """Replace all samples by one of full weight, in which `step_s` is mostly step overhead."""
+        duration_s = SAMPLE_INTERVAL_S * self._time_scale
+        step_count = duration_s / step_s
         self._samples.clear()
-        self._add_sample(self._compute_terms(1, 0, 1, 0), step_s, now)
+        self._add_sample(self._compute_terms(step_count, 0, step_count, 0), duration_s, now)
 
     def get_confidence(self) -> float:
         """Return `EngineSpec.confidence`."""

@@ -1,0 +1,83 @@
+"""The adapter's estimates of slots and step time, and the attempts that a slow server returns."""
+
+import pytest
+
+from plas.engine.adapter.chunks import Delta
+from plas.engine.adapter.gauges import QueueDetector, ServerLoad
+from plas.engine.adapter.slots import QUEUED_DELAY_S, REJECTED_DELAY_S, SlotLimit
+from plas.protocol.engines import Finished, Progress, ReturnCalls
+from plas.protocol.priority import Priority
+from plas.protocol.segments import pack_segment
+from tests.engine.server_harness import Harness
+
+
+def test_slots_recover_within_twice_the_delay_and_only_up_to_their_limit():
+    slots = SlotLimit(128, None, time_scale=1.0)
+    slots.decrease(1, REJECTED_DELAY_S, 0.0)
+    counts = []
+    for tick in range(300):
+        slots.increase(slots.count, tick * REJECTED_DELAY_S / 100, is_observed=False)
+        counts.append(slots.count)
+    assert (counts[99], counts[100], counts[149], counts[-1]) == (1, 2, 2, 128)
+    slots.increase(127, QUEUED_DELAY_S, is_observed=True)
+    assert slots.count == 128
+    slots.increase(128, QUEUED_DELAY_S, is_observed=True)
+    assert slots.count == 160
+
+
+@pytest.mark.parametrize(
+    ("running_counts", "waiting_count", "tokens_per_s", "prefill_share", "expected_slots"),
+    [
+        pytest.param([4, 4, 3, 4, 3], 9, 400, 0.1, 4, id="full"),
+        pytest.param([4, 4, 4, 4], 9, 400, 0.1, 128, id="briefly full"),
+        pytest.param([4, 6, 8, 10, 12], 9, 400, 0.1, 128, id="growing batch"),
+        pytest.param([2, 2, 2, 2, 2], 9, 20, 1.0, 128, id="prefill backlog"),
+        pytest.param([4, 4, 4, 4, 4], 9, 0, 0.0, 128, id="hung"),
+        pytest.param([128], 0, 400, 0.1, 160, id="no queue"),
+    ],
+)
+def test_reported_load_sets_the_slots(
+    running_counts, waiting_count, tokens_per_s, prefill_share, expected_slots
+):
+    requests = Harness(max_num_seqs=None).engine.requests
+    detector = QueueDetector(requests)
+    for now, running_count in enumerate(running_counts):
+        requests.total_prefill_s = prefill_share * now
+        detector.record_load(ServerLoad(running_count, waiting_count, tokens_per_s * now), now)
+    assert requests.slots.count == expected_slots
+
+
+@pytest.mark.parametrize(
+    ("prompt_tokens", "step_s", "is_slow"),
+    [(10, 0.02, False), (10, 0.2, True), (20_000, 0.2, False), (20_000, 2.0, True)],
+)
+def test_canary_makes_a_server_slow_unless_a_prefill_explains_it(prompt_tokens, step_s, is_slow):
+    harness = Harness()
+    harness.dispatch_call(0, is_streaming=False, prompt=pack_segment(0, prompt_tokens))
+    harness.engine.accept_step_time(step_s, 0.0)
+    harness.advance_time(1.0)
+    spec = harness.engine.spec
+    expected_s = step_s if is_slow else 0.008
+    assert spec.cost_model.step_overhead_s / spec.speed == pytest.approx(expected_s, rel=0.1)
+    assert (spec.confidence > 0) == is_slow
+
+
+def test_slow_server_returns_only_attempts_that_can_move():
+    harness = Harness(max_num_seqs=6)
+    harness.dispatch_call(0, is_streaming=False)
+    harness.dispatch_call(1)
+    harness.generate_tokens(1, 5)
+    harness.dispatch_call(2)
+    harness.send_delta(2, Delta(reasoning="A retry could contradict this."))
+    harness.dispatch_call(3, priority=Priority(overdue_in_s=0.0))
+    harness.dispatch_call(4, attempt=4, priority=Priority(slowdown_target=2.0))
+    harness.dispatch_call(5, prompt=pack_segment(5, 1000), priority=Priority(slowdown_target=2.0))
+    harness.dispatch_call(6)
+    for call_count, expected_ids in ((1, [6]), (10, [6, 0, 1])):
+        harness.engine.handle_command(ReturnCalls(0, call_count, context_tokens=1000), 0.0)
+        results = harness.list_reports(Finished)
+        assert [result.attempt_id for result in results] == expected_ids
+    assert {result.outcome for result in results} == {"aborted"}
+    assert sorted(harness.open_requests) == [2, 3, 4, 5]
+    checkpoints = [item.text for item in harness.list_reports(Progress) if item.attempt_id == 1]
+    assert "".join(checkpoints) == "xxxxx"

@@ -1,0 +1,76 @@
+"""Placement on servers whose speed is an estimate, and the return of calls from a slow one."""
+
+from collections import Counter
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from plas.protocol.cost_model import CostModel
+from plas.protocol.engines import ReturnCalls
+from tests.policy.policy_harness import PlasFleet
+
+SLOW_MODEL = CostModel(step_overhead_s=2.0)
+
+
+def submit_calls(fleet, count, prefix="p"):
+    return [fleet.submit_call(f"{prefix}{index}", 100) for index in range(count)]
+
+
+@settings(derandomize=True, deadline=None, max_examples=50)
+@given(st.floats(0.01, 100), st.floats(0.01, 100), st.floats(0, 1))
+def test_server_that_can_be_as_fast_as_the_fastest_gets_an_equal_share(speed, other_speed, share):
+    fleet = PlasFleet(0)
+    fleet.add_engine(0, speed=speed, confidence=0.9)
+    fleet.add_engine(1, speed=other_speed, confidence=share * min(other_speed / speed, 1))
+    counts = Counter(map(fleet.get_engine_index, submit_calls(fleet, 20)))
+    assert counts[1] >= 9
+    assert counts[0] >= 9 or other_speed > speed
+
+
+def test_server_that_is_measured_as_slower_gets_no_call_at_low_load():
+    fleet = PlasFleet(0)
+    fleet.add_engine(0, speed=0.5, confidence=0.8)
+    fleet.add_engine(1, confidence=0.8)
+    assert set(map(fleet.get_engine_index, submit_calls(fleet, 20))) == {1}
+
+
+@pytest.mark.parametrize(
+    ("cost_model", "fields", "expected_counts"),
+    [
+        (SLOW_MODEL, {}, [128]),
+        (SLOW_MODEL, {"max_num_seqs": 3}, [3]),
+        (SLOW_MODEL, {"cache_tokens": 1000}, [6]),
+        (CostModel(step_overhead_s=0.03), {}, []),
+    ],
+)
+def test_slow_server_is_asked_for_the_calls_that_a_fast_engine_can_take(
+    cost_model, fields, expected_counts
+):
+    fleet = PlasFleet(0)
+    fleet.add_engine(0, cost_model=cost_model, can_preempt=False)
+    submit_calls(fleet, 10)
+    fleet.add_engine(1, **fields)
+    fleet.run_pass(1)
+    limit_tokens = fields.get("cache_tokens", 100_000)
+    assert fleet.commands == [ReturnCalls(0, count, limit_tokens) for count in expected_counts]
+
+
+def test_slow_server_keeps_its_calls_while_the_fast_engine_is_full():
+    fleet = PlasFleet(0)
+    fleet.add_engine(0, cost_model=SLOW_MODEL, can_preempt=False)
+    fleet.add_engine(1, max_num_seqs=4)
+    counts = Counter(map(fleet.get_engine_index, submit_calls(fleet, 10)))
+    fleet.run_pass(1)
+    assert (counts, fleet.commands) == ({0: 6, 1: 4}, [])
+
+
+def test_sibling_does_not_follow_its_fan_out_to_a_slow_server():
+    fleet = PlasFleet(0)
+    fleet.add_engine(0, cost_model=SLOW_MODEL, can_preempt=False)
+    parent = fleet.submit_call("p", 1000)
+    fleet.finish_call(parent)
+    assert fleet.get_engine_index(fleet.submit_call("p", 100, parent)) == 0
+    fleet.add_engine(1)
+    fleet.run_pass(1)
+    assert fleet.get_engine_index(fleet.submit_call("p", 100, parent)) == 1
