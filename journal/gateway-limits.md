@@ -64,16 +64,11 @@ tenant routes, and operator routes change no program.
 
 ## Default nginx
 
-nginx gives up after 60 s of silence, and then disables the server for 10 s. A configuration file fixes
-only nginx, and only for those who use it. nginx does not pass interim responses to a client by default,
-and a proxy need not announce itself in a header, so the gateway treats all clients alike: after 50 s an
-admitted call gets status 200 and one space per second. The cost is that a later failure has no status.
-Ending such a response with an error object would look like success to an SDK, so the gateway resets the
-connection. A native long poll cannot start early, because its status, 200 or 202, is not known in advance.
+nginx gives up after 60 s of silence, and then disables the server for 10 s. Completions once got
+status 200 and whitespace after 50 s for this; gateway-delivery.md says why that was removed.
+A native long poll cannot start early, because its status, 200 or 202, is not known in advance.
 Ending every poll after 50 s would break scripts that wait longer, so only polls over HTTP/1.0 end then,
 which is what Debian's nginx speaks by default. Behind other proxies, the client must choose `wait_s`.
-
-The test shortens both timeouts. It also passed once with the real defaults and two calls of over 70 s.
 
 ## CPU
 
@@ -88,3 +83,23 @@ alternating:
 Request IDs, the origin check and the accounting cost about 3 µs. The access log costs about 25 µs, so it
 is off by default. `dict(zip(map(bytes.lower, ...)))` was no faster than the comprehension (1.14
 against 1.07 µs).
+
+## Bodies of 32 MB
+
+`journal/experiments/large_bodies.py` sends new conversations of 16 images from one tenant, and small
+calls from another. Each row is one run of 10 s on a shared machine with a load average near 18.
+
+| Large clients | Small calls completed | Their median | Their maximum |
+|---|---|---|---|
+| None | 289 | 14 ms | 30 ms |
+| 1 | 48 | 18 ms | 994 ms |
+| 6 | 17 | 29 ms | 3,933 ms |
+| 1, paced | 130 | 13 ms | 1,090 ms |
+| 6, paced | 145 | 13 ms | 1,010 ms |
+| 6, paced, PostgreSQL | 106 | 14 ms | 1,246 ms |
+| 1 with five images (10 MB), paced | 174 | 14 ms | 315 ms |
+
+A profile shows no single cause: the gateway, the scheduler, the store and the engine host each copy
+the body several times, and a small call that follows it waits in each. Pacing a tenant's bodies above
+8 MiB at 16 MiB/s limits the delay to that of one body. Removing the rest needs prompt text to bypass
+the scheduler. No run lost a lease or an attempt.

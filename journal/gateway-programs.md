@@ -41,3 +41,22 @@ Beside the tests, the OpenAI Agents SDK 0.30.0 ran four calls with a handoff and
 each step: through chat completions and Responses, streamed or not, and with nested handoff history
 or `previous_response_id`. Each of the six runs was one program. Codex 0.182.0 gives a subagent its
 parent's `session-id`, its own `thread-id`, and `x-codex-parent-thread-id`.
+
+## Tool call IDs of at most 40 characters
+
+The first tag, `plas_` and 22 characters, made vLLM's IDs 58 characters long. Clients that cut IDs to
+OpenAI's 40 made parallel calls equal.
+
+| Option | Result |
+|---|---|
+| Put the tag last | Cutting then removes the program, and the IDs are still too long |
+| Replace the server's ID by a digest | After `previous_response_id`, the stored call and its result would have different IDs; Kimi's template needs its own |
+| No tag | A handoff changes the opening, and so the shard |
+| Pack the server's ID behind the tag (chosen) | 35 characters for vLLM and 40 for SGLang. An ID that does not fit has no tag, and its program is found by the reply |
+
+## Item references
+
+The Vercel AI SDK sends `item_reference` in place of each earlier text. The ID of a stored response's
+item now holds its program and call. Reading every reference would cost a long run one store read per
+earlier step in each call, so only the items that a submission translates are read: the last turn,
+or all of them when the shard does not know the base.

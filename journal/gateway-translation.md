@@ -13,8 +13,16 @@ and server extensions were lost, and sorted keys made a model answer before it r
 - **Vendor-defined tools get 400, except searches.** I first rejected them all. Codex 0.182.0 then
   failed at once, because it lists `tool_search` for the models that it knows, and `web_search`
   unless that is disabled. A search is now omitted when other tools remain.
-- **`budget_tokens` is not forwarded.** vLLM 0.33.0 rejects `thinking_token_budget` without a
-  reasoning parser, so a client that always asks for thinking could not use other models.
+- **`budget_tokens` is forwarded, and dropped if the server rejects it.** At first it was ignored,
+  because vLLM 0.33.0 rejects `thinking_token_budget` without a reasoning parser, and agents ask every
+  model for thinking. A model could then spend all of `max_tokens` on reasoning. The budget and
+  `truncation` are outside the call's hash, so a call of 0.2.0 can still be resubmitted.
+- **A real server decides the context limit.** Four bytes per token is wrong by up to four times in
+  either direction. A shard with servers clips the estimate to the limit instead of rejecting, so that
+  its policy never sees a larger prompt. If `limits.context_tokens` is below the server's context, the
+  adapter counts a clipped prompt before it runs it.
+- **`count_tokens` asks a server's `/tokenize`.** A completion of one token would work on every
+  server, but costs a prefill and would wait in the queue.
 - **A later system message becomes a user message.** Moving it to the front would invalidate the
   cached prefix. Chat completions are forwarded unchanged, with the server's 400 if there is one.
 - **Omitted tools are withdrawn after `previous_response_id`, and omitted instructions stay.** The

@@ -4,7 +4,7 @@ import pytest
 
 from plas.protocol import calls
 from plas.protocol.calls import Wait
-from plas.protocol.engines import Abort, Dispatch
+from plas.protocol.engines import Abort, Dispatch, Progress
 from tests.scheduler.shard_harness import GATEWAY_PEER
 
 
@@ -28,18 +28,36 @@ def test_retry_does_not_join_a_call_whose_client_still_waits(harness):
     assert submit(harness, "retry", is_retry=True)[0].call_id == "retry"
 
 
+@pytest.mark.parametrize("is_retry", [False, True])
 @pytest.mark.parametrize("has_completed", [False, True])
-def test_one_retry_with_the_same_body_joins_an_abandoned_call(harness, has_completed):
+def test_one_retry_with_the_same_body_joins_an_abandoned_call(harness, has_completed, is_retry):
     harness.unsubscribe(submit(harness, "first", ends_program=True))
     if has_completed:
         harness.host.complete_next()
-    assert submit(harness, "not-a-retry")[0].call_id == "not-a-retry"
     assert submit(harness, "other", b"other body", is_retry=True)[0].call_id == "other"
-    [reply] = submit(harness, "retry", is_retry=True)
+    [reply] = submit(harness, "retry", is_retry=is_retry)
     assert (reply.call if has_completed else reply).call_id == "first"
     assert reply.program_id == "program-first"
     assert harness.send(calls.GetProgram)[0].code == "program_not_found"
     assert submit(harness, "second-retry", is_retry=True)[0].call_id == "second-retry"
+
+
+@pytest.mark.parametrize(("output", "expected_id"), [("", "first"), ("seen", "unmarked")])
+def test_unmarked_request_joins_a_stream_only_before_its_output(harness, output, expected_id):
+    harness.program_id = "program-first"
+    replies = harness.submit("first", retry_key=b"body", is_inferred=True, wait=Wait.STREAM)
+    [dispatch] = harness.host.take_commands(Dispatch)
+    harness.host.report(Progress(0, dispatch.attempt_id, 10, 10, len(output) // 4, 0, output))
+    harness.unsubscribe(replies)
+    assert submit(harness, "unmarked")[0].call_id == expected_id
+
+
+def test_retry_gets_the_failure_of_its_abandoned_call(harness):
+    harness.unsubscribe(submit(harness, "first"))
+    harness.host.complete_next(outcome="failed", reason="rejected")
+    [reply] = submit(harness, "retry", is_retry=True)
+    assert (reply.call.call_id, reply.call.error) == ("first", "rejected")
+    assert not harness.host.take_commands(Dispatch)
 
 
 def test_retry_after_the_window_is_a_new_call(harness):

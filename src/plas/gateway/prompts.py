@@ -26,7 +26,7 @@ from plas.gateway.sampling import (
 from plas.gateway.tool_call_ids import remove_program_tags
 from plas.protocol.calls import Submit
 from plas.protocol.chat import TOOLS_ROLE, ChatMessage, build_message_segment
-from plas.protocol.segments import build_namespace_segment, count_tokens, find_context_overflow
+from plas.protocol.segments import build_namespace_segment, count_tokens
 from plas.protocol.settings import Limits
 
 MAX_MESSAGE_COUNT = 20_000
@@ -85,7 +85,6 @@ class PromptEncoder:
     ) -> None:
         """With `is_private`, no two tenants' prompts have a common prefix."""
         self.hash = KeyedHash(secret)
-        self._context_tokens = limits.context_tokens
         self._default_max_tokens = limits.default_max_tokens or limits.context_tokens
         self._is_private = is_private
         self._min_compressed_bytes = min_compressed_bytes
@@ -160,11 +159,8 @@ class PromptEncoder:
 
     def _set_segments(self, submit: Submit, messages: list[ChatMessage], is_opening: bool) -> None:
         segments = b"".join(map(build_message_segment, messages))
-        token_count = count_tokens(segments)
-        if message := find_context_overflow(token_count, self._context_tokens):
-            raise HttpError(413, "context_limit_exceeded", message)
         if is_opening:
-            if not token_count:
+            if not count_tokens(segments):
                 raise build_request_error("the prompt is empty: no message has content")
             if self._is_private:
                 segments = build_namespace_segment(submit.tenant) + segments

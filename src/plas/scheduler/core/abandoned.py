@@ -11,6 +11,7 @@ from enum import Enum
 
 import msgspec
 
+from plas.protocol.calls import Submit
 from plas.scheduler.core.state import OpenCall
 from plas.scheduler.log.records import CallSummary
 
@@ -78,18 +79,16 @@ class AbandonedCalls:
         else:
             self._remove(entry)
 
-    def claim(
-        self, tenant: str, retry_key: bytes, now: float, is_marked_retry: bool = True
-    ) -> AbandonedCall | None:
-        """Remove and return the most recently abandoned call that has `retry_key`, if any."""
-        entries = self._by_retry_key.get((tenant, retry_key))
+    def claim(self, request: Submit, now: float) -> AbandonedCall | None:
+        """Remove and return the most recently abandoned call that `request` repeats, if any."""
+        entries = self._by_retry_key.get((request.tenant, request.retry_key))
         if entries is None:
             return None
         entry = next(reversed(entries))
         join_delay_s, _ = entry.cause.value
         if self._get_age_s(entry, now) < join_delay_s:
             return None
-        if entry.was_previewed and not is_marked_retry:
+        if entry.was_previewed and not request.is_retry:
             return None
         self._remove(entry)
         return entry

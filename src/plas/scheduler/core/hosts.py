@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import msgspec
 
 from plas.protocol.calls import AnyReply
-from plas.protocol.engines import CommandFrame, Hello, HostCommand, ReportFrame
+from plas.protocol.engines import SIMULATED_MODEL, CommandFrame, Hello, HostCommand, ReportFrame
 from plas.protocol.settings import DISCONNECTED_HOST_TIMEOUT_S, HEARTBEAT_INTERVAL_S, HOST_TIMEOUT_S
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.state import Attempt, EngineHandle
@@ -61,6 +61,11 @@ class HostLinks:
         """Return whether a usable engine is on a responsive host."""
         links = self.by_incarnation
         return any(is_responsive(links[e.incarnation]) for e in self.iterate_usable_engines())
+
+    def has_servers(self) -> bool:
+        """Return whether the engines are real servers, for which token counts are estimates."""
+        engine = next(self.iterate_usable_engines(), None)
+        return engine.spec.is_server if engine else self.model not in ("", SIMULATED_MODEL)
 
     def find_max_context_tokens(self, limit_tokens: int) -> int:
         """Return the longest context of a usable engine, or `limit_tokens` if that is less."""

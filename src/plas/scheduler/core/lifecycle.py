@@ -11,7 +11,7 @@ from plas.protocol.calls import AnyReply, Call, CallStatus, Counters
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, Abort, Finished
 from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
-from plas.protocol.segments import count_tokens
+from plas.protocol.segments import clip_segments, count_tokens
 from plas.protocol.settings import Limits
 from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.aliases import Aliases
@@ -95,6 +95,13 @@ class Lifecycle:
         context, call.parent_tokens = build_parent_context(call.program, call.record)
         call.prompt = context + call.record.segments
         call.prompt_tokens = call.parent_tokens + count_tokens(call.record.segments)
+        max_tokens = self._limits.context_tokens - 1
+        if call.prompt_tokens > max_tokens and (
+            call.record.sampling.truncates_prompt or self._hosts.has_servers()
+        ):
+            # The engine decides whether the prompt fits, and the policy sees none that does not.
+            call.prompt, call.prompt_tokens = clip_segments(call.prompt, max_tokens), max_tokens
+            call.parent_tokens = min(call.parent_tokens, max_tokens)
 
     def start_calls(self, calls: list[OpenCall], now: float) -> None:
         """Queue calls whose dependencies are final, or end them and then their dependents."""
@@ -271,7 +278,7 @@ class Lifecycle:
         self._statistics.record_completion(call, result, report, now)
         if program.is_inferred:
             program.has_ended |= record.ends_program and not report.tool_calls
-            self._aliases.register_reply(program, call.prompt, output_segment)
+            self._aliases.register_reply(program, record.segments or call.prompt, output_segment)
         return self._finalize(call, result, output_segment, now)
 
     def _terminate_call(

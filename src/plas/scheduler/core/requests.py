@@ -92,9 +92,7 @@ class RequestHandler:
             self._watch_call(target.tenant, target.program_id, call, waiter, now)
         elif request.is_lookup:
             raise _build_unknown_call_error(target, request.call_id)
-        elif request.is_retry and (
-            abandoned := self._abandoned.claim(request.tenant, request.retry_key, now)
-        ):
+        elif abandoned := self._abandoned.claim(request, now):
             waiter.program_id = abandoned.program_id
             self._watch_call(request.tenant, abandoned.program_id, abandoned.call, waiter, now)
         elif target is not program and get_root(target.key) != get_root(program.key):
