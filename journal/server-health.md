@@ -29,6 +29,8 @@ Single runs with default settings unless stated, through streamed chat completio
 | One of four takes 2 s per token; 400 calls; `--server-concurrency 32` | Every call has a token within 7.6 s. The 32 that run there stay |
 | One of two is 20 times slower; 180 calls from 6; 16; 180 clients | It gets 6; 14; 90. The last burst is placed before any token has been timed |
 
+The timing of the canary and the rules for slots have since changed: [server-estimates.md](server-estimates.md).
+
 ## Slots
 
 vLLM does not report how many requests it runs. A request counts as queued if others get tokens for
