@@ -15,6 +15,8 @@ class ModelServer(ThreadingHTTPServer):
     def __init__(self):
         super().__init__(("127.0.0.1", 0), _Handler)
         self.url = f"http://127.0.0.1:{self.server_port}"
+        self.context_tokens = CONTEXT_TOKENS
+        self.has_tokenizer = True
         self.requests = []
         self.scripts = []
         """The deltas of each next response, which waits at an `Event` and breaks off at None."""
@@ -25,11 +27,15 @@ class _Handler(BaseHTTPRequestHandler):
         pass
 
     def do_GET(self):
-        models = {"data": [{"id": MODEL, "max_model_len": CONTEXT_TOKENS}]}
+        models = {"data": [{"id": MODEL, "max_model_len": self.server.context_tokens}]}
         self._send_json(*((200, models) if self.path == "/v1/models" else (404, {})))
 
     def do_POST(self):
         body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        if self.path == "/tokenize":
+            status = 200 if self.server.has_tokenizer else 404
+            self._send_json(status, {"count": count_words(body)})
+            return
         self.server.requests.append(body)
         if any(message["role"] == "system" for message in body["messages"][1:]):
             self._send_json(400, {"error": {"message": "System message must be at the beginning."}})
@@ -67,6 +73,11 @@ class _Handler(BaseHTTPRequestHandler):
         self.send_response(status)
         self.end_headers()
         self.wfile.write(json.dumps(body).encode())
+
+
+def count_words(body):
+    """`/tokenize` counts each word of the messages as one token."""
+    return sum(len(str(message["content"]).split()) for message in body["messages"])
 
 
 def build_tool_deltas(name, *argument_pieces, index=0):
