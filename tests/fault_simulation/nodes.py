@@ -110,7 +110,7 @@ class SchedulerNode(Node):
                 acquisition,
                 cluster.log_limits,
                 create_policy=create_policy,
-                usage_origin=self.incarnation,
+                usage_origin=self.incarnation + (acquisition.epoch << 8),  # A log can be reset.
                 guard=self.guard,
             )
             self.outcomes = {}
