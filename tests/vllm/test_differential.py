@@ -1,0 +1,142 @@
+"""An answer through plas equals vLLM's direct answer, with each of vLLM's parsers."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import httpx
+
+from tests.engine.helpers import TIMEOUT_S, wait_until
+from tests.vllm import answers
+from tests.vllm.answers import Case
+from tests.vllm.outputs import (
+    REASONING_FORMATS,
+    TOOL_CALLS,
+    TOOL_FORMATS,
+    TOOLS,
+    UNSUPPORTED_REASONING_PARSERS,
+    UNSUPPORTED_TOOL_PARSERS,
+)
+from tests.vllm.servers import PARSER_ARGUMENTS, deploy_vllm
+
+SWITCH_ARGUMENT = "--middleware=plas.bench.simulated_vllm.parser_switch.ParserSwitch"
+HERMES = TOOL_FORMATS["hermes"]
+ERROR_EVENT = {"error_status": 200}
+
+
+class Comparison:
+    """Collects the differences between a vLLM server and a cluster in front of it."""
+
+    def __init__(self, client, server_url, cluster_url):
+        self.differences = []
+        self._parser_names = {}
+        self._client, self._server_url, self._cluster_url = client, server_url, cluster_url
+
+    def select_parsers(self, **names):
+        """Return the names of all parsers."""
+        self._parser_names = names
+        response = self._client.put(f"{self._server_url}/parsers", params=names)
+        return response.raise_for_status().json()
+
+    def compare_cases(self, cases):
+        """Return the direct unstreamed answers."""
+        with ThreadPoolExecutor(2 * len(cases)) as pool:
+            results = [
+                pool.map(partial(self._compare_case, is_streamed=is_streamed), cases)
+                for is_streamed in (False, True)
+            ]
+            unstreamed_answers, _ = map(list, results)
+        return unstreamed_answers
+
+    def _compare_case(self, case, is_streamed):
+        direct = answers.request_chat(self._client, self._server_url, case, is_streamed)
+        apis = {answers.request_chat: dict}
+        if not case.options:
+            apis[answers.request_message] = answers.convert_to_message
+            apis[answers.request_response] = answers.convert_to_response
+            if not is_streamed:
+                apis[answers.request_native] = answers.convert_to_native
+        for request_answer, convert_answer in apis.items():
+            actual = request_answer(self._client, self._cluster_url, case, is_streamed)
+            expected = direct if "error_status" in direct else convert_answer(direct)
+            # An error event of vLLM can reach plas before the client's stream has started.
+            if actual != expected and not (expected == ERROR_EVENT and "error_status" in actual):
+                self.differences.append(
+                    f"{self._parser_names} {request_answer.__name__} {is_streamed=} "
+                    f"{case.output!r} {case.options}\n  vLLM {expected}\n  plas {actual}"
+                )
+        return direct
+
+
+def compare_tool_parser(comparison, parser):
+    render_calls = TOOL_FORMATS[parser].render_calls
+    single, parallel = render_calls(TOOL_CALLS[:1]), render_calls(TOOL_CALLS)
+    comparison.select_parsers(tool=parser)
+    first_answer, *_ = comparison.compare_cases(
+        [
+            Case(single, TOOLS),
+            Case(parallel, TOOLS),
+            Case(f"Let me look.\n{parallel} Done.", TOOLS),
+            Case(single.replace('"src/x.py"', "src").replace("src/x.py", '"<'), TOOLS),
+            Case(parallel[: parallel.index("-l")], TOOLS),
+            Case(render_calls([("read", "path", "x" * 200)]), TOOLS, max_tokens=120),
+        ]
+    )
+    [(name, arguments)] = first_answer["tool_calls"]
+    assert (name, json.loads(arguments)) == ("read", {"path": "src/x.py"}), parser
+
+
+def compare_reasoning_parser(comparison, parser):
+    reasoning = REASONING_FORMATS[parser].replace("REASONING", "I think.")
+    comparison.select_parsers(tool="hermes", reasoning=parser)
+    first_answer, *_ = comparison.compare_cases(
+        [
+            Case(f"{reasoning}Yes. \n"),
+            Case(reasoning + HERMES.render_calls(TOOL_CALLS[:1]), TOOLS),
+            Case("No markers."),
+            Case(REASONING_FORMATS[parser].replace("REASONING", "x" * 50), max_tokens=40),
+        ]
+    )
+    is_in_content = parser == "minimax_m2_append_think"
+    assert is_in_content or first_answer["reasoning"].strip() == "I think.", parser
+
+
+def compare_options(comparison):
+    single, parallel = HERMES.render_calls(TOOL_CALLS[:1]), HERMES.render_calls(TOOL_CALLS)
+    named_choice = {"type": "function", "function": {"name": "read"}}
+    comparison.select_parsers(tool="hermes")
+    named, invalid, *_ = comparison.compare_cases(
+        [
+            Case(single, TOOLS, options={"tool_choice": named_choice}),
+            Case("Text.", options={"top_p": 2}),
+            Case(single, TOOLS, options={"tool_choice": "required"}),
+            Case(single, TOOLS, options={"tool_choice": "none"}),
+            Case(parallel, TOOLS, options={"parallel_tool_calls": False}),
+            Case(parallel, TOOLS, options={"stop": ["-l"]}),
+            Case("One, two.", options={"stop": ", t"}),
+            Case("One, two.", options={"stream_interval": 4}),
+            Case("No JSON.", options={"response_format": {"type": "json_object"}}),
+        ]
+    )
+    assert (named["finish_reason"], len(named["tool_calls"])) == ("stop", 1)
+    assert invalid == {"error_status": 400}
+    comparison.select_parsers(tool="hermes", reasoning="qwen3")
+    comparison.compare_cases([Case("<think>a</think>b", options={"include_reasoning": False})])
+
+
+def test_answers_equal_those_of_vllm(tmp_path, start_cluster):
+    """This is one test, so that parallel workers do not each start a server."""
+    with (
+        deploy_vllm(tmp_path, *PARSER_ARGUMENTS, SWITCH_ARGUMENT, time_scale=100) as engines,
+        httpx.Client(timeout=TIMEOUT_S) as client,
+    ):
+        cluster = start_cluster(f"--server-url={engines.urls[0]}")
+        wait_until(lambda: client.get(f"{cluster.url}/v1/cluster").json()["engine_count"])
+        comparison = Comparison(client, engines.urls[0], cluster.url)
+        names = comparison.select_parsers()
+        for parser in sorted(set(names["tool"]) - UNSUPPORTED_TOOL_PARSERS):
+            compare_tool_parser(comparison, parser)
+        for parser in sorted(set(names["reasoning"]) - UNSUPPORTED_REASONING_PARSERS):
+            compare_reasoning_parser(comparison, parser)
+        compare_options(comparison)
+    assert not comparison.differences, "\n".join(comparison.differences[:20])
