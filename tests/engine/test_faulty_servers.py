@@ -140,8 +140,10 @@ def test_error_that_follows_a_request_fails_only_that_request(fleet):
 def test_work_that_never_began_is_not_charged(fleet):
     fleet.create_servers(1)
     fleet.start()
-    for program_id in ("invalid", "unavailable"):
-        call = fleet.client.run_call(program_id, "c0", build_request(program_id, 200))
-        expected_us = compute_call_service_us(call.usage.prompt_tokens, CACHED_TOKENS, 200)
-        service_us = fleet.client.get_program(program_id).attained_service.service_us
-        assert service_us == (0 if program_id == "invalid" else expected_us)
+    call = fleet.client.run_call("unavailable", "c0", build_request("unavailable", 200))
+    expected_us = compute_call_service_us(call.usage.prompt_tokens, CACHED_TOKENS, 200)
+    assert fleet.client.get_program("unavailable").attained_service.service_us == expected_us
+    body = {"messages": [{"role": "user", "content": "invalid"}], "stream": True}
+    url, headers = f"{fleet.cluster.url}/v1/chat/completions", {"X-Program-Id": "invalid"}
+    assert httpx.post(url, json=body, headers=headers, timeout=TIMEOUT_S).status_code == 400
+    assert fleet.client.get_program("invalid").attained_service.service_us == 0

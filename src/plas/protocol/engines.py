@@ -36,6 +36,9 @@ class Sampling(msgspec.Struct, array_like=True, gc=False):
     truncates_prompt: bool = False
     """A prompt that exceeds the context loses its start, instead of failing."""
 
+    is_streamed: bool = False
+    """The client has asked for a stream, which a real server parses differently."""
+
 
 class EngineSpec(msgspec.Struct, array_like=True, gc=False):
     engine: int
@@ -265,6 +268,8 @@ class Finished(Work):
     """Tokens of the whole output. None stands for the resumed tokens plus `decode_tokens`."""
     shared_tokens: int = 0
     """An estimate of `cached_tokens`, for a real server that does not report them."""
+    details: bytes = b""
+    """The JSON of a real server's `AnswerDetails`, or empty."""
 
 
 class EngineStatus(Report):

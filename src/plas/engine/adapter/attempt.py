@@ -12,7 +12,8 @@ from plas.protocol.engines import Dispatch, Finished, Outcome, Progress, Work
 
 WorkExtent = Literal[
     "complete",  # The response is complete.
-    "none",  # The server did not receive the request, or rejected it.
+    "none",  # The server did not receive the request, or did not accept it.
+    "rejected",  # Status 400, which is also vLLM's answer if its parser fails on the output.
     "elapsed",  # The server failed the request, so it has stopped working on it.
     "unknown",  # The connection ended, and the server can go on to the end of the output.
 ]
@@ -44,7 +45,7 @@ class Attempt:
         self.ceiling_us = dispatch.ceiling_us
         self.is_streaming = dispatch.is_streaming
         """A client waits for previews."""
-        self.is_streamed = dispatch.is_streaming or bool(dispatch.resumed_text)
+        self.is_streamed = dispatch.is_streaming or dispatch.sampling.is_streamed
         """The server is asked for a stream."""
         self.conversation: Conversation | None = None
         self.output = Output(dispatch)
@@ -54,6 +55,7 @@ class Attempt:
         # The totals of the requests that have ended.
         self.service_us = self._unconfirmed_us = self._prefill_tokens = self._decode_tokens = 0
         self._context_tokens = context_tokens
+        self._step_overhead_us = int(cost_model.step_overhead_s * 1e6)
         self._bound_us = 0
         """The most service that the current request can get."""
         self._prompt_tokens: int | None = None
@@ -124,6 +126,10 @@ class Attempt:
         if token_count or extent == "complete":
             service_us = compute_call_service_us(prompt_tokens, cached_tokens, token_count)
             self._prefill_tokens += prompt_tokens - (reported_tokens or 0)
+        elif extent == "rejected":
+            # A stream shows whether its output has begun, and any work needs a step.
+            has_begun = usage is not None or not self.is_streamed
+            bound_us = min(bound_us, elapsed_us - self._step_overhead_us) if has_begun else 0
         elif extent != "unknown":
             bound_us = min(bound_us, elapsed_us) if extent == "elapsed" else 0
         self.service_us += service_us
@@ -136,8 +142,8 @@ class Attempt:
             self._prompt_tokens = self._prompt_tokens or own_tokens
             self._cached_tokens = min(reported_tokens or 0, self._prompt_tokens)
 
-    def build_work(self) -> Work:
-        return Work(*self._get_totals())
+    def build_work(self, now: float) -> Work:
+        return Work(*self._get_totals(), waited_s=now - self.progressed_at)
 
     def has_unreported_output(self) -> bool:
         return (
@@ -152,6 +158,7 @@ class Attempt:
         offset, text, output_tokens = output.take_checkpoint(from_start)
         progress = Progress(*self._get_totals(), offset, text, output_tokens=output_tokens)
         self._reported_tokens, self.reported_at = progress.decode_tokens, now
+        progress.waited_s = now - self.progressed_at
         if self.is_streaming:
             progress.deltas = output.take_deltas() or None
         if self.needs_grant():
@@ -184,6 +191,7 @@ class Attempt:
             unconfirmed_service_us=self._unconfirmed_us,
             first_token_s=self._first_token_s,
             output_tokens=output.earlier_tokens + output.completion.token_count,
+            details=output.encode_details(),
         )
 
     def _bound_service_us(self, prompt_tokens: int) -> int:

@@ -53,6 +53,8 @@ class ServerError(Exception):
     def get_work_extent(self) -> WorkExtent:
         if self.status is None:
             return "none" if self.is_unreachable() else "unknown"
+        if self.status == 400 and not self.is_context_overflow():
+            return "rejected"
         if self.status < 500 or self.status == 503:
             return "none"
         # After a proxy's 502 or 504, the server behind it can still be working.

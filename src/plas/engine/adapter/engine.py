@@ -229,7 +229,7 @@ class ServerEngine:
         return [item.build_progress(now, from_start=True) for item in self._attempts.values()]
 
     def get_work(self, now: float) -> list[Work]:
-        return [attempt.build_work() for attempt in self._attempts.values()]
+        return [attempt.build_work(now) for attempt in self._attempts.values()]
 
     def suspend(self, now: float) -> None:
         """Send no more requests. Open ones cannot be paused, and their grants cover them."""

@@ -49,6 +49,7 @@ def describe_completed_call(call: OpenCall, report: Finished, model: str, now: f
         finish_reason=report.finish_reason,
         stop_sequence=report.stop_sequence,
         reasoning=report.reasoning,
+        details=report.details,
         model=model,
     )
 
