@@ -5,6 +5,7 @@ import threading
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+from plas.engine.adapter.canary import CANARY_TOKENS
 from tests.http.background import TIMEOUT_S
 
 MODEL = "true-model"
@@ -40,7 +41,7 @@ class _Handler(BaseHTTPRequestHandler):
         if any(message["role"] == "system" for message in body["messages"][1:]):
             self._send_json(400, {"error": {"message": "System message must be at the beginning."}})
             return
-        is_scripted = self.server.scripts and body.get("max_tokens") != 1  # 1 is a health probe.
+        is_scripted = self.server.scripts and body.get("max_tokens") != CANARY_TOKENS
         script = self.server.scripts.pop(0) if is_scripted else [{"content": "Done."}]
         self.send_response(200)
         self.send_header("Content-Type", "text/event-stream")
