@@ -31,11 +31,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--config", type=Path, metavar="FILE", help="configuration of a fleet of several machines"
     )
     for option, description in (
-        ("--cells", "cells"),
+        ("--cells", "cells per model"),
         ("--shards", "shards per cell (default: unchanged, or as the engines require)"),
-        ("--engines", "engines of all cells"),
+        ("--engines", "engines per model"),
     ):
         parser.add_argument(option, type=parse_positive_int, metavar="N", help=description)
+    parser.add_argument("--model", metavar="NAME", help="resize only this model (default: each)")
     parser.add_argument(
         "--store", choices=("sqlite", "postgres"), help="move to cells with this kind of store"
     )
@@ -43,13 +44,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     configure_logging("info")
-    size = (arguments.cells, arguments.shards, arguments.engines, arguments.store)
+    size = (arguments.model, arguments.cells, arguments.shards, arguments.engines, arguments.store)
     if arguments.config is None:
         moved_count = resize_local_cluster(arguments.data_dir, *size)
     elif any(size):
         raise ConfigError(
-            "--cells, --shards, --engines and --store require --data-dir; with --config, set each "
-            "cell's shard_count in the file"
+            "--model, --cells, --shards, --engines and --store require --data-dir; with --config, "
+            "set each cell's shard_count in the file"
         )
     else:
         moved_count = uvloop.run(resize_fleet(load_config(arguments.config)))

@@ -33,6 +33,8 @@ class AsyncClient:
     `urls` are gateways of one fleet, in order of preference. `api_key` defaults to the environment
     variable `PLAS_API_KEY`. `tenant` applies only while authentication is off. A request raises
     `UnavailableError` after `retry_timeout_s` without a gateway, or with nothing but status 503.
+
+    `model` is the default of `CallRequest.model`, and keeps all other requests to that model.
     """
 
     def __init__(
@@ -41,6 +43,7 @@ class AsyncClient:
         *,
         api_key: str | None = None,
         tenant: str | None = None,
+        model: str | None = None,
         retry_timeout_s: float = 60.0,
         tls_context: ssl.SSLContext | None = None,
     ) -> None:
@@ -52,6 +55,7 @@ class AsyncClient:
             raise ValueError("api_key contains a control character")
         self._router = Router(endpoints, api_key, tls_context, retry_timeout_s)
         self._tenant = tenant or ""
+        self._model_query = "" if model is None else f"model={_quote_id(model)}"
 
     async def __aenter__(self) -> Self:
         return self
@@ -67,6 +71,12 @@ class AsyncClient:
         """Return a client for `tenant` that shares this client's connections."""
         client = copy.copy(self)
         client._tenant = tenant
+        return client
+
+    def with_model(self, model: str) -> Self:
+        """Return a client for `model` that shares this client's connections."""
+        client = copy.copy(self)
+        client._model_query = f"model={_quote_id(model)}"
         return client
 
     async def submit_call(
@@ -124,5 +134,7 @@ class AsyncClient:
         if not router.cell_channels:
             await router.discover_cells()
         target = f"/v1/programs/{_quote_id(program_id)}{path}"
+        if self._model_query:
+            target += ("&" if "?" in path else "?") + self._model_query
         channel = router.select_channel(self._tenant, program_id)
         return await router.request(channel, method, target, self._tenant, body)

@@ -23,6 +23,7 @@ class CallRequest(msgspec.Struct, omit_defaults=True):
     simulation: Simulation | None = None
     tools: Sequence[Mapping[str, Any]] | None = None
     temperature: float | None = None
+    model: str | None = None
 
 
 class Output(msgspec.Struct):
@@ -63,6 +64,7 @@ class Call(msgspec.Struct):
     error: Any = None
     attempt_count: int = 0
     timing: Timing | None = None
+    model: str | None = None
 
     @property
     def is_final(self) -> bool:
@@ -107,4 +109,4 @@ class ClusterInfo(msgspec.Struct):
     auth_enabled: bool = False
     cells: list[Cell] = []
     slot_map: SlotMap | None = None
-    """None until the fleet's first resize."""
+    """None until the fleet's first resize or second model."""

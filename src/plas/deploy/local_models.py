@@ -42,7 +42,6 @@ def assign_models(
     ]
     identity.server_models = _select_server_models(identity, options)
     names = _list_served_names(identity, options)
-    names = [name for name in names if name in previous_names][:1] or names[:1]
     is_unnamed = previous_names == [""]
     if is_unnamed and not (options.server_model or (is_new and names)):
         _size_cells(identity, options)

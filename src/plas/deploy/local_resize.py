@@ -38,15 +38,16 @@ def plan_cell_sizes(
     shard_count: int | None,
     engine_count: int | None,
     store_kind: StoreKind | None,
+    model: str = "",
 ) -> list[CellSize]:
-    """Return the sizes with which a resize starts. An argument of None keeps the current value.
+    """Return the sizes with which a resize of `model` starts. None keeps the current value.
 
     A new cell always gets a new index, because an empty store under the index of an initial cell
     would claim that cell's slots.
     """
-    active = [cell for cell, size in enumerate(sizes) if size.shard_count]
+    active = [cell for cell, size in enumerate(sizes) if size.shard_count and size.model == model]
     cell_count = cell_count or len(active)
-    engine_count = engine_count or sum(size.target_engine_count for size in sizes)
+    engine_count = engine_count or sum(sizes[cell].target_engine_count for cell in active)
     engines_per_cell = engine_count // cell_count
     shard_count = shard_count or max(
         min(sizes[active[0]].shard_count, engines_per_cell), choose_shard_count(engines_per_cell)
@@ -57,34 +58,41 @@ def plan_cell_sizes(
         )
     store_kind = store_kind or sizes[active[0]].store_kind
     cells = [cell for cell in active if sizes[cell].store_kind == store_kind][:cell_count]
-    planned = [replace(size, shard_count=0, target_engine_count=0) for size in sizes]
+    planned = [
+        replace(size, shard_count=0, target_engine_count=0) if cell in active else size
+        for cell, size in enumerate(sizes)
+    ]
     while len(cells) < cell_count:
         cells.append(len(planned))
-        planned.append(CellSize(store_kind, 0, 0, 0, sizes[active[0]].model))
+        planned.append(CellSize(store_kind, 0, 0, 0))
     for position, cell in enumerate(cells):
         target_count = split_evenly(engine_count, cell_count, position)
         running_count = max(target_count, planned[cell].engine_count)
-        model = planned[cell].model
         planned[cell] = CellSize(store_kind, shard_count, running_count, target_count, model)
     return planned
 
 
 def resize_local_cluster(
     data_dir: Path,
+    model: str | None,
     cell_count: int | None,
     shard_count: int | None,
     engine_count: int | None,
     store_kind: StoreKind | None,
 ) -> int:
-    """Return the number of moved programs."""
+    """Resize `model`, or with None, each served model. Return the number of moved programs."""
     request_reload(data_dir)  # Fails before any change if `plas up` is not running.
     with (data_dir / "resize.lock").open("w") as lock_file:
         try:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise ConfigError(f"another `plas resize` is running on {data_dir}") from None
-        previous = read_json(data_dir / IDENTITY_FILE, Identity).cell_sizes
-        sizes = plan_cell_sizes(previous, cell_count, shard_count, engine_count, store_kind)
+        sizes = read_json(data_dir / IDENTITY_FILE, Identity).cell_sizes
+        names = [*dict.fromkeys(size.model for size in sizes if not size.is_model_retired)]
+        if model not in (None, *names):
+            raise ConfigError(f"--model is {model!r}, but the cluster serves {names}")
+        for name in [model] if model else names:
+            sizes = plan_cell_sizes(sizes, cell_count, shard_count, engine_count, store_kind, name)
         logger.info("starting the new processes")
         _apply_sizes(data_dir, sizes)
         engine_counts = {cell: size.target_engine_count for cell, size in enumerate(sizes)}

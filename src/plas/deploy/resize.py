@@ -7,6 +7,7 @@ crash, restart and run concurrently. journal/resizing.md gives the reasons for t
 import logging
 from collections.abc import Awaitable, Iterable
 from copy import copy
+from statistics import fmean
 from typing import Protocol, TypeVar
 
 from msgspec.structs import replace
@@ -15,7 +16,6 @@ from plas.gateway.moves import move_program
 from plas.protocol.calls import AnyReply, GetStats, GetUsage, MergeUsage, ShardStats, ShardUsage
 from plas.protocol.engines import EngineSpec
 from plas.protocol.moves import ListPrograms, Move, MoveOutcome, ProgramKeys, PurgeProgram
-from plas.protocol.routing import split_program_key
 from plas.protocol.slots import (
     Assignment,
     CellEntry,
@@ -28,6 +28,7 @@ from plas.protocol.slots import (
 )
 from plas.protocol.wire import ShardRequest
 from plas.runtime.config import ConfigError
+from plas.runtime.models import assign_cells
 
 POLL_INTERVAL_S = 0.05
 STEP_INTERVAL_S = 0.5
@@ -73,12 +74,14 @@ class Coordinator:
         time_scale: float = 1.0,
         engine_counts: dict[int, int] | None = None,
         attempt_timeout_s: float = ATTEMPT_TIMEOUT_S,
+        cell_models: dict[int, str] | None = None,
     ) -> None:
         self.moved_count = 0
         self.step = "reading the slot map"
         """Describes what the coordinator does or waits for."""
         self._fleet = fleet
         self._cells = cells
+        self._cell_models = cell_models or dict.fromkeys(cells, "")
         self._time_scale = time_scale
         self._engine_counts = engine_counts
         self._remaining_wait_s = attempt_timeout_s
@@ -112,7 +115,7 @@ class Coordinator:
     async def _publish_map(self, slot_map: SlotMap, **changes: object) -> None:
         """Propose the successor of `slot_map`, and spread whichever successor is decided."""
         fleet, proposal = self._fleet, replace(slot_map, version=slot_map.version + 1, **changes)
-        deciding_cell, _ = min(slot_map.assignment.shards)
+        deciding_cell = slot_map.get_deciding_cell()
         previous_step, self.step = self.step, f"waiting for cell {deciding_cell} to store the map"
         while fleet.get_slot_map().version == slot_map.version:
             fleet.offer_slot_map(deciding_cell, proposal)
@@ -134,12 +137,14 @@ class Coordinator:
         await self._fleet.gather(wait_for_shard(*shard) for shard in list_shards(slot_map.cells))
 
     async def _add_shards(self, slot_map: SlotMap) -> None:
-        cells = dict(self._cells)
+        if not slot_map.version and len(set(self._cell_models.values())) > 1:
+            return await self._fleet.sleep(POLL_INTERVAL_S)  # The initial map has one model.
+        cells, table = dict(self._cells), assign_cells(slot_map, self._cell_models)
         for cell, shard in sorted(slot_map.assignment.shards):
             if cell not in cells or cells[cell].shard_count <= shard:
                 cells[cell] = replace(slot_map.cells[cell], shard_count=shard + 1)
         resize = Resize(slot_map.version + 1, slot_map.assignment, self._cells)
-        await self._publish_map(slot_map, cells=cells, resize=resize)
+        await self._publish_map(slot_map, cells=cells, resize=resize, model_table=table)
 
     async def _collect_stats(self, cells: dict[int, CellEntry]) -> dict[ShardAddress, ShardStats]:
         async def fetch_stats(cell: int, shard: int) -> tuple[ShardAddress, ShardStats]:
@@ -151,34 +156,34 @@ class Coordinator:
 
     async def _plan_target(self, slot_map: SlotMap, resize: Resize) -> None:
         self.step = "waiting for an engine in every shard"
-        cells = resize.target_cells
+        cells, table = resize.target_cells, slot_map.model_table
         capacities: dict[int, dict[str, float]] = {cell: {} for cell in slot_map.cells}
         for _ in range(CAPACITY_SAMPLE_COUNT):
             await self._fleet.sleep(STEP_INTERVAL_S)
             stats = await self._collect_stats(slot_map.cells)
             for cell, shard in list_shards(cells):
-                if not stats[cell, shard].engine_count:
+                if not (stats[cell, shard].engine_count or table.get_cell_model(cell).is_retired):
                     raise ShardUnavailableError(f"shard {shard} of cell {cell} has no engine")
             for (cell, _), shard_stats in stats.items():
                 for engine in shard_stats.engines:
                     capacities[cell][engine.spec.name] = _compute_capacity(engine.spec)
         weights: dict[ShardAddress, float] = {}
         for cell, shard in list_shards(cells):
-            mean_capacity = sum(capacities[cell].values()) / len(capacities[cell])
+            mean_capacity = fmean(capacities[cell].values() or [1.0])
             engine_count = (self._engine_counts or {}).get(cell, len(capacities[cell]))
             shard_engines = range(shard, engine_count, cells[cell].shard_count)
             weights[cell, shard] = mean_capacity * max(1, len(shard_engines))
-        target = plan_assignment(resize.source, weights)
+        target = plan_assignment(resize.source, weights, table.get_model_index)
         await self._publish_map(slot_map, resize=replace(resize, target=target))
 
     async def _move_slots(self, slot_map: SlotMap, resize: Resize, target: Assignment) -> None:
         stats = await self._collect_stats(slot_map.cells)
         call_count = sum(s.waiting_call_count + s.running_call_count for s in stats.values())
-        calls_per_slot = call_count / target.boundaries[-1]
+        calls_per_slot = call_count / slot_map.count_model_slots()
         calls_per_engine = MOVED_CALLS_PER_ENGINE_S * STEP_INTERVAL_S * self._time_scale
         progress = 1.0
         for shard, slot_count in (target.count_slots() - resize.source.count_slots()).items():
-            allowed_count = calls_per_engine * stats[shard].engine_count
+            allowed_count = calls_per_engine * max(1, stats[shard].engine_count)
             step = allowed_count / max(calls_per_slot * slot_count, calls_per_engine)
             progress = min(progress, resize.progress + step)
         self.step = f"{int(100 * progress)}% of the moving slots are reassigned"
@@ -191,6 +196,7 @@ class Coordinator:
         await self._fleet.sleep(STEP_INTERVAL_S)
 
     async def _finish_resize(self, slot_map: SlotMap, resize: Resize) -> None:
+        await self._spread_map(slot_map)
         fleet, self.step = self._fleet, "moving the remaining programs"
         sources = resize.source.count_slots() - slot_map.assignment.count_slots()
         if not all(await fleet.gather(self._sweep_shard(slot_map, resize, s) for s in sources)):
@@ -215,7 +221,7 @@ class Coordinator:
         async def move_programs(keys: list[str]) -> bool:
             is_complete = True
             for key in keys:
-                target = slot_map.locate_program(*split_program_key(key))
+                target = slot_map.locate_key(key, cell)
                 move = Move(key, resize.resize_id, slot_map.version, source, target)
                 reply: AnyReply = await move_program(
                     self._fleet.fetch, move, self._remaining_wait_s <= 0

@@ -58,7 +58,13 @@ async def resize_fleet(config: ClusterConfig, engine_counts: dict[int, int] | No
     owners = Owners(config, min(cells), role="remote")
     for cell in range(len(config.cells)):
         owners.cells.use_link(cell)  # Any of them can have the latest slot map.
-    coordinator = Coordinator(FleetConnection(owners), cells, config.time_scale, engine_counts)
+    coordinator = Coordinator(
+        FleetConnection(owners),
+        cells,
+        config.time_scale,
+        engine_counts,
+        cell_models={cell: config.get_cell_model(cell) for cell in cells},
+    )
     tasks = [asyncio.create_task(job) for job in (owners.cells.run(), coordinator.run())]
     try:
         with report_progress(lambda: f"{coordinator.step}; {coordinator.moved_count:,} moved"):

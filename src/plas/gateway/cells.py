@@ -23,7 +23,8 @@ logger = logging.getLogger(__name__)
 
 
 class CellLink:
-    def __init__(self, directory: Directory) -> None:
+    def __init__(self, cell: int, directory: Directory) -> None:
+        self.cell = cell
         self.directory = directory
         self.usage = Usage()
         self.queues: dict[int, ShardQueue] = {}
@@ -33,7 +34,8 @@ class CellLink:
     def get_queue(self, shard: int) -> ShardQueue:
         queue = self.queues.get(shard)
         if queue is None:
-            queue = self.queues[shard] = ShardQueue(self.directory.get_owner(shard), self.usage)
+            owner = self.directory.get_owner(shard)
+            queue = self.queues[shard] = ShardQueue(owner, self.cell, self.usage)
         return queue
 
 
@@ -113,9 +115,10 @@ class CellLinks:
 
         role = self._own_role if cell == self.own_cell else "remote"
         link = CellLink(
+            cell,
             Directory(
                 self.config, cell, role, self._slot_maps, self._on_message, report_owner_change
-            )
+            ),
         )
         return link
 
@@ -137,9 +140,11 @@ class CellLinks:
         while True:
             slot_map = self._slot_maps.current
             table, deciding_cell = slot_map.model_table, slot_map.get_deciding_cell()
-            if self.own_cell == deciding_cell and table.version != relayed_version:
+            if table.version != relayed_version:
                 relayed_version = table.version
-                for cell in slot_map.cells:
+                for link in self._links.values():
+                    link.directory.send_slot_map(slot_map)
+                for cell in slot_map.cells if self.own_cell == deciding_cell else ():
                     self.use_link(cell)
             if self.config is not applied_config:
                 self.use_link(deciding_cell)

@@ -1,6 +1,7 @@
 """The native API: programs, calls and results."""
 
 import math
+from collections.abc import Callable
 from functools import partial
 
 import msgspec
@@ -10,6 +11,7 @@ from plas.gateway.errors import build_request_error, decode_json
 from plas.gateway.http.exchange import Exchange, HttpError, send_error
 from plas.gateway.http.router import Router
 from plas.gateway.identifiers import check_id
+from plas.gateway.model_routes import ROUTE_ERROR_CODES
 from plas.gateway.native_bodies import (
     CallRequest,
     ResultsResponse,
@@ -17,6 +19,7 @@ from plas.gateway.native_bodies import (
     build_program_response,
 )
 from plas.gateway.pending import Operation
+from plas.gateway.program_search import ProgramSearch
 from plas.gateway.prompts import NO_TOOLS_MESSAGE, CallInput, encode_messages, encode_tools
 from plas.protocol import calls
 from plas.protocol.calls import Wait
@@ -92,7 +95,27 @@ class NativeApi:
         submit.wait = Wait.ADMISSION_AND_FINAL if wait_s else Wait.NONE
         sampling = submit.sampling
         sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
-        self._start(exchange, submit, wait_s, len(exchange.body))
+        model = body.model or _parse_model(exchange)
+        submit.route_step = self._owners.model_routes.select_first_step(model)
+        self._send_submit(exchange, submit, model, wait_s or math.inf, len(exchange.body))
+
+    def _send_submit(
+        self, exchange: Exchange, submit: calls.Submit, model: str, wait_s: float, body_bytes: int
+    ) -> None:
+        owners, step = self._owners, submit.route_step
+
+        def choose_fallback(error: calls.Error) -> Callable[[], None] | None:
+            if error.code not in ROUTE_ERROR_CODES:
+                return None
+            next_step = owners.model_routes.select_next_step(model, step, error.code)
+            # The previous message can still be in the outbox of a connection.
+            next_submit = msgspec.structs.replace(submit, request_id=0, route_step=next_step)
+            return partial(self._send_submit, exchange, next_submit, model, wait_s, body_bytes)
+
+        operation = NativeOperation(exchange, submit.program_id)
+        cell = owners.locate(submit, step.model_index if step else 0)
+        owners.start(operation, cell, submit, wait_s, body_bytes, choose_fallback)
+        exchange.on_disconnect = partial(owners.cancel, operation)
 
     def _get_call(self, exchange: Exchange, program_id: str, call_id: str) -> None:
         tenant = self._authorize(exchange, program_id)
@@ -125,13 +148,24 @@ class NativeApi:
         check_id(program_id, "program_id")
         return tenant
 
-    def _start(
-        self, exchange: Exchange, request: calls.Request, wait_s: float = 0, buffered_bytes: int = 0
-    ) -> None:
-        operation = NativeOperation(exchange, request.program_id)
-        cell = self._owners.locate(request)
-        self._owners.start(operation, cell, request, wait_s or math.inf, buffered_bytes)
-        exchange.on_disconnect = partial(self._owners.cancel, operation)
+    def _start(self, exchange: Exchange, request: calls.Request, wait_s: float = 0) -> None:
+        """Send `request` to the models of the query parameter `model`, or else to all."""
+        owners, operation = self._owners, NativeOperation(exchange, request.program_id)
+        self._gateway.check_model_table()
+        indexes = owners.model_routes.list_model_indexes(_parse_model(exchange))
+        if len(indexes) == 1:
+            cell = owners.locate(request, indexes[0])
+            owners.start(operation, cell, request, wait_s or math.inf)
+            exchange.on_disconnect = partial(owners.cancel, operation)
+        else:
+            search = ProgramSearch(owners, operation)
+            search.start(request, indexes, wait_s or math.inf)
+            exchange.on_disconnect = search.cancel
+
+
+def _parse_model(exchange: Exchange) -> str:
+    name = exchange.get_query("model")
+    return check_id(name, "model") if name else ""
 
 
 def _parse_wait_s(exchange: Exchange) -> float:

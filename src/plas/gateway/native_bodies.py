@@ -19,7 +19,7 @@ class CallRequest(Parameters, forbid_unknown_fields=True, kw_only=True):
     parent: CallId | None = None
     depends_on: tuple[CallId, ...] | None = None
     tools: list[Tool] | None = None
-    model: str | None = None
+    model: Annotated[str, msgspec.Meta(max_length=MAX_ID_LENGTH)] | None = None
 
 
 class Output(msgspec.Struct, gc=False, omit_defaults=True):
@@ -64,6 +64,8 @@ class CallResponse(msgspec.Struct, gc=False):
     attempt_count: int
     error: str | None
     timing: Timing
+    model: str | None
+    """Null until the call has completed."""
 
 
 class ResultsResponse(msgspec.Struct, gc=False):
@@ -114,6 +116,7 @@ def build_call_response(program_id: str, call: calls.Call) -> CallResponse:
         call.attempt_count,
         call.error,
         build_timing(call.timing),
+        call.model or None,
     )
 
 

@@ -16,6 +16,7 @@ from plas.gateway.compatible.responses_request import InputItem, ResponsesReques
 from plas.gateway.identifiers import ID_PATTERN, MAX_ID_LENGTH
 from plas.gateway.native import CALL_PATH, PROGRAM_PATH
 from plas.gateway.operations.cluster_status import MAX_PROMPT_TOKENS, ClusterStatus
+from plas.gateway.operations.tenants import TENANT_PATH, TenantDeletion
 from plas.gateway.operations.usage import UsageResponse
 from plas.gateway.sampling import JsonObject, Tool
 from plas.protocol.chat import ChatMessage
@@ -25,6 +26,7 @@ _QUERY_SCHEMAS = {
     "wait_s": {"type": "number", "minimum": 0, "maximum": native.MAX_WAIT_S, "default": 0},
     "after": {"type": "integer", "minimum": 0, "maximum": native.MAX_SEQUENCE, "default": 0},
     "prompt_tokens": {"type": "integer", "minimum": 1, "maximum": MAX_PROMPT_TOKENS},
+    "model": _ID_SCHEMA,
     "limit": {
         "type": "integer",
         "minimum": 1,
@@ -34,7 +36,7 @@ _QUERY_SCHEMAS = {
 }
 _COMMON_ERRORS = (400, 401, 503)
 _PROGRAM_ERRORS = (*_COMMON_ERRORS, 404, 410)
-_SUBMIT_ERRORS = (*_COMMON_ERRORS, 410, 413, 422, 429)
+_SUBMIT_ERRORS = (*_COMMON_ERRORS, 404, 410, 413, 422, 429)
 
 
 class Health(msgspec.Struct):
@@ -70,7 +72,7 @@ def _list_endpoints() -> list[Endpoint]:
             "submit_call",
             "Submit a call, or repeat its submission",
             call,
-            (*_SUBMIT_ERRORS, 404),
+            _SUBMIT_ERRORS,
             native_bodies.CallRequest,
             ("wait_s",),
         ),
@@ -109,11 +111,27 @@ def _list_endpoints() -> list[Endpoint]:
             "count_message_tokens",
             "Estimate the tokens of a prompt",
             messages.TokenCountResponse,
-            (*_COMMON_ERRORS, 413),
+            (*_COMMON_ERRORS, 404, 413),
             MessagesRequest[InputMessage],
         ),
         Endpoint(
             "get", "/v1/models", "list_models", "List models", models.ModelList, _COMMON_ERRORS
+        ),
+        Endpoint(
+            "get",
+            models.MODEL_PATH,
+            "get_model",
+            "Get a model",
+            models.Model,
+            (*_COMMON_ERRORS, 404),
+        ),
+        Endpoint(
+            "delete",
+            TENANT_PATH,
+            "delete_tenant",
+            "Delete a tenant's programs; repeat it after status 202",
+            TenantDeletion,
+            (*_COMMON_ERRORS, 403),
         ),
         Endpoint(
             "get",
@@ -173,7 +191,7 @@ def _describe_operation(
     ]
     parameters += [
         {"name": name, "in": "query", "schema": _QUERY_SCHEMAS[name]}
-        for name in endpoint.query_names
+        for name in (*endpoint.query_names, *["model"] * endpoint.path.startswith(PROGRAM_PATH))
     ]
     if endpoint.is_completion:
         content["text/event-stream"] = {}
@@ -184,6 +202,8 @@ def _describe_operation(
     statuses = {"200": {"description": "OK", "content": content}}
     if endpoint.response_type is native_bodies.CallResponse:
         statuses["202"] = {"description": "The call is admitted and not final", "content": content}
+    elif endpoint.response_type is TenantDeletion:
+        statuses["202"] = {"description": "Some programs can remain", "content": content}
     for status in sorted(endpoint.error_statuses):
         statuses[str(status)] = {
             "description": HTTPStatus(status).phrase,

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from plas.gateway.cells import CellLinks
 from plas.gateway.errors import convert_error
 from plas.gateway.http.exchange import HttpError, convert_exception
+from plas.gateway.model_routes import ModelRoutes
 from plas.gateway.moves import move_program
 from plas.gateway.pending import FutureOperation, Operation, Resubmitter, ShardQueue, Usage
 from plas.gateway.timers import TimerWheel
@@ -35,7 +36,8 @@ class Owners:
         self._loop = asyncio.get_running_loop()
         self._operations_by_id: dict[int, Operation] = {}
         self._last_request_id = 0
-        self.slot_maps = SlotMapCache(config.build_initial_map(), self._leave_removed_shards)
+        self.slot_maps = SlotMapCache(config.build_initial_map(), self._apply_slot_map)
+        self.model_routes = ModelRoutes(self.slot_map.model_table)
         self._moves: dict[Move, asyncio.Task[ShardAddress | None]] = {}
         self._timers = TimerWheel(self._check_deadlines)
         self.cells = CellLinks(config, cell, self.slot_maps, self._receive, self._resend_all, role)
@@ -53,10 +55,10 @@ class Owners:
         self._config = self.cells.config = config
         self.settings = config.gateway
 
-    def locate(self, request: Request) -> int:
+    def locate(self, request: Request, model_index: int) -> int:
         """Set `request.shard` and return the cell."""
         cell, request.shard = self.slot_maps.current.locate_program(
-            request.tenant, request.program_id
+            request.tenant, request.program_id, model_index
         )
         return cell
 
@@ -189,7 +191,8 @@ class Owners:
         if operation not in previous_queue.operations or not isinstance(request, Request):
             return
         if address is None or not self.slot_map.has_shard(address):
-            address = self.slot_map.locate_program(request.tenant, request.program_id)
+            model_index = self.slot_map.model_table.get_model_index(previous_queue.cell)
+            address = self.slot_map.locate_program(request.tenant, request.program_id, model_index)
         cell, request.shard = address
         del previous_queue.operations[operation]
         operation.queue = self.cells.use_link(cell).get_queue(request.shard)
@@ -199,7 +202,8 @@ class Owners:
             usage.buffered_bytes += sign * operation.buffered_bytes
         self._resend(operation, request)
 
-    def _leave_removed_shards(self) -> None:
+    def _apply_slot_map(self) -> None:
+        self.model_routes = ModelRoutes(self.slot_map.model_table)
         for operation in self.cells.list_stranded_operations():
             if isinstance(operation.request, Request):
                 self._reroute(operation)

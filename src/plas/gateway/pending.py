@@ -67,7 +67,8 @@ class Usage(msgspec.Struct, gc=False):
 
 
 class ShardQueue:
-    def __init__(self, owner: Owner, cell_usage: Usage) -> None:
+    def __init__(self, owner: Owner, cell: int, cell_usage: Usage) -> None:
+        self.cell = cell
         self.owner = owner
         self.cell_usage = cell_usage
         self.operations: dict[Operation, None] = {}

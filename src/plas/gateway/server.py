@@ -49,6 +49,8 @@ def build_gateway(config: ClusterConfig, cell: int) -> Gateway:
         gateway.router.add("POST", path, partial(pacer.dispatch, partial(post_handler, gateway)))
     for method, path, handler in (
         ("GET", "/v1/models", models.list_models),
+        ("GET", models.MODEL_PATH, models.get_model),
+        ("GET", models.NAMESPACED_MODEL_PATH, models.get_model),
         ("GET", HEALTH_PATH, check_health),
         ("HEAD", HEALTH_PATH, check_health),
     ):

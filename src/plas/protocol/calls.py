@@ -13,6 +13,7 @@ import msgspec
 
 from plas.protocol.base import Message
 from plas.protocol.engines import TEXT_CHANNEL, Sampling
+from plas.protocol.models import RouteStep
 from plas.protocol.moves import ResizeReply
 from plas.protocol.statistics import (
     EngineStats,
@@ -31,6 +32,8 @@ ErrorCode = Literal[
     "not_owner",  # The scheduler does not own the shard. The gateway resends to the next owner.
     "base_unknown",  # `Submit.base_key` matches no call. The gateway resends the whole prompt.
     "other_program",  # The call continues `Error.program_id`. The gateway submits it there.
+    "other_model",  # `Submit.route_step` does not admit the call. The gateway takes the next step.
+    "other_model_table",  # The gateway starts the route again.
     "program_not_found",
     "call_not_found",
     "program_deleted",
@@ -115,6 +118,8 @@ class Submit(Request):
     """The gateway has generated `call_id`, and no shard can have admitted it yet."""
     is_lookup: bool = False
     """Admit nothing. If the call is unknown, the reply is the error `call_not_found`."""
+    route_step: RouteStep | None = None
+    """None if the fleet's only model accepts any name."""
 
 
 class GetCall(Request):

@@ -99,6 +99,8 @@ class ListPrograms(Message):
     shard: int
     map_version: int
     after_key: str | None
+    tenant: str | None = None
+    """If set, list the programs of this tenant that are not deleted instead."""
 
 
 ResizeRequest = ExportProgram | ImportProgram | PurgeProgram | ListPrograms

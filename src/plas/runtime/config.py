@@ -176,8 +176,6 @@ class ClusterConfig(Settings, frozen=True):
     def check_models(self) -> None:
         """Raise `ConfigError` unless each model has a cell, and each name means one model."""
         cells_by_name = self.group_cells_by_model()
-        if self.models or len(cells_by_name) > 1:
-            raise ConfigError("a fleet serves one model, and takes no [models] table")
         if "" in cells_by_name and (self.models or len(cells_by_name) > 1):
             raise ConfigError(f"cell {cells_by_name[''][0]} needs `model`")
         if missing_names := sorted(self.models.keys() - cells_by_name.keys()):

@@ -74,6 +74,25 @@ def is_config_applied(slot_map: SlotMap, config: ClusterConfig) -> bool:
     return bool(table.models[0].name) and table.models == slot_map.model_table.models
 
 
+def assign_cells(slot_map: SlotMap, cell_models: dict[int, str]) -> ModelTable:
+    """Return the table for a resize to the cells of `cell_models`, which changes no model."""
+    table = slot_map.model_table
+    indexes = {model.name: index for index, model in enumerate(table.models)}
+    names = set(cell_models.values())
+    if len(indexes) == len(names) == 1:
+        return table
+    if names != indexes.keys():
+        raise ConfigError(
+            f"the fleet has the models {sorted(indexes)}, but the cells with shards have "
+            f"{sorted(names)}; a resize keeps a cell for each model, and a reload adds a model"
+        )
+    for cell, name in cell_models.items():
+        if cell in slot_map.cells and table.get_model_index(cell) != indexes[name]:
+            raise ConfigError(f"cell {cell} has the programs of another model than {name!r}")
+    model_indexes = {cell: indexes[name] for cell, name in cell_models.items()}
+    return replace(table, model_indexes=table.model_indexes | model_indexes)
+
+
 def apply_model_table(slot_map: SlotMap, table: ModelTable, config: ClusterConfig) -> SlotMap:
     """Return the successor of `slot_map` that has `table`, and the cells of its new models.
 

@@ -195,7 +195,9 @@ def _decode_request(
 ) -> CompletionRequest:
     body, call, renderer = decode_chat_request(data)
     call.messages = restore_history(call.messages, history)
-    return CompletionRequest(call, renderer, bool(body.stream), None, body.prompt_cache_key)
+    return CompletionRequest(
+        body.model, call, renderer, bool(body.stream), None, body.prompt_cache_key
+    )
 
 
 def _build_usage(call: Call, details: AnswerDetails) -> ChatUsage:

@@ -165,6 +165,7 @@ def create_message(gateway: Gateway, exchange: Exchange) -> None:
 def count_message_tokens(gateway: Gateway, exchange: Exchange) -> None:
     gateway.authenticator.get_tenant(exchange)
     request = _decode_request(gateway.prompts, exchange.body, None, is_whole=True)
+    gateway.owners.model_routes.select_first_step(request.model)
     exchange.respond(200, _encode(TokenCountResponse(count_prompt_tokens(request.call))))
 
 
@@ -177,7 +178,9 @@ def _decode_request(
     call = translate_request(body, extensions, conversation.ends_with_output())
     conversation.translate_prompt(call, prompts, is_whole)
     renderer = MessageRenderer(body.model)
-    return CompletionRequest(call, renderer, bool(body.stream), conversation.translate_outline)
+    return CompletionRequest(
+        body.model, call, renderer, bool(body.stream), conversation.translate_outline
+    )
 
 
 def _render_event(name: str, **fields: object) -> bytes:

@@ -1,4 +1,4 @@
-"""`GET /v1/models`. A fleet serves one model, whichever name a request uses."""
+"""`GET /v1/models` and `GET /v1/models/{id}`."""
 
 import asyncio
 from typing import Annotated, Literal
@@ -7,10 +7,15 @@ import msgspec
 
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange, HttpError
-from plas.protocol.calls import GetStats, ShardStats
+from plas.gateway.operations.collection import collect_stats
+from plas.protocol.calls import GetStats
+from plas.protocol.models import ModelTable, find_model
 
 DEFAULT_MODEL = "plas"
-SHARD_TIMEOUT_S = 2.0
+MODEL_PATH = "/v1/models/{model}"
+NAMESPACED_MODEL_PATH = MODEL_PATH + "/{name}"
+"""Not every client escapes the slash in a name such as `Qwen/Qwen3-32B`."""
+
 
 ModelName = Annotated[str, msgspec.Meta(max_length=256)]
 
@@ -38,17 +43,41 @@ class ModelList(msgspec.Struct):
 
 
 async def list_models(gateway: Gateway, exchange: Exchange) -> None:
-    """Report the context length that every shard of the gateway's cell can serve."""
     gateway.authenticator.get_tenant(exchange)
-    shards = range(len(gateway.owners.cells.own_link.directory.owners))
-    replies = await asyncio.gather(
-        *(gateway.owners.fetch(gateway.cell, GetStats(0, s), SHARD_TIMEOUT_S) for s in shards),
-        return_exceptions=True,
-    )
-    models = [(r.context_tokens, r.model) for r in replies if isinstance(r, ShardStats) and r.model]
-    if not models:
-        message = "the model is unknown, because no shard that answers has an enrolled engine"
+    entries = _get_named_table(gateway).models
+    indexes = [index for index, entry in enumerate(entries) if not entry.is_retired]
+    models = await asyncio.gather(*(_describe_model(gateway, index) for index in indexes))
+    exchange.respond(200, msgspec.json.encode(ModelList(models, models[0].id, models[-1].id)))
+
+
+async def get_model(gateway: Gateway, exchange: Exchange, *name_parts: str) -> None:
+    """Describe the model that a new program gets for the name, which can be an alias."""
+    gateway.authenticator.get_tenant(exchange)
+    name = "/".join(name_parts)
+    index = find_model(_get_named_table(gateway).models, name)
+    if index is None:
+        raise gateway.owners.model_routes.build_unknown_model_error(name)
+    exchange.respond(200, msgspec.json.encode(await _describe_model(gateway, index)))
+
+
+def _get_named_table(gateway: Gateway) -> ModelTable:
+    table = gateway.owners.slot_map.model_table
+    if not table.version:
+        message = "the model is unknown, because neither an engine nor the configuration names it"
         raise HttpError(503, "shards_unavailable", message, retry_after_s=1.0)
-    context_tokens, name = min(models)
-    model_list = ModelList([Model(name, name, context_tokens)], name, name)
-    exchange.respond(200, msgspec.json.encode(model_list))
+    return table
+
+
+async def _describe_model(gateway: Gateway, index: int) -> Model:
+    """Report the context length that every answering shard of one of its cells can serve."""
+    slot_map = gateway.owners.slot_map
+    table = slot_map.model_table
+    cell = next(
+        cell
+        for cell in (gateway.cell, *slot_map.cells)
+        if cell in slot_map.cells and table.get_model_index(cell) == index
+    )
+    replies = (await collect_stats(gateway, cell, GetStats(0, 0))).values()
+    lengths = [stats.context_tokens for stats in replies if stats]
+    name = table.models[index].name
+    return Model(name, name, min(lengths, default=gateway.config.limits.context_tokens))

@@ -19,6 +19,7 @@ class Renderer(ABC):
 
     program_id = ""
     is_inferred = False
+    model_index = 0
     """The IDs of tool calls then carry `program_id`."""
     _channel: int | None = None
     """The channel of the last delta."""

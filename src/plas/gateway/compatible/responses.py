@@ -57,6 +57,7 @@ def _decode_request(
             describe_preamble(prompts.hash, call, instructions) if is_stored else ResponseId()
         )
     return CompletionRequest(
+        body.model,
         call,
         ResponseRenderer(body, tools, response_id),
         bool(body.stream),

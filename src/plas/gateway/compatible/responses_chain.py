@@ -33,9 +33,12 @@ class ResponseId(msgspec.Struct, gc=False, array_like=True):
     instructions_digest: bytes = b""
     """Each digest is empty if the call's prompt has no such part."""
     instructions_length: int = 0
+    model_index: int = 0
+    """Omitted if it is 0, so that a resubmission gets the ID that an earlier release gave."""
 
     def encode(self) -> str:
-        data = base64.urlsafe_b64encode(msgspec.msgpack.encode(self))
+        fields = msgspec.structs.astuple(self)[: None if self.model_index else -1]
+        data = base64.urlsafe_b64encode(msgspec.msgpack.encode(fields))
         return RESPONSE_ID_PREFIX + data.decode().rstrip("=")
 
 
@@ -76,7 +79,12 @@ def continue_response(
     new_instructions = "" if is_unchanged else instructions
     copy_prompt = partial(_copy_prompt, call, new_instructions, previous.instructions_length)
     return response_id, Parent(
-        previous.program_id, previous.call_id, previous.is_inferred, new_instructions, copy_prompt
+        previous.program_id,
+        previous.call_id,
+        previous.is_inferred,
+        previous.model_index,
+        new_instructions,
+        copy_prompt,
     )
 
 

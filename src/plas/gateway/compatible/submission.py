@@ -35,12 +35,14 @@ from plas.gateway.identifiers import (
     generate_call_id,
     is_sdk_retry,
 )
+from plas.gateway.model_routes import ROUTE_ERROR_CODES
 from plas.gateway.pending import Resubmitter
 from plas.gateway.prompts import CallInput, PromptEncoder
 from plas.gateway.tool_call_ids import decode_program_tag, find_program_tag
 from plas.protocol import calls
 from plas.protocol.call_keys import compute_call_digest, get_root
 from plas.protocol.calls import Submit, Wait
+from plas.protocol.models import RouteStep
 
 FULL_PROGRAM_RETRY_AFTER_S = 1.0
 
@@ -61,6 +63,7 @@ class Parent(msgspec.Struct, gc=False):
     program_id: str
     call_id: str
     is_inferred: bool
+    model_index: int
     new_instructions: str
     """If not empty, the request replaces the start of the parent's prompt with this."""
     copy_prompt: Callable[[list[calls.PromptPart]], CallInput]
@@ -68,6 +71,7 @@ class Parent(msgspec.Struct, gc=False):
 
 
 class CompletionRequest(msgspec.Struct, gc=False):
+    model: str
     call: CallInput
     renderer: Renderer
     is_streaming: bool
@@ -92,27 +96,13 @@ def submit_request(
     program_id = find_header_id(headers, PROGRAM_ID_HEADERS)
     call_id = find_header_id(headers, CALL_ID_HEADERS)
     session = None if program_id else find_session(headers)
-    submission = _Submission(gateway, exchange, data, decode, tenant, program_id, session)
+    submission = _Submission(
+        gateway, exchange, headers, data, search, decode, tenant, program_id, session
+    )
     submission.call_id = call_id or generate_call_id()
     if call_id is None:
         submission.has_generated_id, submission.is_retry = True, is_sdk_retry(headers)
-    # A reply alias includes the input that precedes the last output.
-    output_count = 1 if program_id or session else 2
-    if len(data) >= MIN_BODY_BYTES and (parts := cut_history(data, search, output_count)):
-        history, remaining_data = parts
-        try:
-            submission.start(
-                decode(gateway.prompts, remaining_data, history, False), remaining_data
-            )
-        except HttpError:
-            pass  # An error can result from a wrong guess, so only the whole body's is reported.
-        else:
-            return
-    request = decode(gateway.prompts, data, None, False)
-    try:
-        submission.start(request, data)
-    except HttpError as error:
-        raise request.renderer.translate_error(error) from None
+    submission.decode_and_start()
 
 
 class _ParentRead(Completion):
@@ -136,7 +126,9 @@ class _Submission(msgspec.Struct):
 
     gateway: Gateway
     exchange: Exchange
+    headers: dict[bytes, bytes]
     body: bytes
+    search: HistorySearch
     decode: RequestDecoder
     tenant: str
     explicit_program_id: str | None
@@ -144,13 +136,33 @@ class _Submission(msgspec.Struct):
     call_id: str = ""
     has_generated_id: bool = False
     is_retry: bool = False
+    route_step: RouteStep | None = None
     # `start` sets these.
+    model: str = ""
     parent: Parent | None = None
     call_digest: bytes = b""
     after_lookup: Callable[[], None] | None = None
     """Submits the call if a `Submit.is_lookup` does not find it."""
     renderer: Renderer = None  # type: ignore[assignment]
     submit: Submit = None  # type: ignore[assignment]
+
+    def decode_and_start(self) -> None:
+        data, prompts = self.body, self.gateway.prompts
+        # A reply alias includes the input that precedes the last output.
+        output_count = 1 if self.explicit_program_id or self.session else 2
+        if len(data) >= MIN_BODY_BYTES and (parts := cut_history(data, self.search, output_count)):
+            history, remaining_data = parts
+            try:
+                self.start(self.decode(prompts, remaining_data, history, False), remaining_data)
+            except HttpError:
+                pass  # It can result from a wrong guess, so only the whole body's is reported.
+            else:
+                return
+        request = self.decode(prompts, data, None, False)
+        try:
+            self.start(request, data)
+        except HttpError as error:
+            raise request.renderer.translate_error(error) from None
 
     def start(self, request: CompletionRequest, data: bytes) -> None:
         """`data` is the body, or the part of it that the key of the prompt does not cover."""
@@ -160,7 +172,10 @@ class _Submission(msgspec.Struct):
         )
         submit.wait = _STREAM if request.is_streaming else _ADMISSION_AND_FINAL
         self.submit, self.renderer = submit, request.renderer
-        self.parent = parent
+        self.parent, self.model = parent, request.model
+        routes = self.gateway.owners.model_routes
+        submit.route_step = step = self.route_step or routes.select_first_step(request.model)
+        self.renderer.model_index = step.model_index if step else 0
         if program_id is None:
             self.call_digest = compute_call_digest(self.call_id, request.prompt_cache_key)
             submit.call_digest = b"" if request.prompt_cache_key is None else self.call_digest
@@ -195,7 +210,7 @@ class _Submission(msgspec.Struct):
             self._send_submit()
             return
         # Store schema 6 can have the call under another root, and so in another shard's index.
-        root = find_schema_6_program(self.exchange.headers, request.prompt_cache_key)
+        root = find_schema_6_program(self.headers, request.prompt_cache_key)
         if root in ("", get_root(submit.program_id)):
             self._send_submit()
         else:
@@ -215,12 +230,13 @@ class _Submission(msgspec.Struct):
         self.submit.program_id = parent.program_id
         if parent.is_inferred and self.explicit_program_id is None:
             self._mark_inferred(call)
-        if not parent.new_instructions:
+        submit = self.submit
+        if parent.new_instructions:
+            digest = sha256(submit.body_mac + parent.new_instructions.encode()).digest()
+            submit.body_mac = submit.body_mac[:KEY_ID_BYTES] + digest[:KEY_BYTES]
+        elif parent.model_index == self.renderer.model_index:
             self._send_submit()
             return
-        submit = self.submit
-        digest = sha256(submit.body_mac + parent.new_instructions.encode()).digest()
-        submit.body_mac = submit.body_mac[:KEY_ID_BYTES] + digest[:KEY_BYTES]
         submit_copy = partial(self._submit_copy, parent, submit)
         if self.has_generated_id:
             submit_copy()
@@ -240,17 +256,28 @@ class _Submission(msgspec.Struct):
         operation = operation_type(self.gateway, self.exchange, self.renderer)
         sampling, exchange = self.submit.sampling, self.exchange
         sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
-        self._start_operation(operation, self.submit, self._choose_fallback)
+        self._start_operation(
+            operation, self.submit, self.renderer.model_index, self._choose_fallback
+        )
 
     def _start_operation(
-        self, operation: Completion, request: calls.Request, on_error: Resubmitter | None
+        self,
+        operation: Completion,
+        request: calls.Request,
+        model_index: int,
+        on_error: Resubmitter | None,
     ) -> None:
         owners = self.gateway.owners
-        owners.start(operation, owners.locate(request), request, inf, len(self.body), on_error)
+        cell = owners.locate(request, model_index)
+        owners.start(operation, cell, request, inf, len(self.body), on_error)
         self.exchange.on_disconnect = operation.handle_disconnect
 
     def _choose_fallback(self, error: calls.Error) -> Callable[[], None] | None:
         submit, parent, code = self.submit, self.parent, error.code
+        if code in ROUTE_ERROR_CODES:
+            routes = self.gateway.owners.model_routes
+            self.route_step = routes.select_next_step(self.model, submit.route_step, code)
+            return self.decode_and_start
         # A wrong base also changes `body_hash`, so a resubmission can look like a reused ID.
         if code in ("base_unknown", "call_id_reused") and submit.base_key:
             return self._submit_whole_prompt
@@ -292,7 +319,10 @@ class _Submission(msgspec.Struct):
             submit, parent.copy_prompt(prompt.parts), _PROMPT_FIELDS
         )
         read = calls.GetPrompt(0, 0, self.tenant, parent.program_id, parent.call_id)
-        self._start_operation(operation, read, None)
+        if not 0 <= parent.model_index < len(self.gateway.owners.slot_map.model_table.models):
+            self.gateway.check_model_table()
+            raise HttpError(400, "previous_response_not_found", "its model is not in the fleet")
+        self._start_operation(operation, read, parent.model_index, None)
 
     def _send_with_call(self, submit: Submit, call: CallInput, fields: tuple[str, ...]) -> None:
         whole = self.gateway.prompts.build_submit(self.tenant, "", self.call_id, call, False)

@@ -93,7 +93,13 @@ async def query_shards(
 
 
 async def collect_stats(gateway: Gateway, cell: int | None, request: GetStats) -> StatsByShard:
-    requests = ((shard, request) for shard in list_cell_shards(gateway, cell))
+    """A shard of a retired model has no engines by design, so it is not reported."""
+    table = gateway.owners.slot_map.model_table
+    requests = (
+        (shard, request)
+        for shard in list_cell_shards(gateway, cell)
+        if not table.get_cell_model(shard[0]).is_retired
+    )
     return cast(StatsByShard, await query_shards(gateway, requests))
 
 

@@ -9,6 +9,7 @@ from plas.gateway.operations.dashboard import Dashboard
 from plas.gateway.operations.history import FleetHistory
 from plas.gateway.operations.metrics import get_metrics
 from plas.gateway.operations.recording import RECORDING_PATH, read_recording
+from plas.gateway.operations.tenants import TENANT_PATH, delete_tenant
 from plas.gateway.operations.usage import UsageApi
 
 
@@ -22,6 +23,7 @@ def add_operations_routes(gateway: Gateway, multiplexed_router: Router) -> None:
         router.add("GET", "/v1/cluster", cluster_api.get_cluster)
         router.add("GET", "/v1/usage", usage_api.get_usage)
     gateway.router.add("GET", "/metrics", partial(get_metrics, gateway))
+    gateway.router.add("DELETE", TENANT_PATH, partial(delete_tenant, gateway))
     gateway.router.add("POST", RECORDING_PATH, partial(read_recording, gateway))
     Dashboard(gateway, history).add_routes()
     gateway.monitors.append(history.run)

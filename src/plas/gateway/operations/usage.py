@@ -1,22 +1,32 @@
-"""`GET /v1/usage`: each tenant's durable totals."""
+"""`GET /v1/usage`: each tenant's durable totals, in all and by model."""
+
+from collections.abc import Iterable
 
 import msgspec
 
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.operations.collection import QueryCoalescer, collect_usage
-from plas.protocol.usage import TenantUsage, sum_usage
+from plas.protocol.usage import TenantUsage, UsageRecord, sum_usage
 
 USAGE_TIMEOUT_S = 10.0
 
 
-class TenantUsageBody(msgspec.Struct):
-    tenant: str
+class UsageCounters(msgspec.Struct, kw_only=True):
     call_count: int
     prompt_tokens: int
     cached_tokens: int
     output_tokens: int
     service_us: int
+
+
+class ModelUsageBody(UsageCounters):
+    model: str
+
+
+class TenantUsageBody(UsageCounters):
+    tenant: str
+    models: list[ModelUsageBody]
 
 
 class UsageResponse(msgspec.Struct):
@@ -26,23 +36,23 @@ class UsageResponse(msgspec.Struct):
 class UsageApi:
     def __init__(self, gateway: Gateway) -> None:
         self._gateway = gateway
-        self._queries = QueryCoalescer(self._sum_all_shards)
+        self._queries = QueryCoalescer(self._collect_records)
 
     async def get_usage(self, exchange: Exchange) -> None:
         """Answer with exact totals or with 503, because a partial sum would be billed."""
         tenant, is_operator = self._gateway.authenticator.identify_caller(exchange)
-        totals = await self._queries.fetch_result(None)
-        if totals is None:
+        records = await self._queries.fetch_result(None)
+        if records is None:
             message = f"a shard did not report its usage within {USAGE_TIMEOUT_S:g} s"
             raise HttpError(503, "shards_unavailable", message, retry_after_s=1.0)
         tenants = [
-            TenantUsageBody(name, **msgspec.structs.asdict(totals.get(name, TenantUsage())))
-            for name in (sorted(totals) if is_operator else [tenant])
+            _build_tenant_body(name, records.get(name, []))
+            for name in (sorted(records) if is_operator else [tenant])
         ]
         exchange.respond(200, msgspec.json.encode(UsageResponse(tenants)))
 
-    async def _sum_all_shards(self, _key: None) -> dict[str, TenantUsage] | None:
-        """Return None if a shard does not answer. A resize during the query repeats it."""
+    async def _collect_records(self, _key: None) -> dict[str, list[UsageRecord]] | None:
+        """Return them by tenant, or None if a shard does not answer. A resize repeats the query."""
         while True:
             cells = self._gateway.owners.slot_map.cells
             replies = (await collect_usage(self._gateway, None, USAGE_TIMEOUT_S)).values()
@@ -50,4 +60,18 @@ class UsageApi:
                 break
         if None in replies:
             return None
-        return sum_usage(record for reply in replies if reply for record in reply.records)
+        records: dict[str, list[UsageRecord]] = {}
+        for record in (record for reply in replies if reply for record in reply.records):
+            records.setdefault(record.tenant, []).append(record)
+        return records
+
+
+def _build_tenant_body(tenant: str, records: list[UsageRecord]) -> TenantUsageBody:
+    def sum_counters(selected: Iterable[UsageRecord]) -> dict[str, int]:
+        return msgspec.structs.asdict(sum_usage(selected).get(tenant, TenantUsage()))
+
+    models = [
+        ModelUsageBody(model, **sum_counters(item for item in records if item.model == model))
+        for model in sorted({record.model for record in records})
+    ]
+    return TenantUsageBody(tenant, models, **sum_counters(records))

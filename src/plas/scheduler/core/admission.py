@@ -11,6 +11,7 @@ from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.enrolment import Enrolment
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs
+from plas.scheduler.core.route_check import check_route, record_model_name
 from plas.scheduler.core.state import OpenCall, Program, Waiter
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import RequestError
@@ -68,6 +69,7 @@ class Admission:
 
     def admit_call(self, program: Program, request: Submit, waiter: Waiter, now: float) -> None:
         """Open the call of `request`, or raise `RequestError` and change no program."""
+        check_route(self._enrolment.model_table, program, request)
         call = self._build_call(program, request, now)
         if not program.call_count:
             self._admit_program(program, now)
@@ -77,6 +79,7 @@ class Admission:
             program.is_inferred or not program.call_count
         )
         program.retains_prompts |= request.retains_prompt
+        record_model_name(program, request)
         program.call_count += 1
         self._counters.calls_admitted += 1
         if request.is_session_alias:

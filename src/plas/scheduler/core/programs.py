@@ -64,6 +64,7 @@ def restore_program(
         is_inferred=record.is_inferred,
         has_ended=record.has_ended,
         session_alias=record.session_alias,
+        model_names=record.model_names,
     )
 
 

@@ -109,6 +109,8 @@ class Program(msgspec.Struct, gc=False, eq=False):
     has_ended: bool = False
     """Set by `Submit.ends_program`. The program then takes no new inferred call."""
     session_alias: bytes = b""
+    model_names: tuple[str, ...] = ()
+    """The requested names for which it keeps the shard's model. If empty, it does so for all."""
     unstored_call_keys: list[bytes] = []
     """Its entries in the call index that have no row yet."""
 

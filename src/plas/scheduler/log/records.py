@@ -119,6 +119,7 @@ class ProgramRecord(Record):
     session_alias: bytes = b""
     reserved: str = ""
     """Store schema 9 has a value in this position."""
+    model_names: tuple[str, ...] = ()
 
 
 class ProgramSnapshot(Record):

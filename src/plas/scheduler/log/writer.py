@@ -285,4 +285,5 @@ def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
         program.is_inferred,
         program.has_ended,
         program.session_alias,
+        model_names=program.model_names,
     )

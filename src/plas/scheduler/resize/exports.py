@@ -11,7 +11,7 @@ from plas.protocol.moves import (
     ProgramPage,
     PurgeProgram,
 )
-from plas.protocol.routing import split_program_key
+from plas.protocol.routing import build_program_key, split_program_key
 from plas.scheduler.core.call_index import CallIndex, decode_entries
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import decode_summary
@@ -52,18 +52,24 @@ class Exporter:
         self._lifecycle = lifecycle
 
     def list_programs(self, peer: int, request: ListPrograms) -> None:
+        prefix = "" if request.tenant is None else build_program_key(request.tenant, "")
+
         def send_keys(keys: list[str], last_key: str | None) -> None:
-            outgoing_keys = [key for key in keys if not self._guard.owns_slot(key)]
-            self._commits.add_reply(peer, ProgramKeys(request.request_id, outgoing_keys, last_key))
+            if prefix:
+                keys = [key for key in keys if key.startswith(prefix)]
+            else:
+                keys = [key for key in keys if not self._guard.owns_slot(key)]
+            self._commits.add_reply(peer, ProgramKeys(request.request_id, keys, last_key))
 
         def send_stored_keys(result: ReadResult, _now: float) -> None:
-            keys = [stored.key for stored in result.programs]
-            send_keys(keys, keys[-1] if keys else None)
+            rows = [row for row in result.programs if row.key.startswith(prefix)]
+            keys = [row.key for row in rows if not (prefix and row.status == ProgramStatus.DELETED)]
+            send_keys(keys, rows[-1].key if rows else None)
 
         if request.map_version > self._guard.slot_maps.current.version:
             self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
         elif request.after_key is None:
-            send_keys(list(self._programs.live), "")
+            send_keys(list(self._programs.live), prefix)
         else:
             read = ReadProgramKeys(request.after_key, LISTED_KEY_COUNT)
             self._commits.reads.add(PendingRead("", "", read, send_stored_keys))

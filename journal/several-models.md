@@ -1,0 +1,56 @@
+# Several models
+
+## The problem
+
+Release 0.2.0 served one model, and each shard chose it for itself: the first engine set it, and a
+timeout let another model replace it. That gave two wrong answers.
+
+| Fault | 0.2.0 | Now |
+|---|---|---|
+| The only host of `large` pauses for 12 s while a host of `small` is attached | `small` answers from then on | `large` answers 5 of 5 |
+| Cell 1 gets a host of `small`; 20 requests for `large` | `small` answers 11 | `small` answers none; the 7 that hash to cell 1 get 429 |
+
+Claude Code also needs two models, which took two fleets with separate keys and bills.
+
+## Where the mapping lives
+
+No rule on engines and timers can tell an operator's change from a fault, so only the configuration
+changes a model. The options were weighed by argument; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Keep the timeout, but only after the old engines have drained | A stray host that restarts during maintenance still takes the fleet |
+| Each gateway routes by its own file | During a reload, two gateways send one call ID to two models, and it runs twice. A restarted gateway forgets where an alias pointed |
+| Several models in each shard | One place decides everything about a program, but each shard needs an engine of each model, and a model with two engines cannot span eight shards |
+| A home shard that records each program's model | One more commit for each program, and each model depends on every cell |
+| **A model table in the slot map** | Chosen. The map already has a compare-and-set, is stored before it is used, reaches every node and is in every backup |
+
+Each model has its own range of slots in the one map, so a resize, a backup and the status needed only
+the model of a cell. Adding a model appends a range and moves no data. A cell without a named model
+enrols no engine, so only the deciding cell's first engine can name it.
+
+## Repointing an alias
+
+The table keeps its earlier versions, which gives each name a route: the models that it has meant, then
+the present one. A name that never moved has one step, and touches no other model.
+
+- A program records the names under which it was admitted. The first idea was to record only the
+  table's version. That fails after a rollback: a program that reached model B by B's own name also
+  qualifies for the alias, and admits a call that model A has already run.
+- With several steps, the call ID is looked up in every model before any admits it. Otherwise the
+  successor of an ended program in the new model admits a call of its predecessor.
+- A shard admits or declines only under the gateway's version of the table. A decline therefore holds
+  against every gateway with an earlier version. `tests/models/test_model_table.py` interleaves
+  gateways and shards with different versions.
+- A model's own name skips the step to a first model that once accepted any name. Otherwise every model
+  that is added to a released fleet would depend on that model's cell for good. The price: a call ID that
+  named the new model before it existed, and that the first model answered, is not found again.
+
+The routes never shrink, because without retention a call ID never expires.
+
+## What went wrong
+
+- Naming a model cancelled open calls as a change of model. Stores of 0.1.0 have calls and no model,
+  which the upgrade test caught.
+- `plas up` cannot group servers before it knows which model an older directory has stored. It starts
+  such a directory as one model, reads the name from the running cluster, and then adds the others.

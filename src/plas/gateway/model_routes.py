@@ -1,0 +1,57 @@
+"""Takes a call through the steps of its route, until a shard of some model accepts it."""
+
+from functools import lru_cache
+
+from plas.gateway.http.exchange import HttpError
+from plas.protocol.calls import ErrorCode
+from plas.protocol.models import ModelTable, RouteStep
+
+MAX_CACHED_ROUTE_COUNT = 1024
+ROUTE_ERROR_CODES: tuple[ErrorCode, ...] = ("other_model", "other_model_table")
+
+
+class ModelRoutes:
+    """The routes of one version of the model table. A step of None selects the only model."""
+
+    def __init__(self, table: ModelTable) -> None:
+        self.table = table
+        self._needs_routes = table.needs_routes()
+        self._get_route = lru_cache(MAX_CACHED_ROUTE_COUNT)(table.build_route)
+
+    def select_first_step(self, requested_name: str) -> RouteStep | None:
+        if not self._needs_routes:
+            return None
+        if route := self._get_route(requested_name):
+            return route[0]
+        raise self.build_unknown_model_error(requested_name)
+
+    def select_next_step(
+        self, requested_name: str, step: RouteStep | None, code: ErrorCode
+    ) -> RouteStep | None:
+        """Return the step that follows one of `ROUTE_ERROR_CODES`.
+
+        A shard and a gateway with different tables exchange them, so a restart soon succeeds.
+        """
+        if code == "other_model_table" or step is None or step.table_version != self.table.version:
+            return self.select_first_step(requested_name)
+        route = self._get_route(requested_name)
+        if remaining_steps := route[route.index(step) + 1 :]:
+            return remaining_steps[0]
+        raise self.build_unknown_model_error(requested_name)
+
+    def list_model_indexes(self, requested_name: str) -> list[int]:
+        """Return the models that can have a program for `requested_name`, or with "", all."""
+        if not self._needs_routes:
+            return [0]
+        if route := self._get_route(requested_name):
+            return sorted({step.model_index for step in route})
+        raise self.build_unknown_model_error(requested_name)
+
+    def build_unknown_model_error(self, requested_name: str) -> HttpError:
+        cause = (
+            f"no model or alias matches {requested_name[:256]!r}"
+            if requested_name
+            else "the request has no `model`"
+        )
+        message = f"{cause}; the fleet serves {self.table.list_served_names()}"
+        return HttpError(404, "model_not_found", message)

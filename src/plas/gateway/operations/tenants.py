@@ -1,0 +1,78 @@
+"""`DELETE /v1/tenants/{tenant}`: deletes a tenant's programs in every shard of every model."""
+
+import asyncio
+
+import msgspec
+
+from plas.gateway.context import Gateway
+from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.identifiers import check_id
+from plas.protocol.calls import DeleteProgram
+from plas.protocol.moves import ListPrograms, ProgramKeys
+from plas.protocol.routing import split_program_key
+from plas.protocol.slots import ShardAddress, list_shards
+
+TENANT_PATH = "/v1/tenants/{tenant}"
+PASS_TIMEOUT_S = 20.0
+"""The response is sent before proxies time out. A repetition skips what is already deleted."""
+CONCURRENT_DELETIONS_PER_SHARD = 32
+
+
+class TenantDeletion(msgspec.Struct):
+    tenant: str
+    deleted_program_count: int = 0
+    """By this request."""
+    is_complete: bool = False
+
+
+async def delete_tenant(gateway: Gateway, exchange: Exchange, tenant: str) -> None:
+    """Answer with 200 if no program from before the request is left, and otherwise with 202."""
+    gateway.authenticator.check_operator(exchange)
+    gateway.check_model_table()
+    deletion, slot_map = TenantDeletion(check_id(tenant, "tenant")), gateway.owners.slot_map
+    sweeps = [
+        asyncio.create_task(_sweep_shard(gateway, deletion, address))
+        for address in list_shards(slot_map.cells)
+    ]
+    try:
+        done, pending = await asyncio.wait(sweeps, timeout=PASS_TIMEOUT_S)
+    finally:
+        for sweep in sweeps:
+            sweep.cancel()
+    has_swept_all = all(sweep.result() for sweep in done) and not pending
+    # A resize can move a program into a shard whose sweep has ended.
+    is_stable = slot_map.resize is None and gateway.owners.slot_map.version == slot_map.version
+    deletion.is_complete = has_swept_all and is_stable
+    status, headers = (200, b"") if deletion.is_complete else (202, b"Retry-After: 1\r\n")
+    exchange.respond(status, msgspec.json.encode(deletion), headers=headers)
+
+
+async def _sweep_shard(gateway: Gateway, deletion: TenantDeletion, address: ShardAddress) -> bool:
+    """Return whether all programs are deleted. The live ones are first: they can become stored."""
+    owners, (cell, shard), is_complete = gateway.owners, address, True
+    model_index = owners.slot_map.model_table.get_model_index(cell)
+
+    async def delete_programs(keys: list[str]) -> bool:
+        for key in keys:
+            request = DeleteProgram(0, 0, *split_program_key(key))
+            try:
+                await owners.fetch(owners.locate(request, model_index), request, PASS_TIMEOUT_S)
+                deletion.deleted_program_count += 1
+            except HttpError as error:
+                if error.status not in (404, 410):
+                    return False
+        return True
+
+    after_key, stride = None, CONCURRENT_DELETIONS_PER_SHARD
+    while True:
+        request = ListPrograms(0, shard, owners.slot_map.version, after_key, deletion.tenant)
+        try:
+            page = await owners.fetch(cell, request, PASS_TIMEOUT_S)
+        except HttpError:
+            return False
+        if not isinstance(page, ProgramKeys):
+            return False
+        groups = (page.keys[index::stride] for index in range(min(stride, len(page.keys))))
+        is_complete &= all(await asyncio.gather(*map(delete_programs, groups)))
+        if (after_key := page.last_key) is None:
+            return is_complete

@@ -1,0 +1,106 @@
+"""Models are added, retired and replaced, and keep their data through resizes and backups."""
+
+import json
+
+from plas.client import CallRequest
+from tests.engine.helpers import wait_until
+from tests.models.fleet import ALIASES, build_messages
+from tests.operations.helpers import run_plas
+from tests.operations.test_resize import resize_cluster
+
+SIMULATED_MODELS = "[models.large]\n[models.small]\n"
+
+
+def test_one_model_becomes_two_and_then_the_other_one(fleet):
+    program, keyed_messages = {"X-Program-Id": "p"}, build_messages()
+
+    def send_keyed_call():
+        response = fleet.send_chat("agent", keyed_messages, program | {"X-Call-Id": "key"})
+        return response.raise_for_status().json()["model"]
+
+    fleet.start(names=["large"])
+    assert send_keyed_call() == "large"
+    identity_path = fleet.data_dir / "identity.json"
+    identity = json.loads(identity_path.read_text())
+    identity["server_models"], identity["cell_sizes"][0]["model"] = {}, ""  # As in release 0.2.0.
+    identity_path.write_text(json.dumps(identity))
+
+    fleet.start('[models.small]\naliases = ["agent"]', names=["small", "large"])
+    assert fleet.list_models() == ["large", "small"]
+    assert fleet.get_answering_model("agent") == "small"
+    assert fleet.get_answering_model("agent", headers=program) == "large"
+    assert fleet.send_chat("other").status_code == 404
+
+    fleet.start(names=["small"])
+    assert fleet.list_models() == ["small"]
+    assert fleet.get_answering_model("agent", headers=program) == "small"
+    assert fleet.get_answering_model("other") == "small"
+    assert fleet.send_chat("large").status_code == 404
+    assert (send_keyed_call(), fleet.client.get_call("p", "key").model) == ("large", "large")
+    assert fleet.count_calls_by_model() == fleet.count_requests() == {"large": 2, "small": 3}
+    assert run_plas("status", "--data-dir", fleet.data_dir).returncode == 0
+
+
+def test_server_that_is_down_at_a_start_keeps_or_gets_its_model(fleet):
+    fleet.servers["small"].stop()
+    fleet.start()
+    assert fleet.list_models() == ["large"]
+    fleet.servers["small"].start()
+    wait_until(lambda: fleet.send_chat("small").json().get("model") == "small")
+    fleet.servers["large"].stop()
+    fleet.start()
+    assert fleet.list_models() == ["large", "small"]
+    assert fleet.send_chat("large").status_code == 429
+    assert fleet.get_answering_model("small") == "small"
+
+
+def test_only_model_is_replaced_once_the_operator_names_the_new_one(fleet):
+    fleet.start(names=[])
+    assert fleet.client.run_call("p", "c0", CallRequest(build_messages(), max_tokens=5)).is_final
+    fleet.start(names=["large"])
+    assert fleet.get_answering_model("any") == "large"
+    fleet.start(names=["small"], options=["--server-model=small"])
+    assert fleet.get_answering_model("any") == "small"
+    assert fleet.client.get_call("p", "c0").model == "simulated"
+    assert fleet.count_calls_by_model() == {"simulated": 1, "large": 1, "small": 1}
+    fleet.cluster.stop()
+    result = run_plas("up", "--data-dir", fleet.data_dir, "--port", 0)
+    assert (result.returncode, "--server-model" in result.stderr) == (2, True)
+
+
+def test_invalid_models_are_rejected_and_change_nothing(fleet):
+    fleet.start(ALIASES)
+    for settings, expected_text in (
+        ('[models.large]\naliases = ["a*"]\n[models.small]\naliases = ["a*"]', "both models"),
+        ('[models.large]\naliases = ["small"]', "both models"),
+        ("[models.smal]", "the servers report"),
+    ):
+        result = fleet.reload(settings)
+        assert (result.returncode, expected_text in result.stderr) == (2, True)
+        assert fleet.get_answering_model("claude-haiku-9") == "small"
+
+
+def test_models_keep_their_programs_through_a_resize_and_a_restore(fleet, tmp_path):
+    calls = {f"p{index}": name for index in range(20) for name in [[*fleet.servers][index % 2]]}
+
+    def check_calls():
+        assert {p: fleet.client.get_call(p, "c0").model for p in calls} == calls
+        assert fleet.count_calls_by_model() == {"large": 10, "small": 10}
+
+    fleet.start(SIMULATED_MODELS, names=[], options=["--engines=4"])
+    for program_id, name in calls.items():
+        fleet.client.run_call(
+            program_id, "c0", CallRequest(build_messages(), max_tokens=1, model=name)
+        )
+    resize_cluster(fleet.data_dir, "--model", "small", "--cells", 2, "--shards", 2, "--engines", 4)
+    models = fleet.http.get("/v1/cluster").json()["models"]
+    assert [model["cells"] for model in models] == [[0], [1, 2]]
+    check_calls()
+    run_plas("backup", "--data-dir", fleet.data_dir, tmp_path / "backup").check_returncode()
+    fleet.data_dir = tmp_path / "restored"
+    run_plas("restore", tmp_path / "backup", "--data-dir", fleet.data_dir).check_returncode()
+    fleet.start(SIMULATED_MODELS, names=[], options=["--engines=4"])
+    check_calls()
+    resize_cluster(fleet.data_dir, "--cells", 1, "--shards", 2, "--engines", 2)
+    check_calls()
+    assert {fleet.send_chat("small").json()["model"] for _ in range(8)} == {"small"}
