@@ -174,13 +174,14 @@ def test_usage_is_exact_across_a_failover_and_private_to_its_tenant(cluster, cli
     calls += run_chain(client, "d", 2)
     with Client(cluster.url, api_key="other-key") as other_client:
         run_chain(other_client, "a", 1)
-    expected = {"tenant": "tenant-a", "call_count": 8}
+    expected = {"call_count": 8}
     for name in ("prompt_tokens", "cached_tokens", "output_tokens"):
         expected[name] = sum(getattr(call.usage, name) for call in calls)
     expected["service_us"] = sum(
         client.get_program(name).attained_service.service_us for name in "abcd"
     )
-    assert get_usage("tenant-key") == [expected]
+    models = [expected | {"model": "simulated"}]
+    assert get_usage("tenant-key") == [expected | {"tenant": "tenant-a", "models": models}]
     assert [(row["tenant"], row["call_count"]) for row in get_usage("unused-key")] == [
         ("tenant-c", 0)
     ]

@@ -95,7 +95,8 @@ class NativeApi:
         submit.wait = Wait.ADMISSION_AND_FINAL if wait_s else Wait.NONE
         sampling = submit.sampling
         sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
-        model = body.model or _parse_model(exchange)
+        default_model = _parse_model(exchange)
+        model = body.model or default_model
         submit.route_step = self._owners.model_routes.select_first_step(model)
         self._send_submit(exchange, submit, model, wait_s or math.inf, len(exchange.body))
 
@@ -165,7 +166,7 @@ class NativeApi:
 
 def _parse_model(exchange: Exchange) -> str:
     name = exchange.get_query("model")
-    return check_id(name, "model") if name else ""
+    return "" if name is None else check_id(name, "model")
 
 
 def _parse_wait_s(exchange: Exchange) -> float:

@@ -7,6 +7,7 @@ import msgspec
 
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.identifiers import check_id
 from plas.gateway.operations.collection import collect_stats
 from plas.protocol.calls import GetStats
 from plas.protocol.models import ModelTable, find_model
@@ -53,7 +54,7 @@ async def list_models(gateway: Gateway, exchange: Exchange) -> None:
 async def get_model(gateway: Gateway, exchange: Exchange, *name_parts: str) -> None:
     """Describe the model that a new program gets for the name, which can be an alias."""
     gateway.authenticator.get_tenant(exchange)
-    name = "/".join(name_parts)
+    name = check_id("/".join(name_parts), "model")
     index = find_model(_get_named_table(gateway).models, name)
     if index is None:
         raise gateway.owners.model_routes.build_unknown_model_error(name)
