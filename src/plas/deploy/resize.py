@@ -196,7 +196,6 @@ class Coordinator:
         await self._fleet.sleep(STEP_INTERVAL_S)
 
     async def _finish_resize(self, slot_map: SlotMap, resize: Resize) -> None:
-        await self._spread_map(slot_map)
         fleet, self.step = self._fleet, "moving the remaining programs"
         sources = resize.source.count_slots() - slot_map.assignment.count_slots()
         if not all(await fleet.gather(self._sweep_shard(slot_map, resize, s) for s in sources)):
