@@ -44,7 +44,7 @@ out, but the log still has 20 minutes of prompts and partial output.
 |---|---|
 | Wait until it is trimmed | Not built: up to 20 minutes, during which other programs are deleted |
 | Keep only what live programs refer to | Not built: a forgotten kind of reference would give an engine the wrong prompt |
-| Erase what deleted programs refer to | Chosen: a mistake can leak text, but loses none |
+| Erase what deleted programs refer to | Chosen first: a mistake can leak text, but loses none. [One did](copies-and-upgrades.md#backups) |
 
 A test with a resize found two further copies of a moved program's text, in the source's log and in the commit that
 imported it. The backup now erases programs that the slot map puts elsewhere, and imports record their prompts.

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from plas.client import Client
 from plas.deploy.launcher import encode_config
 from plas.deploy.local import LocalCluster
-from plas.runtime.config import CellSettings, load_config
+from plas.runtime.config import CellSettings, ConfigError, load_config
 from plas.runtime.ports import PortReservations
 from tests.engine.helpers import wait_until
 from tests.operations.helpers import (
@@ -126,3 +126,17 @@ def test_replacement_keeps_the_fleet_id_and_the_ports(start_cluster, tmp_path):
         assert [identity[key] == original[key] for key in ("fleet_id", "ports")] == [
             bool(options)
         ] * 2
+
+
+def test_cell_stops_if_its_backup_predates_a_resize_into_it(start_cluster, tmp_path):
+    cluster, backup_dir = start_cluster(*ARGUMENTS, "--cells", 2, "--shards", 1), tmp_path / "b"
+    create_programs(cluster.url, "p")
+    run_plas("backup", "--data-dir", cluster.data_dir, backup_dir).check_returncode()
+    resize_cluster(cluster.data_dir, "--shards", 2)
+    cluster.stop()
+    shutil.rmtree(cluster.data_dir / "store-1")
+    (backup_dir / "store-1").rename(cluster.data_dir / "store-1")
+    with pytest.raises(ConfigError, match="cell 1 is older than a resize"):
+        cluster.start()
+    cluster = start_cluster(*ARGUMENTS, "--data-dir", cluster.data_dir, "--clear-rollback")
+    assert list_statuses(cluster.url, create_programs(cluster.url, "new")) == {200}

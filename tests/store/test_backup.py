@@ -19,10 +19,12 @@ from plas.deploy.local import LocalCluster
 from plas.protocol.calls import DeleteProgram
 from plas.protocol.slots import CellEntry, Resize, build_initial_map
 from plas.runtime.config import ConfigError
+from plas.store.interface import Batch
 from tests.engine.helpers import wait_until
 from tests.operations.helpers import run_plas
 from tests.scheduler.shard_harness import Harness
 from tests.store.upgrade.fixtures import unpack_fixture
+from tests.store.writer import EMPTY_RECORD
 
 
 def run_call(client, program_id, text, parent=None):
@@ -140,6 +142,19 @@ def test_backup_erases_exactly_the_deleted_prompts_of_a_shared_commit(tmp_path, 
     assert any(texts["a"][-1].encode() in batch.prompts for batch in batches)
     expected = [text for key, items in texts.items() if key not in deleted_ids for text in items]
     assert find_texts(back_up_harness(harness, tmp_path), all_texts) == expected
+
+
+def test_backup_has_no_text_of_a_partly_trimmed_commit(tmp_path):
+    harness = Harness()
+    harness.submit("c0", content=b"DELETED-TEXT" * 100_000)
+    harness.send(DeleteProgram)
+    store = harness.database
+    [(epoch, number)] = store._execute("SELECT epoch, commit_number + 1 FROM shards")
+    store.commit([Batch(0, epoch, number, number, number, EMPTY_RECORD)])
+    while store._execute("SELECT 1 FROM log WHERE chunk = 0").fetchall():
+        store._trim_log(0, 1)
+    assert store._execute("SELECT 1 FROM log WHERE chunk > 0").fetchall()
+    assert find_texts(back_up_harness(harness, tmp_path), ["DELETED-TEXT"]) == []
 
 
 def test_backup_of_one_store_fails_during_a_resize(tmp_path):

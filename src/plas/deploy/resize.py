@@ -125,7 +125,7 @@ class Coordinator:
             fleet.offer_slot_map(cell, decided)
 
     async def _spread_map(self, slot_map: SlotMap) -> None:
-        """Wait until every shard has `slot_map`, so that none refers to a removed shard."""
+        """Wait until every shard has stored `slot_map`, or a later one."""
 
         async def wait_for_shard(cell: int, shard: int) -> None:
             request = ListPrograms(0, shard, slot_map.version, None)
@@ -133,7 +133,7 @@ class Coordinator:
                 self._fleet.offer_slot_map(cell, slot_map)
                 await self._fleet.sleep(POLL_INTERVAL_S)
 
-        self.step = "waiting for every shard to store the final slot map"
+        self.step = "waiting for every shard to store the slot map"
         await self._fleet.gather(wait_for_shard(*shard) for shard in list_shards(slot_map.cells))
 
     async def _add_shards(self, slot_map: SlotMap) -> None:
@@ -208,6 +208,7 @@ class Coordinator:
             usage = await fleet.fetch(cell, GetUsage(0, shard))
             assert isinstance(usage, ShardUsage)
             await fleet.fetch(heir_cell, MergeUsage(0, heir_shard, usage.records))
+        await self._spread_map(slot_map)  # A store that skips a resize counts as an old backup.
         await self._publish_map(slot_map, cells=resize.target_cells, resize=None)
 
     async def _sweep_shard(self, slot_map: SlotMap, resize: Resize, source: ShardAddress) -> bool:

@@ -32,6 +32,10 @@ def _redact_log(connection: sqlite3.Connection) -> SlotMap | None:
     connection.row_factory = sqlite3.Row
     redactor = LogRedactor(dict(*connection.execute("SELECT * FROM layout")), has_tombstone)
     connection.execute("PRAGMA secure_delete = ON")
+    # The store trims row by row, so a discarded commit can still have prompts, but no record.
+    connection.execute(
+        "DELETE FROM log WHERE number < (SELECT log_start FROM shards WHERE shard = log.shard)"
+    )
     query = f"SELECT rowid, shard, number FROM log WHERE chunk = {RECORD_CHUNK}"
     for row_id, shard, number in connection.execute(query).fetchall():
         [(record,)] = connection.execute("SELECT record FROM log WHERE rowid = ?", (row_id,))

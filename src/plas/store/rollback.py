@@ -100,15 +100,23 @@ class RollbackDetector:
         self._confirm_position(shard, *stored)
 
     async def _stop_cell(self, shard: int, lost: Position) -> NoReturn:
-        reason = (
+        problem = (
             f"the store has lost acknowledged commit {lost[1]} or epoch {lost[0]} of shard "
-            f"{shard}; bring back its newest data, or accept the loss with `--clear-rollback` of "
-            "`plas store` or `plas up`, after which acknowledged calls can run again"
+            f"{shard}; bring back its newest data"
         )
         # Gateways and engine hosts ignore an owner whose epoch is below one that they have seen.
         min_epoch = 1 + max(epoch for epoch, _ in (lost, *self._positions.values()))
-        while True:
-            with suppress(StoreUnavailableError):
-                await self._store.set_stop_reason(reason, min_epoch)
-                raise StorePermanentError(reason)
-            await asyncio.sleep(RETRY_INTERVAL_S)
+        await stop_cell(self._store, problem, min_epoch)
+
+
+async def stop_cell(store: Store, problem: str, min_epoch: int = 0) -> NoReturn:
+    """Record `problem` in the store, which stops every scheduler, and raise it."""
+    reason = (
+        f"{problem}, or accept the loss with `--clear-rollback` of `plas store` or `plas up`, "
+        "after which acknowledged calls can run again"
+    )
+    while True:
+        with suppress(StoreUnavailableError):
+            await store.set_stop_reason(reason, min_epoch)
+            raise StorePermanentError(reason)
+        await asyncio.sleep(RETRY_INTERVAL_S)

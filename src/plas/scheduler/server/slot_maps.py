@@ -10,6 +10,7 @@ from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import CellEntry, SlotMap, SlotMapCache
 from plas.runtime.config import ClusterConfig
 from plas.store.interface import Store, StoreUnavailableError
+from plas.store.rollback import stop_cell
 
 
 def replace_addresses(
@@ -37,6 +38,25 @@ def replace_addresses(
     return replace(slot_map, cells=replace_cells(slot_map.cells), resize=resize)
 
 
+def has_missed_resize(stored: SlotMap, offered: SlotMap, cell: int) -> bool:
+    """Return whether a resize that `stored` knows nothing of has moved slots into `cell`.
+
+    A resize ends only after every shard has stored one of its maps. Such a store is therefore
+    older than the rest of the fleet, and lacks the programs that were moved into it.
+    """
+    if stored.resize is not None or offered.version <= stored.version:
+        return False
+    before, after = (
+        stored.assignment,
+        offered.resize.source if offered.resize else offered.assignment,
+    )
+    # Further slots belong to a model that was added, which moves no program.
+    starts = (s for s in {*before.boundaries, *after.boundaries} if s < before.boundaries[-1])
+    return any(
+        before.get_shard(s) != (shard := after.get_shard(s)) and shard[0] == cell for s in starts
+    )
+
+
 class StoredSlotMap(SlotMapCache):
     """A map is used only once it is stored, so no later owner of a shard has an earlier one."""
 
@@ -62,9 +82,22 @@ class StoredSlotMap(SlotMapCache):
 
     async def synchronize(self) -> None:
         """Store the offered map if it is later, and use the stored one."""
+        offered = self._offered
+        if has_missed_resize(self.current, offered, self._cell):
+            await self._exchange_map(self.current)  # A peer can have stored the resize.
+        is_outdated = has_missed_resize(self.current, offered, self._cell)
+        await self._exchange_map(offered)
+        if is_outdated:
+            await stop_cell(
+                self._store,
+                f"the store of cell {self._cell} is older than a resize that moved programs into "
+                "it; stop the whole fleet and restore every cell from before that resize",
+            )
+
+    async def _exchange_map(self, offered: SlotMap) -> None:
         slot_map, body = self.current, self._stored_body
-        if self._offered.version > slot_map.version:
-            slot_map, body = self._offered, msgspec.msgpack.encode(self._offered)
+        if offered.version > slot_map.version:
+            slot_map, body = offered, msgspec.msgpack.encode(offered)
         body = await self._store.exchange_slot_map(
             slot_map.version, body, slot_map.get_shard_count(self._cell)
         )

@@ -1,0 +1,48 @@
+"""What a scheduler trusts of the addresses and the slot map in its store."""
+
+import random
+
+from plas.protocol.slots import CellEntry, add_model_slots, build_initial_map
+from plas.scheduler.server.leases import LeaseTable
+from plas.scheduler.server.slot_maps import has_missed_resize, replace_addresses
+from plas.store.interface import Membership, SchedulerRow
+from tests.store.test_backup_plan import generate_maps
+
+
+def test_cell_outside_the_configuration_keeps_its_addresses_only_in_the_original_fleet():
+    cells = [CellEntry(2, [f"original{cell}:1"], [f"http://original{cell}"]) for cell in range(2)]
+    stored = build_initial_map(cells)
+    copy = replace_addresses(stored, {0: CellEntry(1, ["copy:1"])}, 0)
+    assert copy.cells == {0: CellEntry(2, ["copy:1"]), 1: CellEntry(2)}
+    assert replace_addresses(stored, {0: cells[0]}, 0) == stored
+
+
+def test_only_schedulers_that_renew_their_lease_are_announced():
+    leases = LeaseTable()
+    for heartbeat_count, expected in ((7, []), (8, ["live:1"]), (8, ["live:1"])):
+        rows = [
+            SchedulerRow("live", 1, "live:1", False, heartbeat_count),
+            SchedulerRow("copied", 2, "original:1", False, 7),
+        ]
+        leases.observe(Membership(rows, []), 0.25)
+        assert leases.list_addresses() == expected
+
+
+def test_store_has_missed_a_resize_only_if_it_skipped_all_maps_of_one():
+    for seed in range(50):
+        maps = generate_maps(random.Random(seed))
+        for start in (0, 4, 8):
+            before, _, moving, after, _ = maps[start : start + 5]
+            gaining_shards = after.assignment.count_slots() - before.assignment.count_slots()
+            for cell in range(4):
+                assert not has_missed_resize(before, moving, cell)
+                assert not has_missed_resize(moving, after, cell)
+                expected = any(shard[0] == cell for shard in gaining_shards)
+                assert has_missed_resize(before, after, cell) == expected
+
+
+def test_slots_of_an_added_model_are_no_resize():
+    before, after = (build_initial_map([CellEntry(1)]) for _ in range(2))
+    after.version = 1
+    after.assignment = add_model_slots(before.assignment, 1 << 16, {1: CellEntry(1)})
+    assert not any(has_missed_resize(before, after, cell) for cell in range(2))
