@@ -133,12 +133,11 @@ class SchedulerNode(Node):
             self.shard.handle_disconnect(self.cluster.peers.index(source))
 
     def flush(self):
-        batch = self.shard.take_batch(self.read_clock(), self.max_in_flight)
-        if batch is not None:
-            self.send_batch(self.shard, batch)
-        for peer, message in self.shard.outbox:
+        ready = self.shard.take_ready(self.read_clock(), self.max_in_flight)
+        if ready.batch is not None:
+            self.send_batch(self.shard, ready.batch)
+        for peer, message in ready.messages:
             self.network.send(self, self.cluster.peers[peer], message)
-        self.shard.outbox.clear()
 
     def send_batch(self, shard, batch):
         """Repeat `batch` until its outcome is known, and apply the outcomes in order."""

@@ -35,16 +35,18 @@ def test_seed_replays_exactly():
 
 
 def send_before_commit(monkeypatch):
-    take_batch = Shard.take_batch
+    take_ready = Shard.take_ready
 
-    def take_batch_and_send(shard, *arguments):
-        batch = take_batch(shard, *arguments)
-        if batch is not None:
-            shard._send_messages(shard._committing[-1])
-            shard._committing[-1].replies, shard._committing[-1].commands = [], {}
-        return batch
+    def take_ready_without_commit(shard, *arguments):
+        ready = take_ready(shard, *arguments)
+        if ready.batch is not None:
+            transaction = shard._commits.in_flight[-1]
+            shard._release_messages(transaction)
+            transaction.replies, transaction.commands = [], {}
+            ready.messages += shard._commits.take_messages()
+        return ready
 
-    monkeypatch.setattr(Shard, "take_batch", take_batch_and_send)
+    monkeypatch.setattr(Shard, "take_ready", take_ready_without_commit)
 
 
 def charge_only_reported_work(monkeypatch):

@@ -127,21 +127,22 @@ class Harness:
         return host
 
     def commit(self):
-        while (batch := self.shard.take_batch(self.now)) is not None:
+        while (batch := self.take_batch()) is not None:
             [outcome] = self.database.commit([batch])
             if outcome.status == CommitStatus.COMMITTED:
                 self.shard.complete_batch(outcome.reads, self.now)
-        self.deliver_messages()
+        validate_state(self.shard)
 
-    def deliver_messages(self):
-        for peer, message in self.shard.outbox:
+    def take_batch(self, max_in_flight=1):
+        """Deliver the shard's messages, and return its next batch."""
+        ready = self.shard.take_ready(self.now, max_in_flight)
+        for peer, message in ready.messages:
             if isinstance(message, CommandFrame):
                 self.hosts[peer].generation = message.generation
                 self.hosts[peer].commands += message.commands
             else:
                 self.replies.setdefault(message.request_id, []).append(message)
-        self.shard.outbox.clear()
-        validate_state(self.shard)
+        return ready.batch
 
     def advance(self, duration_s, *responsive_hosts):
         for _ in range(round(duration_s / HEARTBEAT_INTERVAL_S)):

@@ -8,6 +8,7 @@ import pytest
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch, Sampling
 from plas.protocol.segments import pack_segment
+from plas.scheduler.core.validation import validate_state
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 from tests.scheduler.test_inferred_programs import REPLY_ALIAS, STOCK_FIELDS, submit
 from tests.scheduler.test_log import SMALL_LIMITS
@@ -141,12 +142,12 @@ def test_no_call_runs_twice_with_pipelined_commits(build_harness, monkeypatch, s
             for dispatch in harness.host.take_commands(Dispatch):
                 shard.handle_frame(harness.host.build_frame(build_finished(dispatch)), harness.now)
         elif choice < 0.75:
-            if (batch := shard.take_batch(harness.now, max_in_flight=4)) is not None:
+            if (batch := harness.take_batch(max_in_flight=4)) is not None:
                 [outcome] = harness.database.commit([batch])
                 in_flight.append(outcome.reads[: rng.randint(1, 6)])
         elif in_flight:
             shard.complete_batch(in_flight.popleft(), harness.now)
-            harness.deliver_messages()
+            validate_state(shard)
     assert len(opened_ids) == len(set(opened_ids)) > 10
 
 
@@ -155,7 +156,7 @@ def test_prompt_is_read_when_its_reads_complete_out_of_order(harness):
     harness.host.complete_next()
     shard = harness.shard
     shard.handle_request(GATEWAY_PEER, calls.GetPrompt(-1, 0, "t", "p", "c0"), harness.now)
-    batch = shard.take_batch(harness.now)
+    batch = harness.take_batch()
     reads = shard._commits.in_flight[0].reads
     reads.reverse()
     [outcome] = harness.database.commit([batch])

@@ -134,6 +134,8 @@ def test_reasoning_is_streamed_without_a_commit_and_stored_with_the_result(harne
     host.sent_count += 1
     harness.shard.handle_frame(frame, harness.now)
     delta = calls.TextDelta(admitted.request_id, 0, "hm", REASONING_CHANNEL)
-    assert harness.shard.outbox == [(GATEWAY_PEER, delta)]
+    assert harness.shard.take_ready(harness.now, max_in_flight=0).messages == [
+        (GATEWAY_PEER, delta)
+    ]
     host.complete_next(reasoning="hmm")
     assert harness.get_call("c0").reasoning == "hmm"

@@ -180,7 +180,7 @@ def test_large_reads_spread_over_commits_and_do_not_delay_small_ones(harness):
         request = calls.GetCall(request_id, 0, "t", "p", "c0")
         harness.shard.handle_request(GATEWAY_PEER, request, harness.now)
     harness.shard.handle_request(GATEWAY_PEER, calls.GetProgram(130, 0, "t", "new"), harness.now)
-    batch = harness.shard.take_batch(harness.now)
+    batch = harness.take_batch()
     assert list(map(type, batch.reads)) == [ReadResults, ReadProgram] + [ReadResults] * 10
     harness.shard.complete_batch(harness.database.commit([batch])[0].reads, harness.now)
     harness.commit()

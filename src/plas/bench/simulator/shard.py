@@ -104,13 +104,8 @@ class ShardSimulation:
 
     def _exchange_messages(self) -> None:
         """Commit and deliver until neither side has anything more to send at this instant."""
-        shard, outbox, now = self.shard, self.shard.outbox, self._now
-        while True:
-            shard.commit_in_memory(now)
-            if not outbox:
-                return
-            messages = outbox.copy()
-            outbox.clear()
+        shard, now = self.shard, self._now
+        while messages := shard.take_ready(now).messages:
             self._needs_commit = False
             for peer, message in messages:
                 if type(message) is CommandFrame:

@@ -26,7 +26,7 @@ from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
 from plas.protocol.settings import Limits
 from plas.scheduler.core.commits import CommitQueue, encode_record
 from plas.scheduler.core.hosts import EPOCH_SHIFT, HostLinks
-from plas.scheduler.core.prompt_read import read_prompt
+from plas.scheduler.core.prompt_read import plan_prompt_reads
 from plas.scheduler.core.state import Attempt, CallPhase, EngineHandle, OpenCall, Program
 from plas.scheduler.core.transfers import ContextTransfers
 from plas.scheduler.core.usage import UsageTotals
@@ -135,7 +135,8 @@ class Attempts:
         self._hosts.add_command(link, dispatch)
         if engine.spec.is_server and self._has_store:
             # The commit of the dispatch usually performs this read, which saves a `GetPrompt`.
-            read_prompt(self._commits.reads, program, record, partial(_attach_prompt, dispatch))
+            reads, on_values = plan_prompt_reads(program, record, partial(_attach_prompt, dispatch))
+            self._commits.reads.gather_values(program.tenant, program.program_id, reads, on_values)
 
     def send_command(self, engine: EngineHandle, command: EngineCommand) -> None:
         self._command_host(engine.incarnation, command)

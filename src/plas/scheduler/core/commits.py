@@ -1,16 +1,17 @@
 """Group commit for one shard: what must be stored, and what may be sent once it is."""
 
 from collections import deque
+from collections.abc import Callable, Sequence
 
 import msgspec
 
-from plas.protocol.calls import AnyReply, Call
-from plas.protocol.engines import HostCommand
+from plas.protocol.calls import AnyReply, Call, TextDelta
+from plas.protocol.engines import CommandFrame, HostCommand
 from plas.protocol.usage import UsageRecord
 from plas.scheduler.core.reads import PendingRead, ReadQueue
-from plas.scheduler.core.state import Program
+from plas.scheduler.core.state import Program, Waiter
 from plas.scheduler.log.records import PACKED_LOCATION, CallRecord, CallSummary, PromptLocation
-from plas.store.interface import ProgramStatus, PromptReference
+from plas.store.interface import Batch, ProgramStatus, PromptReference, Read
 
 MAX_SNAPSHOT_BYTES_PER_COMMIT = 8 << 20
 MAX_DEFERRED_REPLY_BYTES_PER_COMMIT = 1 << 20
@@ -22,6 +23,19 @@ MAX_SCAN_LENGTH_PER_COMMIT = 100_000
 RESULT_INDEX_BITS = 24
 
 encode_record = msgspec.msgpack.Encoder().encode
+
+
+Messages = list[tuple[int, AnyReply | CommandFrame]]
+"""Each message with its peer."""
+
+
+class Ready(msgspec.Struct, gc=False):
+    """A shard's only output."""
+
+    batch: Batch | None
+    """The next commit. The messages that depend on it are in a `Ready` after its completion."""
+    messages: Messages
+    """To be sent now, in order."""
 
 
 class MovedRows(msgspec.Struct):
@@ -69,12 +83,16 @@ class Transaction(msgspec.Struct):
 
 
 class CommitQueue:
-    """Holds the open transaction, which every part of the shard adds to."""
+    """Holds the open transaction, and alone decides when a message leaves the shard.
+
+    A reply or a command can reveal uncommitted state, so it waits for the open transaction. Only
+    previews and frames without commands, which promise nothing, can leave before a commit.
+    """
 
     def __init__(self, last_commit_number: int) -> None:
         self.transaction = Transaction(last_commit_number + 1)
-        self.completed_number = last_commit_number
-        """The last commit whose messages have been sent."""
+        self._completed_number = last_commit_number
+        self._messages: Messages = []
         self.in_flight: deque[Transaction] = deque()
         """The transactions whose batches the store is committing, oldest first."""
         self.reads = ReadQueue()
@@ -151,6 +169,43 @@ class CommitQueue:
 
     def add_reply(self, peer: int, reply: AnyReply) -> None:
         self.transaction.replies.append((peer, reply))
+
+    def add_stored_reply(
+        self,
+        peer: int,
+        owner: tuple[str, str],
+        reads: Sequence[tuple[Read, int]],
+        build_reply: Callable[..., AnyReply],
+    ) -> None:
+        """Reply after the commit that completes `reads`. See `ReadQueue.gather_values`.
+
+        `owner` is a tenant and a program ID. `build_reply` must use no mutable state of the shard.
+        """
+        self.reads.gather_values(
+            *owner, reads, lambda *values: self._messages.append((peer, build_reply(*values)))
+        )
+
+    def add_preview(self, waiter: Waiter, delta: TextDelta) -> None:
+        """A preview waits only to stay behind an earlier reply to `waiter`."""
+        if waiter.commit_number <= self._completed_number:
+            self._messages.append((waiter.peer, delta))
+        else:
+            waiter.commit_number = self.transaction.number
+            self.transaction.replies.append((waiter.peer, delta))
+
+    def add_frame(self, peer: int, frame: CommandFrame, commit_number: int = 0) -> None:
+        """Send `frame`. If it has commands, `commit_number` is that of their transaction."""
+        assert not frame.commands or 0 < commit_number <= self._completed_number
+        self._messages.append((peer, frame))
+
+    def release_replies(self, transaction: Transaction) -> None:
+        """Call this once `transaction` is committed."""
+        self._completed_number = transaction.number
+        self._messages += transaction.replies
+
+    def take_messages(self) -> Messages:
+        messages, self._messages = self._messages, []
+        return messages
 
     def defer_reply(self, peer: int, reply: AnyReply, size_bytes: int) -> None:
         """Send `reply` with the next commit that has capacity for it."""

@@ -4,13 +4,10 @@ from collections.abc import Iterator
 
 import msgspec
 
-from plas.protocol.calls import AnyReply
 from plas.protocol.engines import SIMULATED_MODEL, CommandFrame, Hello, HostCommand, ReportFrame
 from plas.protocol.settings import DISCONNECTED_HOST_TIMEOUT_S, HEARTBEAT_INTERVAL_S, HOST_TIMEOUT_S
-from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.commits import CommitQueue, Transaction
 from plas.scheduler.core.state import Attempt, EngineHandle
-
-Outbox = list[tuple[int, AnyReply | CommandFrame]]
 
 # Generations and attempt IDs hold the epoch above this many bits, so they rise across takeovers.
 EPOCH_SHIFT = 40
@@ -37,7 +34,7 @@ class HostLink(msgspec.Struct, eq=False):
 
 
 class HostLinks:
-    def __init__(self, shard: int, epoch: int, commits: CommitQueue, outbox: Outbox) -> None:
+    def __init__(self, shard: int, epoch: int, commits: CommitQueue) -> None:
         self.by_incarnation: dict[int, HostLink] = {}
         self.model = ""
         """The model of the enrolled engines. It remains after the last of them has left."""
@@ -45,7 +42,6 @@ class HostLinks:
         self._shard = shard
         self._last_generation = epoch << EPOCH_SHIFT
         self._commits = commits
-        self._outbox = outbox
 
     def get_or_create(self, host: str, incarnation: int) -> HostLink:
         if incarnation not in self.by_incarnation:
@@ -112,12 +108,12 @@ class HostLinks:
         if link.received_count:
             self._commits.transaction.commands.setdefault(link.generation, []).append(command)
 
-    def send_commands(self, commands: dict[int, list[HostCommand]]) -> None:
-        for generation, link_commands in commands.items():
+    def send_commands(self, committed: Transaction) -> None:
+        for generation, link_commands in committed.commands.items():
             link = self._by_generation.get(generation)
             if link is not None:
                 link.is_reconciled = True
-                self._send_frame(link, link_commands)
+                self._send_frame(link, link_commands, committed.number)
 
     def tick(self, elapsed_wall_s: float) -> list[HostLink]:
         """Send heartbeats, and remove and return the links whose hosts are lost."""
@@ -150,14 +146,16 @@ class HostLinks:
         link.sent_count = 0
         self._send_frame(link, [])
 
-    def _send_frame(self, link: HostLink, commands: list[HostCommand]) -> None:
+    def _send_frame(
+        self, link: HostLink, commands: list[HostCommand], commit_number: int = 0
+    ) -> None:
         if link.peer is not None:
             echo = link.last_sent_at if link.is_reconciled else None
             frame = CommandFrame(
                 self._shard, link.incarnation, link.generation, link.sent_count, echo, commands
             )
             link.sent_count += 1
-            self._outbox.append((link.peer, frame))
+            self._commits.add_frame(link.peer, frame, commit_number)
 
 
 def is_responsive(link: HostLink) -> bool:

@@ -1,35 +1,36 @@
-"""Reads the text of a call's whole prompt from the store."""
+"""The reads that assemble the text of a call's whole prompt from the store."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from typing import TypeVar
 
 from plas.protocol.calls import PromptPart
 from plas.scheduler.core.history import decode_call, iterate_ancestors
-from plas.scheduler.core.reads import ReadQueue
 from plas.scheduler.core.state import Program
 from plas.scheduler.log.records import CallRecord, CallSummary
 from plas.store.interface import Read, ReadPrompts, ReadResults
 
+T = TypeVar("T")
 
-def read_prompt(
-    reads: ReadQueue,
+
+def plan_prompt_reads(
     program: Program,
     call: CallRecord | CallSummary,
-    on_parts: Callable[[list[PromptPart] | None], None],
-) -> None:
-    """Pass the prompt of `call` to `on_parts`, followed by the output if `call` is a summary.
+    on_parts: Callable[[list[PromptPart] | None], T],
+) -> tuple[list[tuple[Read, int]], Callable[..., T]]:
+    """Return the arguments of `ReadQueue.gather_values` that pass the prompt to `on_parts`.
 
-    `on_parts` receives None if the program has dropped the text in the meantime.
+    The output follows the prompt if `call` is a summary. `on_parts` receives None if the program
+    has dropped the text in the meantime.
     """
     chain = [(call, isinstance(call, CallSummary)), *iterate_ancestors(program, call)][::-1]
     references = [(program.key, item.index, *item.prompt_location) for item, _ in chain]
     outputs = [item for item, has_output in chain if has_output and isinstance(item, CallSummary)]
 
-    def build_parts(contents: list[bytes], bodies: list[bytes]) -> None:
+    def build_parts(contents: list[bytes], bodies: Sequence[bytes] = ()) -> T:
         if len(contents) < len(chain) or len(bodies) < len(outputs):
-            on_parts(None)
-            return
+            return on_parts(None)
         results = map(decode_call, bodies)
-        on_parts(
+        return on_parts(
             [
                 PromptPart(content, next(results) if has_output else None)
                 for content, (_, has_output) in zip(contents, chain, strict=True)
@@ -40,4 +41,4 @@ def read_prompt(
         (ReadPrompts(references), sum(reference[-1] for reference in references)),
         (ReadResults([o.result_id for o in outputs]), sum(o.result_bytes for o in outputs)),
     ]
-    reads.gather_values(program.tenant, program.program_id, sized_reads, build_parts)
+    return sized_reads if outputs else sized_reads[:1], build_parts

@@ -14,17 +14,15 @@ from plas.scheduler.core.attempts import Attempts, get_recorded_service_us
 from plas.scheduler.core.call_views import describe_open_call
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import decode_call, select_page
-from plas.scheduler.core.hosts import Outbox
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs
-from plas.scheduler.core.prompt_read import read_prompt
-from plas.scheduler.core.reads import PendingRead
+from plas.scheduler.core.prompt_read import plan_prompt_reads
 from plas.scheduler.core.state import OpenCall, Program, Waiter
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import RequestError
 from plas.scheduler.core.waiters import Waiters, build_deleted_error
 from plas.scheduler.log.records import CallSummary
-from plas.store.interface import ReadResult, ReadResults
+from plas.store.interface import ReadResults
 
 # The costs of describing an open call and of skipping a summary, in the unit of `reserve_scan`.
 OPEN_CALL_SCAN_LENGTH = 4
@@ -36,7 +34,6 @@ class RequestHandler:
         self,
         admission: Admission,
         commits: CommitQueue,
-        outbox: Outbox,
         programs: Programs,
         attempts: Attempts,
         lifecycle: Lifecycle,
@@ -46,7 +43,6 @@ class RequestHandler:
     ) -> None:
         self._admission = admission
         self._commits = commits
-        self._outbox = outbox
         self._programs = programs
         self._attempts = attempts
         self._lifecycle = lifecycle
@@ -140,17 +136,15 @@ class RequestHandler:
         expected_bytes: int,
         build_reply: Callable[[int, list[calls.Call]], calls.AnyReply],
     ) -> None:
-        def send_reply(result: ReadResult, _now: float) -> None:
-            reply = (
-                build_reply(waiter.request_id, list(map(decode_call, result.values)))
-                if len(result.values) == len(read.result_ids)
-                else build_deleted_error(waiter.request_id, program_id)
-            )
-            self._outbox.append((waiter.peer, reply))
+        def decode_results(bodies: list[bytes]) -> calls.AnyReply:
+            if len(bodies) < len(read.result_ids):
+                return build_deleted_error(waiter.request_id, program_id)
+            return build_reply(waiter.request_id, list(map(decode_call, bodies)))
 
         if self._commits.reads.is_full(tenant):
             raise submission.build_read_error()
-        self._commits.reads.add(PendingRead(tenant, program_id, read, send_reply, expected_bytes))
+        owner, reads = (tenant, program_id), [(read, expected_bytes)]
+        self._commits.add_stored_reply(waiter.peer, owner, reads, decode_results)
 
     def _cancel_call(
         self, peer: int, request: calls.CancelCall, program: Program, now: float
@@ -233,16 +227,15 @@ class RequestHandler:
             submission.require_prompt_text(program, call)
             submission.reserve_scan(self._commits, program, len(program.history))
 
-        def send_reply(parts: list[calls.PromptPart] | None) -> None:
-            reply = (
-                submission.build_dropped_prompt_error(request.call_id).build_reply(request_id)
-                if parts is None
-                else calls.Prompt(request_id, parts)
-            )
-            self._outbox.append((peer, reply))
+        def build_reply(parts: list[calls.PromptPart] | None) -> calls.AnyReply:
+            if parts is None:
+                error = submission.build_dropped_prompt_error(request.call_id)
+                return error.build_reply(request.request_id)
+            return calls.Prompt(request.request_id, parts)
 
-        request_id, record = request.request_id, call.record if isinstance(call, OpenCall) else call
-        read_prompt(self._commits.reads, program, record, send_reply)
+        record = call.record if isinstance(call, OpenCall) else call
+        reads, on_values = plan_prompt_reads(program, record, build_reply)
+        self._commits.add_stored_reply(peer, (program.tenant, program.program_id), reads, on_values)
 
 
 def _build_unknown_call_error(program: Program, call_id: str) -> RequestError:

@@ -24,10 +24,10 @@ from plas.scheduler.core.admission import Admission
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.attempts import Attempts
 from plas.scheduler.core.call_index import CallIndex
-from plas.scheduler.core.commits import CommitQueue, Transaction
+from plas.scheduler.core.commits import CommitQueue, Ready, Transaction
 from plas.scheduler.core.enrolment import Enrolment
 from plas.scheduler.core.history import decode_summary
-from plas.scheduler.core.hosts import HostLinks, Outbox
+from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.loader import ProgramLoader
 from plas.scheduler.core.programs import Programs, restore_dormant_program, restore_program
@@ -56,13 +56,13 @@ EXPIRY_BATCH_SIZE = 200
 class Shard:
     """Times are model seconds. A peer is any integer that identifies a connection.
 
-    The driver passes events in, calls `tick` once per heartbeat interval, and sends what appears in
-    `outbox`. After events it calls `take_batch`, commits the batch, and calls `complete_batch` for
-    each batch in order. It repeats a commit of unknown outcome, and discards the shard if a commit
-    is fenced or a method raises an exception.
+    The driver passes events in, and calls `tick` once per heartbeat interval. After events it calls
+    `take_ready`, sends the messages, commits the batch, and calls `complete_batch` for each batch
+    in order. It repeats a commit of unknown outcome, and discards the shard if a commit is fenced
+    or a method raises an exception.
 
-    Without an `acquisition` there is no store: idle programs stay in memory, and the driver calls
-    `commit_in_memory` instead. The simulator runs that way.
+    Without an `acquisition` there is no store: idle programs stay in memory, and `take_ready`
+    completes each commit itself. The simulator runs that way.
     """
 
     def __init__(
@@ -83,8 +83,6 @@ class Shard:
         self.index = index
         self.epoch = acquisition.epoch if acquisition else 1
         self.commit_number = acquisition.commit_number if acquisition else 0
-        self.outbox: Outbox = []
-        """Each message with its peer. The driver empties this list."""
         self.counters = counters = Counters()
         self.statistics = statistics = Statistics(counters, time_scale, now)
         self._time_scale = time_scale
@@ -92,7 +90,7 @@ class Shard:
         self._holds_calls_until = now + ATTACH_GRACE_S * time_scale
         self._commits = commits = CommitQueue(self.commit_number)
         self.limits = limits = copy(limits)
-        self.hosts = hosts = HostLinks(index, self.epoch, commits, self.outbox)
+        self.hosts = hosts = HostLinks(index, self.epoch, commits)
         replay = Replay(acquisition.records if acquisition else ())
         if replay.shard is not None:
             usage_origin, hosts.model = replay.shard.usage_origin, replay.shard.model
@@ -106,7 +104,7 @@ class Shard:
             )
         self._aliases = aliases = Aliases()
         self._abandoned = abandoned = AbandonedCalls(time_scale)
-        self.waiters = waiters = Waiters(commits, self.outbox, hosts, abandoned)
+        self.waiters = waiters = Waiters(commits, hosts, abandoned)
         attempts = Attempts(
             self.epoch, settings.grant_us, limits, commits, hosts, counters, usage, has_store
         )
@@ -149,7 +147,6 @@ class Shard:
         requests = RequestHandler(
             admission=admission,
             commits=commits,
-            outbox=self.outbox,
             programs=programs,
             attempts=attempts,
             lifecycle=lifecycle,
@@ -261,24 +258,30 @@ class Shard:
     def has_uncommitted_change(self, key: str) -> bool:
         return self._commits.has_uncommitted_change(key)
 
-    def take_batch(self, now: float, max_in_flight: int = 1) -> Batch | None:
-        """Run the policy and return the next commit, if one is needed and the limit allows it."""
-        if len(self._commits.in_flight) >= max_in_flight:
-            return None
-        self._schedule(now)
-        assert self._log is not None
+    def take_ready(self, now: float, max_in_flight: int = 1) -> Ready:
+        """Return the output. With `max_in_flight` commits in flight, it has only messages."""
+        batch = None
+        if len(self._commits.in_flight) < max_in_flight:
+            self._schedule(now)
+            if self._log is not None:
+                batch = self._start_commit(self._log, now)
+            elif self._commits.needs_commit():
+                self._release_messages(self._commits.take_transaction())
+        return Ready(batch, self._commits.take_messages())
+
+    def _start_commit(self, log: LogWriter, now: float) -> Batch | None:
         wall_time = now / self._time_scale
-        if not (self._commits.needs_commit() or self._log.needs_commit(wall_time)):
+        if not (self._commits.needs_commit() or log.needs_commit(wall_time)):
             return None
         transaction = self._commits.take_transaction()
         transaction.started_at = now
         self._commits.in_flight.append(transaction)
         self.statistics.commit_started_at = self._commits.in_flight[0].started_at
         shard_record = ShardRecord(self._usage.origin, self.hosts.model, has_call_index=True)
-        return self._log.build_batch(transaction, self.programs.live, shard_record, wall_time)
+        return log.build_batch(transaction, self.programs.live, shard_record, wall_time)
 
     def complete_batch(self, results: list[ReadResult], now: float) -> None:
-        """Send what waited for the oldest batch in flight. `results` are that batch's reads."""
+        """Release what waited for the oldest batch in flight. `results` are that batch's reads."""
         transaction = self._commits.in_flight.popleft()
         self.commit_number += 1
         self.counters.commits += 1
@@ -289,12 +292,7 @@ class Shard:
         for pending, result in zip(transaction.reads, results, strict=False):
             pending.on_result(result, now)
         self.call_index.forget_stored(transaction.call_keys)
-        self._send_messages(transaction)
-
-    def commit_in_memory(self, now: float) -> None:
-        self._schedule(now)
-        if self._commits.needs_commit():
-            self._send_messages(self._commits.take_transaction())
+        self._release_messages(transaction)
 
     def close(self) -> None:
         """Break the reference cycles of the shard's state, which the collector does not track."""
@@ -321,10 +319,9 @@ class Shard:
                 self.lifecycle.release_held_calls(now)
         self.policy.schedule(now)
 
-    def _send_messages(self, transaction: Transaction) -> None:
-        self._commits.completed_number = transaction.number
-        self.outbox += transaction.replies
-        self.hosts.send_commands(transaction.commands)
+    def _release_messages(self, committed: Transaction) -> None:
+        self._commits.release_replies(committed)
+        self.hosts.send_commands(committed)
 
     def _take_over_program(self, key: str, snapshot: ProgramSnapshot, now: float) -> Program:
         summaries, record = list(map(decode_summary, snapshot.summaries)), snapshot.record

@@ -12,7 +12,7 @@ from plas.scheduler.core.abandoned import AbandonedCalls, Abandonment
 from plas.scheduler.core.call_views import describe_open_call
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import measure_result
-from plas.scheduler.core.hosts import HostLinks, Outbox
+from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.state import OpenCall, Program, Waiter
 
 MAX_STREAMS_PER_CALL = 16
@@ -22,11 +22,8 @@ MAX_IMMEDIATE_REPLIES = 16
 
 
 class Waiters:
-    def __init__(
-        self, commits: CommitQueue, outbox: Outbox, hosts: HostLinks, abandoned: AbandonedCalls
-    ) -> None:
+    def __init__(self, commits: CommitQueue, hosts: HostLinks, abandoned: AbandonedCalls) -> None:
         self._commits = commits
-        self._outbox = outbox
         self._hosts = hosts
         self._abandoned = abandoned
         self._by_peer: dict[int, dict[int, Waiter]] = {}
@@ -92,7 +89,7 @@ class Waiters:
             waiter, call.streams = call.waiters.popitem()[0], ()
             del self._by_peer[waiter.peer][waiter.request_id]
             reply = CallState(waiter.request_id, result, waiter.program_id)
-            self._commits.transaction.replies.append((waiter.peer, reply))
+            self._commits.add_reply(waiter.peer, reply)
         else:
             self._send_call_state(self._take_call_waiters(call), result)
         if result_waiters := call.program.result_waiters:
@@ -160,7 +157,6 @@ class Waiters:
         return target.program
 
     def _send_delta(self, waiter: Waiter, delta: OutputDelta) -> None:
-        """A preview promises nothing, so it waits only to stay behind an earlier reply."""
         reply = TextDelta(
             waiter.request_id,
             delta.offset,
@@ -169,11 +165,7 @@ class Waiters:
             delta.tool_call_id,
             delta.tool_name,
         )
-        if waiter.commit_number <= self._commits.completed_number:
-            self._outbox.append((waiter.peer, reply))
-        else:
-            waiter.commit_number = self._commits.transaction.number
-            self._commits.add_reply(waiter.peer, reply)
+        self._commits.add_preview(waiter, reply)
 
     def _send_call_state(self, waiters: list[Waiter], state: Call) -> None:
         for index, waiter in enumerate(waiters):
@@ -184,7 +176,7 @@ class Waiters:
     def _reply(self, index: int, waiter: Waiter, reply: AnyReply, result: Call | None) -> None:
         """Send `reply` to the waiter at `index` among those that one event answers."""
         if index < MAX_IMMEDIATE_REPLIES:
-            self._commits.transaction.replies.append((waiter.peer, reply))
+            self._commits.add_reply(waiter.peer, reply)
         else:
             self._commits.defer_reply(waiter.peer, reply, measure_result(result) if result else 0)
 

@@ -21,12 +21,17 @@ from plas.runtime.pacing import pace_event_loop
 from plas.scheduler.core.shard import Shard
 from plas.scheduler.resize.slot_guard import SlotGuard
 from plas.scheduler.server.model_publisher import ModelPublisher
-from plas.scheduler.server.pipeline import CommitPipeline, choose_commit_interval_s
+from plas.scheduler.server.pipeline import (
+    MAX_COMMITS_IN_FLIGHT,
+    CommitPipeline,
+    choose_commit_interval_s,
+)
 from plas.scheduler.server.roster import HostRoster
 from plas.scheduler.server.slot_maps import StoredSlotMap
 from plas.scheduler.server.stats_reply import build_stats
 from plas.store.interface import (
     Acquisition,
+    Batch,
     CommitStatus,
     Outcome,
     Store,
@@ -182,7 +187,7 @@ class SchedulerServer:
             for connection, messages in inbox:
                 self._handle_messages(connection, messages)
             for shard in self.shards.values():
-                self._send_outbox(shard)
+                self._send_output(shard)
 
     def _handle_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
         peer, now, shards = self._peers[connection], self.read_clock(), self.shards
@@ -241,7 +246,7 @@ class SchedulerServer:
         now, retention_s = self.read_clock(), self._config.retention_s
         for shard in self.shards.values():
             shard.tick(now)
-            self._send_outbox(shard)
+            self._send_output(shard)
             if expires_programs and retention_s is not None:
                 shard.expire_programs(int(now / self._config.time_scale - retention_s))
 
@@ -272,10 +277,18 @@ class SchedulerServer:
                     self.slot_maps.offer(proposal)
                 if self._pipeline.has_capacity():
                     with self._stop_on_error():
-                        self._pipeline.start_commit(self.shards.values(), self.read_clock())
+                        self._start_commit()
                 await asyncio.sleep(deadline - time.monotonic())
         finally:
             self._pipeline.cancel_commits()
+
+    def _start_commit(self) -> None:
+        batches = {
+            shard: batch
+            for shard in self.shards.values()
+            if (batch := self._send_output(shard, MAX_COMMITS_IN_FLIGHT)) is not None
+        }
+        self._pipeline.start_commit(batches)
 
     def _apply_outcomes(self) -> None:
         now = self.read_clock()
@@ -291,15 +304,16 @@ class SchedulerServer:
             self.drop_shard(shard.index)
             return
         shard.complete_batch(outcome.reads, now)
-        self._send_outbox(shard)
+        self._send_output(shard)
 
-    def _send_outbox(self, shard: Shard) -> None:
-        connections = self._connections
-        for peer, message in shard.outbox:
+    def _send_output(self, shard: Shard, max_in_flight: int = 0) -> Batch | None:
+        """Send the messages of `shard`, and return its next batch if `max_in_flight` allows one."""
+        connections, ready = self._connections, shard.take_ready(self.read_clock(), max_in_flight)
+        for peer, message in ready.messages:
             connection = connections.get(peer)
             if connection is not None:
                 connection.send(message)
-        shard.outbox.clear()
+        return ready.batch
 
     def _build_stats(self, shard: Shard, request: GetStats, now: float) -> ShardStats:
         stats = build_stats(

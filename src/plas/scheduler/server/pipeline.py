@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from itertools import count
 
 from plas.scheduler.core.shard import Shard
@@ -44,13 +44,7 @@ class CommitPipeline:
     def has_capacity(self) -> bool:
         return len(self._commits) < MAX_COMMITS_IN_FLIGHT
 
-    def start_commit(self, shards: Iterable[Shard], now: float) -> None:
-        """Commit the next batch of each of `shards` that has one."""
-        batches = {
-            shard: batch
-            for shard in shards
-            if (batch := shard.take_batch(now, MAX_COMMITS_IN_FLIGHT)) is not None
-        }
+    def start_commit(self, batches: dict[Shard, Batch]) -> None:
         if batches:
             task = asyncio.create_task(self._commit_until_known(list(batches.values())))
             task.add_done_callback(self._handle_commit_end)
