@@ -19,7 +19,7 @@ def interrupt_resize(data_dir, cell_count, monkeypatch):
 
     with monkeypatch.context() as patch, pytest.raises(InterruptedError):
         patch.setattr(local_resize, "_move_data", raise_interruption)
-        local_resize.resize_local_cluster(data_dir, cell_count, None, None, None)
+        local_resize.resize_local_cluster(data_dir, None, cell_count, None, None, None)
 
 
 @pytest.mark.parametrize(("initial_count", "target_count"), [(2, 1), (1, 2)])
