@@ -3,25 +3,25 @@
 import signal
 import subprocess
 import time
+from contextlib import suppress
+
+import httpx
 
 from plas.protocol.settings import HOST_TIMEOUT_S
-from tests.engine.helpers import wait_until
+from plas.runtime.ports import PortReservations
+from tests.engine.helpers import TIMEOUT_S, wait_until
 from tests.operations.helpers import PLAS, signal_process
 
 
-def start_stray_host(fleet, cell):
-    """Start a host whose engines serve `small`, which the fleet's configuration does not name."""
-    arguments = ["--config", fleet.cluster.config_path, "--cell", cell, "--name", "stray"]
-    arguments += ["--engines", 1, "--server-model", "small"]
-    process = fleet.enter_context(subprocess.Popen([*PLAS, "engine", *map(str, arguments)]))
+def start_process(fleet, *arguments):
+    process = fleet.enter_context(subprocess.Popen([*PLAS, *map(str, arguments)]))
     fleet.callback(process.kill)
-    log_path = next(fleet.data_dir.glob(f"logs/scheduler-{cell}.log"))
-    wait_until(lambda: "gets no calls" in log_path.read_text())
 
 
 def test_pause_of_the_only_host_keeps_the_model(fleet):
     fleet.start(names=["large"])
-    start_stray_host(fleet, 0)
+    start_process(fleet, "engine", "--config", fleet.cluster.config_path, "--server-model=small")
+    wait_until(lambda: "gets no calls" in (fleet.data_dir / "logs/scheduler-0.log").read_text())
     signal_process(fleet.cluster, "engine", signal.SIGSTOP)
     try:
         time.sleep(2.5 * HOST_TIMEOUT_S)
@@ -30,3 +30,37 @@ def test_pause_of_the_only_host_keeps_the_model(fleet):
         signal_process(fleet.cluster, "engine", signal.SIGCONT)
     wait_until(lambda: fleet.send_chat("large").status_code == 200)
     assert fleet.get_answering_model("large") == "large"
+
+
+def test_second_cell_cannot_choose_another_model(fleet, tmp_path):
+    ports = fleet.enter_context(PortReservations())
+    addresses = [f"127.0.0.1:{ports.allocate_port('127.0.0.1')}" for _ in range(5)]
+    config_path, cell_addresses = tmp_path / "fleet.toml", (addresses[:2], addresses[2:4])
+    tables = (f'[[cells]]\nstore="sqlite://{a}"\nschedulers=["{b}"]\n' for a, b in cell_addresses)
+    config_path.write_text("".join(tables))
+
+    def start_role(role, cell, *arguments):
+        start_process(fleet, role, "--config", config_path, "--cell", cell, *arguments)
+
+    def count_engines():
+        with suppress(httpx.TransportError):
+            return [item["engine_count"] for item in fleet.http.get("/v1/cluster").json()["shards"]]
+
+    for cell, (store, scheduler) in enumerate(cell_addresses):
+        start_role("store", cell, "--data-dir", tmp_path / f"store-{cell}", "--listen", store)
+        start_role("scheduler", cell, "--listen", scheduler)
+    start_role("gateway", 0, "--listen", addresses[4])
+    fleet.http = fleet.enter_context(
+        httpx.Client(base_url=f"http://{addresses[4]}", timeout=TIMEOUT_S, trust_env=False)
+    )
+    start_role("engine", 1, "--name", "small", "--server-model", "small")
+    start_role("engine", 0, "--name", "large", "--server-model", "large")
+    wait_until(lambda: count_engines() == [1, 0])
+    replies = [fleet.send_chat("large").json() for _ in range(30)]
+    assert {reply.get("model") or reply["error"]["code"] for reply in replies} == {
+        "large",
+        "program_rejected",
+    }
+    start_role("engine", 1, "--name", "second", "--server-model", "large")
+    wait_until(lambda: count_engines() == [1, 1])
+    assert {fleet.send_chat("large").json()["model"] for _ in range(30)} == {"large"}

@@ -2,7 +2,7 @@
 
 import json
 
-from plas.client import CallRequest
+from plas.client import CallRequest, Simulation
 from tests.engine.helpers import wait_until
 from tests.models.fleet import ALIASES, build_messages
 from tests.operations.helpers import run_plas
@@ -104,3 +104,18 @@ def test_models_keep_their_programs_through_a_resize_and_a_restore(fleet, tmp_pa
     resize_cluster(fleet.data_dir, "--cells", 1, "--shards", 2, "--engines", 2)
     check_calls()
     assert {fleet.send_chat("small").json()["model"] for _ in range(8)} == {"small"}
+
+
+def test_reload_adds_retires_and_restores_simulated_models(fleet):
+    fleet.start("[models.large]", names=[], options=["--engines=2"])
+    assert fleet.reload(SIMULATED_MODELS).returncode == 0
+    wait_until(lambda: fleet.send_chat("small").json().get("model") == "small")
+    open_call = CallRequest(build_messages(), simulation=Simulation(50_000), model="large")
+    fleet.client.submit_call("p", "c0", open_call)
+    assert fleet.reload('[models.small]\naliases = ["large"]').returncode == 0
+    assert "is retired" in fleet.client.wait_for_call("p", "c0").error
+    assert fleet.send_chat("large", headers={"X-Program-Id": "p"}).json()["model"] == "small"
+    fleet.start("[models.small]", names=[], options=["--engines=4"])
+    assert fleet.client.get_cluster().engine_count == 4
+    assert fleet.reload(SIMULATED_MODELS).returncode == 0
+    wait_until(lambda: fleet.send_chat("large").json().get("model") == "large")

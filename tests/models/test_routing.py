@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from plas.client import ApiError, CallRequest
+from plas.client import ApiError, CallRequest, Client
 from tests.engine.helpers import wait_until
 from tests.models.fleet import ALIASES, REPOINTED_ALIASES, build_messages
 
@@ -48,7 +48,9 @@ def test_program_that_uses_two_models(fleet):
     assert client.get_program("p").call_count == 3
     with pytest.raises(ApiError, match="model_required"):
         client.get_results("p")
-    assert len(fleet.http.get("/v1/programs/p/results?model=small").json()["results"]) == 1
+    with Client(fleet.cluster.url, model="claude-haiku-9") as small_client:
+        assert small_client.run_call("q", "c0", build_call()).model == "small"
+        assert [call.call_id for call in small_client.get_results("p")] == ["c2"]
     assert client.finish_program("p").status == "finished"
     for name in fleet.servers:
         assert fleet.send_chat(name, headers={"X-Program-Id": "p"}).status_code == 422

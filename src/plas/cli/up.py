@@ -228,7 +228,9 @@ def resolve_identity(arguments: argparse.Namespace, data_dir: Path) -> Identity:
         CellSize(identity.store_kind, identity.shard_count, 0, 0)
         for _ in range(identity.cell_count)
     ]
-    active = [size for size in identity.cell_sizes if size.shard_count]
+    active = [
+        size for size in identity.cell_sizes if size.shard_count and not size.is_model_retired
+    ]
     if arguments.engines != identity.engines_option:
         identity.engines_option = arguments.engines
         for position, size in enumerate(active):

@@ -148,6 +148,11 @@ def _size_cells(identity: Identity, options: ModelOptions) -> None:
     for cell in identity.cell_sizes:
         if cell.shard_count and (options.server_urls or cell.is_model_retired):
             _set_engine_count(cell, len(urls_by_model.get(cell.model, ())))
+            if 0 < cell.target_engine_count < cell.shard_count:
+                raise ConfigError(
+                    f"model {cell.model!r} has {cell.target_engine_count} servers for "
+                    f"{cell.shard_count} shards; lower --shards, with `plas resize` if it has data"
+                )
         elif cell.shard_count and not cell.target_engine_count:  # Its model is served again.
             _set_engine_count(cell, cell.shard_count)
 
