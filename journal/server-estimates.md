@@ -21,7 +21,7 @@ Assume the best that the evidence allows, collect evidence soon, and undo what a
 - **Slots** are one congestion window for every sign of a full server: 429, 503, a stream without a
   token, and vLLM's gauge of waiting requests. A rejected canary counts as a queued one.
 - **The canary** has three tokens and goes out after 2 s of silence. The shorter of its two intervals
-  replaces the fit if a full prefill chunk cannot explain a quarter of it.
+  replaces the fit if it is four times the predicted step, including a chunk of any recent prompt.
 - **Moves.** The rule by which a cached call leaves a slow engine now also applies to bound calls. The
   shard decides, because a host cannot know whether a faster engine is idle.
 
@@ -43,6 +43,11 @@ Single runs on a busy 32-core VM, through chat completions of 100 tokens.
 | Real vLLM with `--max-num-seqs=4` at 110% load, after the first 60 calls | At most 1 request waits in vLLM | The same |
 | The burst, one standalone engine at speed 0.004 | All end within 20.5 s, against 200 s on that engine | 7.4 s |
 | The same at speed 0.05 | 4.7 s | |
+| The burst, one real vLLM at speed 0.004 | 27.8 s | 6.4 s |
+| The same with `--max-num-seqs=8`; `--max-num-queued-reqs=4` | 10.4 s; 14.9 s | 6.3 s; 6.1 s |
+
+The first version counted the wait for a slot as slowness, and so aborted the running requests of a
+fast server that had just lost its slots. Such a server now returns only its waiting calls.
 
 The rows depend on different parts: the join on the confidence alone, the 503 on the window, and the
 burst on the canary and the moves together.
@@ -55,7 +60,5 @@ and 2.65 without. `mixed-speed` scores 2.37 and 2.36.
 
 - In a steady load the terms of the fit are collinear. With a true overhead of 1.3 times the default,
   simulated servers' factors drifted between 0.74 and 1.54, while other terms compensated.
-- A slow server with all slots really in use queues the canary. Unstreamed calls then measure it only
-  when the first one ends.
-- A server between 5 and about 60 times slower, with long prompts, passes for one that prefills, with
-  the same result.
+- A slow server with all slots really in use queues the canary. Unless it is vLLM, whose token counter
+  then gives the step time, unstreamed calls measure it only when the first one ends.

@@ -48,13 +48,22 @@ def test_reported_load_sets_the_slots(
 
 
 @pytest.mark.parametrize(
-    ("prompt_tokens", "step_s", "is_slow"),
-    [(10, 0.02, False), (10, 0.2, True), (20_000, 0.2, False), (20_000, 2.0, True)],
+    ("prompt_tokens", "age_s", "step_s", "is_slow"),
+    [
+        (10, 0.0, 0.02, False),
+        (10, 0.0, 0.2, True),
+        (20_000, 1.0, 0.2, False),
+        (20_000, 1.0, 2.0, True),
+        (20_000, 2.0, 0.2, True),
+    ],
 )
-def test_canary_makes_a_server_slow_unless_a_prefill_explains_it(prompt_tokens, step_s, is_slow):
+def test_canary_makes_a_server_slow_unless_a_prefill_explains_it(
+    prompt_tokens, age_s, step_s, is_slow
+):
     harness = Harness()
     harness.dispatch_call(0, is_streaming=False, prompt=pack_segment(0, prompt_tokens))
-    harness.engine.accept_step_time(step_s, 0.0)
+    harness.advance_time(age_s)
+    harness.engine.accept_step_time(step_s, age_s)
     harness.advance_time(1.0)
     spec = harness.engine.spec
     expected_s = step_s if is_slow else 0.008

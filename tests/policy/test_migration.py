@@ -2,12 +2,13 @@
 
 from collections import Counter
 
+import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from plas.protocol.cost_model import CostModel
-from plas.protocol.engines import ReturnCalls
+from plas.protocol.engines import EngineStatus, ReturnCalls
 from tests.policy.policy_harness import PlasFleet
 
 SLOW_MODEL = CostModel(step_overhead_s=2.0)
@@ -54,6 +55,27 @@ def test_slow_server_is_asked_for_the_calls_that_a_fast_engine_can_take(
     fleet.run_pass(1)
     limit_tokens = fields.get("cache_tokens", 100_000)
     assert fleet.commands == [ReturnCalls(0, count, limit_tokens) for count in expected_counts]
+
+
+def test_slow_servers_share_the_capacity_of_the_fast_engine():
+    fleet = PlasFleet(0)
+    for index in range(2):
+        fleet.add_engine(index, cost_model=SLOW_MODEL, can_preempt=False)
+    submit_calls(fleet, 20)
+    fleet.add_engine(2, max_num_seqs=8)
+    fleet.run_pass(1)
+    assert [(command.engine, command.call_count) for command in fleet.commands] == [(0, 4), (1, 4)]
+
+
+def test_fast_server_that_has_lost_slots_is_asked_only_for_its_waiting_calls():
+    fleet = PlasFleet(0)
+    server = fleet.add_engine(0, can_preempt=False)
+    submit_calls(fleet, 40)
+    fleet.add_engine(1)
+    server.spec = msgspec.structs.replace(server.spec, max_num_seqs=4)
+    fleet.policy.update_engine(server, EngineStatus(0, 0, 4, 36), 0)
+    fleet.run_pass(1)
+    assert [command.call_count for command in fleet.commands] == [36]
 
 
 def test_slow_server_keeps_its_calls_while_the_fast_engine_is_full():

@@ -24,20 +24,29 @@ def is_worth_moving(source: EngineLoad, target: EngineLoad | None, context_token
 def plan_returns(
     pool: EnginePool, max_occupancy: float
 ) -> Iterator[tuple[EngineHandle, ReturnCalls]]:
-    """Ask the slowest real server for as many calls as the least loaded engine can take.
+    """Ask the slow real servers for as many calls as the least loaded engine can take.
 
     The shard's queue must be empty, or its calls would take that capacity first. `max_occupancy`
     is the share of the cache up to which the engine takes calls.
     """
-    target = pool.least_loaded
-    sources = [load for load in pool.loads if load.call_count and not load.spec.can_preempt]
-    source = max(sources, key=lambda load: load.step_s, default=None)
-    if source is None or target is None:
+    if (target := pool.least_loaded) is None:
         return
-    mean_tokens = source.context_tokens // source.call_count or 1
-    if is_worth_moving(source, target, mean_tokens):
-        free_tokens = max_occupancy * target.spec.cache_tokens - target.context_tokens
-        call_count = min(target.slot_count - target.call_count, int(free_tokens / mean_tokens))
+    sources = [
+        load
+        for load in pool.loads
+        if load.call_count
+        and not load.spec.can_preempt
+        and is_worth_moving(load, target, load.context_tokens // load.call_count)
+    ]
+    free_tokens = max_occupancy * target.spec.cache_tokens - target.context_tokens
+    for source in sources:
+        mean_tokens = source.context_tokens // source.call_count or 1
+        capacity = min(target.slot_count - target.call_count, int(free_tokens / mean_tokens))
+        call_count = -(-capacity // len(sources))
+        slot_wait_s = source.call_count // source.slot_count * source.overhead_s
+        if source.step_s - slot_wait_s <= SLOW_ENGINE_RATIO * target.step_s:
+            # The server only lacks slots, so the calls that have one stay.
+            call_count = min(call_count, source.call_count - source.slot_count)
         if call_count > 0:
             limit_tokens = get_context_limit(target.spec)
             yield source.handle, ReturnCalls(source.spec.engine, call_count, limit_tokens)

@@ -124,8 +124,7 @@ class CircuitBreaker:
         finally:
             earlier_load.cancel()
         if result.step_s is not None:
-            step_s = result.step_s * clock.time_scale
-            self._host.update_engine(self._engine, partial(self._engine.accept_step_time, step_s))
+            self._record_step_time(result.step_s * clock.time_scale)
         if is_working:
             self._healthy_until = asyncio.get_running_loop().time() + CANARY_TIMEOUT_S
         elif not requests.by_attempt or self._is_stalled(self._get_stall_timeout_s()):
@@ -141,12 +140,21 @@ class CircuitBreaker:
             return True
         if (earlier := await earlier_load) is not None:
             load = await fetch_load(self._client, self._info)
-            return load is not None and load.output_tokens != earlier.output_tokens
+            if load is None or not (new_tokens := load.output_tokens - earlier.output_tokens):
+                return False
+            if new_tokens > 0:  # A restart resets the counter.
+                batch_size = min(earlier.running_count, load.running_count)
+                elapsed_s = self._host.clock.get_time() - started_at
+                self._record_step_time(elapsed_s * batch_size / new_tokens)
+            return True
         try:
             await fetch_model(self._client, self._info.model)
         except ServerError:
             return False
         return requests.can_be_full_and_silent(self._host.clock.get_time())
+
+    def _record_step_time(self, step_s: float) -> None:
+        self._host.update_engine(self._engine, partial(self._engine.accept_step_time, step_s))
 
     def _get_stall_timeout_s(self) -> float:
         ratio = 1 if self._host.count_cell_engines() > 1 else SOLE_SERVER_STALL_RATIO

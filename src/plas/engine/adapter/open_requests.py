@@ -47,6 +47,11 @@ class OpenRequest(msgspec.Struct):
     first_step: float | None = None
     """The predicted count of the server's decode steps at the first token, or None before it."""
 
+    def can_be_prefilling(self, now: float) -> bool:
+        if self.is_opaque:
+            return now - self.sent_at < PREFILL_MARGIN * (self.first_token_at - self.sent_at)
+        return self.first_step is None
+
 
 class OpenRequests:
     def __init__(self, spec: EngineSpec, max_slot_count: int | None, time_scale: float) -> None:
@@ -132,10 +137,15 @@ class OpenRequests:
         self.slots.increase(self.count_decoding(), now, is_observed=False)
 
     def record_step_time(self, step_s: float, now: float) -> None:
-        """Record the duration of a step that can have included a chunk of any open prompt."""
-        longest_tokens = max((item.prompt_tokens for item in self.by_attempt.values()), default=0)
-        chunk_tokens = min(self.prompt_tokens, MAX_STEP_TOKENS)
-        prefill_s = self.calibration.predict_prefill_s(longest_tokens, chunk_tokens)
+        """Record the duration of a step that can have included a chunk of a recent prompt."""
+        prompt_sizes = [
+            request.prompt_tokens
+            for request in self.by_attempt.values()
+            if request.can_be_prefilling(now)
+        ]
+        prefill_s = self.calibration.predict_prefill_s(
+            max(prompt_sizes, default=0), min(sum(prompt_sizes), MAX_STEP_TOKENS)
+        )
         if step_s > CHANGE_RATIO * (self.predict_decode_step_s() + prefill_s):
             self.update_predictions(now)
             self.calibration.restart_from_step(step_s, now)
