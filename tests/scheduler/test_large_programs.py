@@ -10,6 +10,7 @@ from plas.protocol.engines import Dispatch, Progress, Sampling
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits
 from plas.scheduler.core import reads
+from plas.store.interface import ReadProgram
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 from tests.scheduler.test_log import SMALL_LIMITS
 
@@ -142,3 +143,27 @@ def test_replay_of_deltas_restores_every_open_call(build_harness, seed):
                 call.record for call in program.open_calls.values()
             ]
             harness.host.attach()
+
+
+def test_repeated_reads_of_a_dormant_program_load_it_once(harness):
+    harness.submit("c0")
+    harness.host.complete_next()
+    harness.send(calls.FinishProgram)
+    batches = harness.record_batches()
+    assert [harness.get_call("c0").text for _ in range(3)] == ["done"] * 3
+    assert sum(isinstance(read, ReadProgram) for batch in batches for read in batch.reads) == 1
+    harness.shard.expire_programs(int(harness.now) + 1)
+    harness.commit()
+    assert harness.send(calls.GetProgram)[0].code == "program_deleted"
+
+
+def test_dormant_programs_leave_the_cache_least_recently_used_first(harness, monkeypatch):
+    monkeypatch.setattr("plas.scheduler.core.dormant_cache.MAX_CACHED_BYTES", 6000)
+    for harness.program_id in "abc":
+        harness.submit("c0")
+        harness.host.complete_next()
+        harness.send(calls.FinishProgram)
+    batches = harness.record_batches()
+    for harness.program_id in "abacab":
+        harness.send(calls.GetProgram)
+    assert "".join(read.key[-1] for batch in batches for read in batch.reads) == "abcb"

@@ -10,7 +10,7 @@ from plas.protocol.calls import ProgramRequest, Submit, Unsubscribe
 from plas.protocol.routing import build_program_key, split_program_key
 from plas.scheduler.core.call_index import CallIndex, decode_entries, list_call_keys
 from plas.scheduler.core.commits import CommitQueue
-from plas.scheduler.core.programs import Programs, restore_dormant_program
+from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.reads import PendingRead
 from plas.scheduler.core.state import Program
 from plas.scheduler.core.submission import build_read_error
@@ -62,7 +62,7 @@ class ProgramLoader:
             self._serve_request(peer, request, program, now)
         else:
             queued = (peer, request, list_call_keys(key, request))
-            if not self._has_store or (key in self._programs.by_key and not queued[2]):
+            if not self._has_store or (self._programs.find(key) and not queued[2]):
                 self._serve_requests(key, [queued], set(queued[2]), ReadResult(), now)
             elif self._commits.reads.is_full(request.tenant):
                 self._commits.add_reply(peer, build_read_error().build_reply(request.request_id))
@@ -89,7 +89,7 @@ class ProgramLoader:
 
     def _finish_load(self, key: str, read_keys: set[bytes], result: ReadResult, now: float) -> None:
         requests = self.loading.pop(key)
-        if key not in self._programs.by_key and self._commits.has_uncommitted_change(key):
+        if not self._programs.find(key) and self._commits.has_uncommitted_change(key):
             self._start_load(key, requests)  # The program has left memory after the read.
         else:
             self._serve_requests(key, requests, read_keys, result, now)
@@ -103,7 +103,7 @@ class ProgramLoader:
         now: float,
     ) -> None:
         """`result` has the current row of `key`, and the index entries for `read_keys`."""
-        program, entries = self._programs.by_key.get(key), decode_entries(result)
+        program, entries = self._programs.find(key), decode_entries(result)
         stored = next((row for row in result.programs if row.status in _LOADABLE_STATUSES), None)
         is_present = program is not None or stored is not None
         for position, (peer, request, call_keys) in enumerate(requests):
@@ -127,7 +127,7 @@ class ProgramLoader:
                 self._commits.add_reply(peer, redirect)
                 continue
             program = program or (
-                restore_dormant_program(stored, now)
+                self._programs.load(stored, now)
                 if stored
                 else Program(key, request.tenant, request.program_id, now, now)
             )

@@ -8,6 +8,7 @@ from plas.policy.interface import Policy
 from plas.protocol.routing import split_program_key
 from plas.scheduler.core.call_index import CallIndex
 from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.dormant_cache import DormantCache
 from plas.scheduler.core.history import decode_summary
 from plas.scheduler.core.state import Program
 from plas.scheduler.core.statistics import Statistics
@@ -86,6 +87,7 @@ class Programs:
         """The live programs without an open call or attempt, in the order of `live`."""
         self.idle_bytes = 0
         """The size of the histories of `idle`."""
+        self.dormant = DormantCache()
         self._deferred_retirements: dict[Program, None] = {}
         """Programs that have ended, and stay live until a commit has capacity for them."""
         self._idle_timeout_s = idle_timeout_s
@@ -96,6 +98,15 @@ class Programs:
         self._statistics = statistics
         self.call_index = call_index
 
+    def find(self, key: str) -> Program | None:
+        """Return the program if it needs no read from the store."""
+        return self.by_key.get(key) or self.dormant.get(key)
+
+    def load(self, stored: StoredProgram, now: float) -> Program:
+        """Return the program of the current row `stored`."""
+        self.dormant.add(program := restore_dormant_program(stored, now))
+        return program
+
     def mark_active(self, program: Program, now: float) -> None:
         program.last_active_at = now
         if program.is_live:
@@ -103,6 +114,7 @@ class Programs:
             self._remove_idle(program)
         else:
             program.is_live = True
+            self.dormant.discard(program.key)
             self.by_key[program.key] = self.live[program.key] = program
             self._policy.add_program(program, now)
 
@@ -175,5 +187,6 @@ class Programs:
             self._remove_idle(program)
             self._policy.remove_program(program, now)
         self._commits.mark_changed(program)
+        self.dormant.discard(program.key)
         self.call_index.store_calls(program)
         self.forget_if_unused(program)

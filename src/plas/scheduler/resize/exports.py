@@ -105,6 +105,7 @@ class Exporter:
         key = request.move.key
 
         def drop_rows(result: ReadResult, _now: float) -> None:
+            self._programs.dormant.discard(key)
             rows = self._commits.get_moved_rows()
             for stored in result.programs:
                 rows.dropped_keys.append(key)
