@@ -4,7 +4,7 @@ from functools import lru_cache
 
 from plas.gateway.http.exchange import HttpError
 from plas.protocol.calls import ErrorCode
-from plas.protocol.models import ModelTable, RouteStep
+from plas.protocol.models import ModelTable, RouteStep, find_model
 
 MAX_CACHED_ROUTE_COUNT = 1024
 ROUTE_ERROR_CODES: tuple[ErrorCode, ...] = ("other_model", "other_model_table")
@@ -38,6 +38,14 @@ class ModelRoutes:
         if remaining_steps := route[route.index(step) + 1 :]:
             return remaining_steps[0]
         raise self.build_unknown_model_error(requested_name)
+
+    def select_model_index(self, requested_name: str) -> int:
+        """Return the model that a new program for `requested_name` gets."""
+        if not self._needs_routes:
+            return 0
+        if (index := find_model(self.table.models, requested_name)) is None:
+            raise self.build_unknown_model_error(requested_name)
+        return index
 
     def list_model_indexes(self, requested_name: str) -> list[int]:
         """Return the models that can have a program for `requested_name`, or with "", all."""

@@ -119,12 +119,14 @@ class Owners:
         self.cancel(operation)
         operation.handle_error(error)
 
-    async def fetch(self, cell: int, request: Request | ShardRequest, timeout_s: float) -> AnyReply:
+    async def fetch(
+        self, cell: int, request: Request | ShardRequest, timeout_s: float, buffered_bytes: int = 0
+    ) -> AnyReply:
         """Return the reply to a request that does not wait. Raises `HttpError`."""
         if not self.slot_map.has_shard((cell, request.shard)):
             raise _build_removed_error(request.shard)
         operation = FutureOperation(self._loop.create_future())
-        self.start(operation, cell, request)
+        self.start(operation, cell, request, buffered_bytes=buffered_bytes)
         try:
             async with asyncio.timeout(timeout_s):
                 return await operation.future
@@ -138,11 +140,6 @@ class Owners:
         for operation in list(self.cells.iterate_operations()):
             if operation.wait_deadline < math.inf:
                 self._stop_waiting(operation)
-
-    def fail_all(self) -> None:
-        for operation in list(self.cells.iterate_operations()):
-            message = "the gateway is shutting down; resubmit the same call ID"
-            self.fail(operation, _build_unavailable_error("gateway_stopping", message))
 
     def _send(self, operation: Operation) -> None:
         connection = operation.connection = operation.queue.owner.connection

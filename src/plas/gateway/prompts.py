@@ -183,13 +183,6 @@ def decode_message(messages: Sequence[EncodedMessage], index: int) -> ChatMessag
     return decode_json(_message_decoder, messages[index], "messages", index)
 
 
-def count_prompt_tokens(call: CallInput) -> int:
-    messages = _decode_new_messages(call, is_incremental=False)
-    if call.tools_message:
-        messages.insert(0, _decode_tools(call.tools_message))
-    return count_tokens(b"".join(map(build_message_segment, messages)))
-
-
 def build_message_count_error(message_count: int) -> HttpError:
     message = f"the prompt has {message_count} messages; the limit is {MAX_MESSAGE_COUNT}"
     return HttpError(413, "too_many_messages", message)

@@ -19,6 +19,7 @@ from plas.gateway.multiplex import open_channel
 from plas.gateway.native import NativeApi
 from plas.gateway.openapi import build_openapi_document
 from plas.gateway.operations.routes import add_operations_routes
+from plas.gateway.owners import UNAVAILABLE_RETRY_AFTER_S
 from plas.protocol.multiplex import MULTIPLEX_PATH
 from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
@@ -123,6 +124,9 @@ async def _drain(gateway: Gateway, drain_requested: asyncio.Event) -> None:
         if elapsed_s >= min(HANDOVER_TIMEOUT_S, timeout_s):
             for operation in list(owners.cells.iterate_operations()):
                 if elapsed_s >= timeout_s or not operation.has_started_response():
-                    owners.fail(operation, HttpError(503, "gateway_stopping", message, 0.5))
+                    owners.fail(
+                        operation,
+                        HttpError(503, "gateway_stopping", message, UNAVAILABLE_RETRY_AFTER_S),
+                    )
         await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
     await gateway.server.drain(FLUSH_TIMEOUT_S)

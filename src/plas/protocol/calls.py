@@ -89,7 +89,7 @@ class Submit(Request):
     base_key: PromptKey = 0
     """If not 0, the prompt starts with the prompt, without the output, that has this key."""
     is_retry: bool = False
-    """If `call_id` is unknown, join an abandoned call with the same `retry_key` if there is one."""
+    """The client marks the request as a retry, so it can join a call whose output it has seen."""
     body_mac: bytes = b""
     """A 4-byte key ID and a keyed hash of the call's definition. It tells apart two calls whose
     `body_hash` collides."""
@@ -160,6 +160,14 @@ class GetPrompt(Request):
     """Ask for the prompt text of a running call, or the prompt and output of a completed one."""
 
     call_id: str
+
+
+class CountTokens(Request):
+    """Ask for a `TokenCount`. `program_id` only selects a shard, and no program is involved."""
+
+    content: bytes
+    options: bytes
+    """These are `Submit.content` of a whole prompt, and `Sampling.options`."""
 
 
 class GetStats(Message):
@@ -298,6 +306,13 @@ class Prompt(Reply):
     parts: list[PromptPart]
 
 
+class TokenCount(Reply):
+    token_count: int | None
+    """None if the shard's engines have no tokenizer to ask, or on an `error`."""
+    error: str = ""
+    """Why the server rejects the prompt."""
+
+
 class Error(Reply):
     code: ErrorCode
     message: str
@@ -364,6 +379,7 @@ ProgramRequest = (
     | DeleteProgram
     | Unsubscribe
     | GetPrompt
+    | CountTokens
 )
 AnyReply = (
     CallState
@@ -372,6 +388,7 @@ AnyReply = (
     | Results
     | ProgramState
     | Prompt
+    | TokenCount
     | Error
     | ShardStats
     | ResizeReply

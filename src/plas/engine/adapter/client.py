@@ -20,6 +20,7 @@ TRUNCATING_FINISH_REASONS = ("abort", "error")
 # The wording of vLLM, SGLang and llama.cpp.
 CONTEXT_OVERFLOW_PATTERN = re.compile(
     r"context (length|size)|maximum (model|allowed) length|max_model_len"
+    r"|max_tokens must be at least 1, got 0"  # vLLM, if the prompt exactly fills the context.
 )
 CACHE_EXHAUSTED_MESSAGE = "Context size has been exceeded"
 """llama.cpp fails all open requests with this if their slots share a cache that is full."""
@@ -124,13 +125,15 @@ class ServerClient:
         headers = {"Authorization": f"Bearer {api_key.strip()}"} if api_key else {}
         self.pool = ConnectionPool(url.rstrip("/").removesuffix("/v1"), headers)
 
-    async def fetch(self, path: str) -> bytes:
+    async def fetch(self, path: str, body: bytes = b"", timeout_s: float | None = None) -> bytes:
+        """POST the JSON `body`, or GET if it is empty."""
+        timeout_s = timeout_s or FETCH_TIMEOUT_S
         buffer = _Buffer()
         try:
-            async with asyncio.timeout(FETCH_TIMEOUT_S):
-                status = await self.pool.send_request(path, buffer.append)
+            async with asyncio.timeout(timeout_s):
+                status = await self.pool.send_request(path, buffer.append, body)
         except TimeoutError as error:
-            raise ServerError(f"{path} did not answer within {FETCH_TIMEOUT_S:g} s") from error
+            raise ServerError(f"{path} did not answer within {timeout_s:g} s") from error
         except OSError as error:
             raise ServerError(str(error)) from error
         if status != 200:

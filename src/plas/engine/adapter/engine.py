@@ -21,6 +21,7 @@ from plas.engine.adapter.status import StatusReporter
 from plas.policy import batching
 from plas.protocol.engines import (
     Abort,
+    CountPrompt,
     Dispatch,
     EngineCommand,
     EngineReport,
@@ -51,6 +52,9 @@ class Server(Protocol):
 
     def send_request(self, dispatch: Dispatch, request: Request) -> None:
         """Answer with any number of `accept_chunk`, then `complete_request` or `fail_request`."""
+
+    def count_prompt(self, command: CountPrompt) -> None:
+        """Append a `PromptCounted` to the engine's reports."""
 
     def cancel_operation(self, attempt_id: int) -> None:
         """Stop the attempt's operation, if it has one, and send no more answers for it."""
@@ -88,6 +92,9 @@ class ServerEngine:
         self._is_suspended = self._is_faulty = False
         self._next_review_at = math.inf
         self._status_reporter = StatusReporter(self.spec, self.requests)
+
+    def count_prompt(self, command: CountPrompt) -> None:
+        self._server.count_prompt(command)
 
     def handle_command(self, command: EngineCommand, now: float) -> None:
         if isinstance(command, ReleaseContext):

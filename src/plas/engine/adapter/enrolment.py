@@ -22,13 +22,21 @@ from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.slots import QUEUED_DELAY_S, REJECTED_DELAY_S
 from plas.engine.adapter.subscriber import receive_kv_events
+from plas.engine.adapter.token_count import TokenCounter
 from plas.engine.host.server import EngineHost
 from plas.protocol.calls import PromptPart
-from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, Dispatch, EngineSpec, Outcome
+from plas.protocol.engines import (
+    CONTEXT_OVERFLOW_PREFIX,
+    CountPrompt,
+    Dispatch,
+    EngineSpec,
+    Outcome,
+)
 from plas.runtime.config import ClusterConfig
 
 BUSY_RETRY_INTERVAL_S = 0.5
 MAX_BUSY_RETRY_COUNT = 2
+BUDGET_OPTION = "thinking_token_budget"
 
 logger = logging.getLogger(__name__)
 _decode_prompt_parts = msgspec.msgpack.Decoder(list[PromptPart]).decode
@@ -64,6 +72,8 @@ class Enrolment:
             host, self.engine, client, info=info, model=model, stall_timeout_s=stall_timeout_s
         )
         self._tasks: dict[int, asyncio.Task[None]] = {}
+        self._token_counter = TokenCounter(client, info, config.limits.context_tokens)
+        self._count_tasks: set[asyncio.Task[None]] = set()
         self._busy_counts: Counter[int] = Counter()
         self._task_group = asyncio.TaskGroup()
 
@@ -78,8 +88,8 @@ class Enrolment:
                 )
             )
             fault = await self._breaker.wait_for_fault()
-            subscription.cancel()
-            polling.cancel()
+            for task in (subscription, polling, *self._count_tasks):
+                task.cancel()
             reason = f"the server failed: {fault}"
             self.engine.abandon_attempts(reason, self._host.clock.get_time())
             return self._host.remove_engine(self.engine, reason), fault
@@ -89,6 +99,15 @@ class Enrolment:
 
     def send_request(self, dispatch: Dispatch, request: Request) -> None:
         self._start_operation(dispatch, self._send_request(dispatch, request))
+
+    def count_prompt(self, command: CountPrompt) -> None:
+        async def report_count() -> None:
+            salt = self._get_tenant_salt(command.tenant)
+            report = await self._token_counter.answer_command(command, salt)
+            self._host.update_engine(self.engine, lambda _: self.engine.reports.append(report))
+
+        self._count_tasks.add(task := self._task_group.create_task(report_count()))
+        task.add_done_callback(self._count_tasks.discard)
 
     def cancel_operation(self, attempt_id: int) -> None:
         self._busy_counts.pop(attempt_id, None)
@@ -129,8 +148,15 @@ class Enrolment:
             parts = (await self._host.fetch_prompt(dispatch)).parts
         try:
             conversation = assemble_conversation(parts, dispatch.sampling.options)
+            if budget_tokens := dispatch.sampling.thinking_budget_tokens:
+                conversation.options.setdefault(BUDGET_OPTION, msgspec.Raw(b"%d" % budget_tokens))
+            salt = self._get_tenant_salt(dispatch.tenant)
+            overflow = await self._token_counter.enforce_limit(dispatch, conversation, salt)
         except (RecursionError, msgspec.DecodeError, UnicodeError) as error:
             self._reject_json(attempt_id, error)
+            return
+        if overflow:
+            self._end_attempt(attempt_id, "failed", CONTEXT_OVERFLOW_PREFIX + overflow, 400)
         else:
             answer = partial(self.engine.accept_conversation, attempt_id, conversation)
             self._end_operation(attempt_id, answer)
@@ -165,11 +191,16 @@ class Enrolment:
         try:
             await self._client.stream_completion(body, deliver_chunk, headers)
         except ServerError as error:
-            if request.max_tokens is None or not error.is_context_overflow():
+            options = request.conversation.options
+            is_budget_error = error.is_invalid_request() and BUDGET_OPTION in str(error)
+            if request.max_tokens is not None and error.is_context_overflow():
+                # vLLM and SGLang reject a `max_tokens` beyond the remaining context, and use the
+                # remaining context by default. That is the smaller one, so the grant covers it.
+                request.max_tokens = None
+            elif is_budget_error and sampling.thinking_budget_tokens and BUDGET_OPTION in options:
+                del options[BUDGET_OPTION]  # vLLM without a reasoning parser returns no reasoning.
+            else:
                 raise
-            # vLLM and SGLang reject a `max_tokens` beyond the remaining context, and use the
-            # remaining context by default. It is the smaller of the two, so the grant covers it.
-            request.max_tokens = None
             await self._stream_completion(dispatch, request)
 
     def _reject_json(self, attempt_id: int, error: Exception) -> None:

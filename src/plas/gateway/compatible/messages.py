@@ -17,12 +17,15 @@ from plas.gateway.compatible.rendering import Renderer
 from plas.gateway.compatible.submission import CompletionRequest, submit_request
 from plas.gateway.compatible.turns import Conversation
 from plas.gateway.context import Gateway
+from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange, HttpError
-from plas.gateway.prompts import PromptEncoder, count_prompt_tokens
+from plas.gateway.identifiers import generate_call_id
+from plas.gateway.prompts import PromptEncoder
 from plas.gateway.sampling import JsonObject
-from plas.protocol.calls import Admitted, Call
+from plas.protocol.calls import Admitted, Call, CountTokens, TokenCount
 from plas.protocol.chat import ToolCall, decode_details, get_token_count
 from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
+from plas.protocol.segments import count_tokens
 
 SIGNATURE = "unsigned"
 """Clients drop a thinking block without a signature from the history. It is never verified."""
@@ -162,11 +165,19 @@ def create_message(gateway: Gateway, exchange: Exchange) -> None:
     submit_request(gateway, exchange, HISTORY_SEARCH, _decode_request)
 
 
-def count_message_tokens(gateway: Gateway, exchange: Exchange) -> None:
-    gateway.authenticator.get_tenant(exchange)
+async def count_message_tokens(gateway: Gateway, exchange: Exchange) -> None:
+    """Answer with a real server's count, or else with the estimate."""
+    owners, tenant = gateway.owners, gateway.authenticator.get_tenant(exchange)
     request = _decode_request(gateway.prompts, exchange.body, None, is_whole=True)
-    gateway.owners.model_routes.select_first_step(request.model)
-    exchange.respond(200, _encode(TokenCountResponse(count_prompt_tokens(request.call))))
+    submit = gateway.prompts.build_submit(tenant, "", "", request.call, is_incremental=False)
+    query = CountTokens(0, 0, tenant, generate_call_id(), submit.content, submit.sampling.options)
+    cell = owners.locate(query, owners.model_routes.select_model_index(request.model))
+    reply = await owners.fetch(cell, query, owners.settings.outcome_timeout_s, len(exchange.body))
+    assert isinstance(reply, TokenCount)
+    if reply.error:
+        raise build_request_error(reply.error)
+    token_count = reply.token_count or count_tokens(submit.segments)
+    exchange.respond(200, _encode(TokenCountResponse(token_count)))
 
 
 def _decode_request(

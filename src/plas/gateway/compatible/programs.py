@@ -13,7 +13,7 @@ from plas.gateway.hashing import EncodedMessage
 from plas.gateway.identifiers import DERIVED_ID_PREFIX, MAX_ID_LENGTH, is_valid_id
 from plas.gateway.prompts import decode_message
 from plas.protocol.call_keys import get_root
-from plas.protocol.chat import build_message_segment
+from plas.protocol.chat import ChatMessage, build_message_segment
 from plas.protocol.routing import SUCCESSOR_SEPARATOR
 
 CODEX_PARENT_HEADER = b"x-codex-parent-thread-id"
@@ -31,6 +31,8 @@ SESSION_HEADERS = (
     b"x-litellm-session-id",
 )
 SCHEMA_6_PROGRAM_HEADERS = (b"x-claude-code-prompt-id", *SESSION_HEADERS[2:])
+MAX_STOP_SEQUENCE_COUNT = 16
+"""Limits the scans of a reply for its alias."""
 MAX_ROOT_LENGTH = MAX_ID_LENGTH - len(SUCCESSOR_SEPARATOR + xxh3_64_hexdigest(b""))
 
 
@@ -76,7 +78,7 @@ def find_schema_6_program(headers: dict[bytes, bytes], prompt_cache_key: str | N
     return program_id if is_valid_id(program_id) else ""
 
 
-def build_reply_alias(messages: Sequence[EncodedMessage]) -> bytes:
+def build_reply_alias(messages: Sequence[EncodedMessage], stop: str | list[str] | None) -> bytes:
     """Return the `Submit.alias` of the program that produced the last assistant message.
 
     It includes the preceding message, because a few-shot example can equal a program's output.
@@ -85,5 +87,17 @@ def build_reply_alias(messages: Sequence[EncodedMessage]) -> bytes:
         message = decode_message(messages, index)
         if message.role == "assistant":
             previous = decode_message(messages, index - 1)
+            if stop:
+                _cut_at_stop_sequence(message, [stop] if isinstance(stop, str) else stop)
             return build_message_segment(previous) + build_message_segment(message)
     return b""
+
+
+def _cut_at_stop_sequence(message: ChatMessage, stop_sequences: list[str]) -> None:
+    """No output has a stop sequence, so a client such as smolagents has appended that part."""
+    text = message.content
+    if not isinstance(text, str):
+        text = "".join(str(part.get("text", "")) for part in text or ())
+    for stop_sequence in filter(None, stop_sequences[:MAX_STOP_SEQUENCE_COUNT]):
+        text = text.partition(stop_sequence)[0]
+    message.content = text

@@ -1,9 +1,13 @@
 """`POST /v1/responses`."""
 
+from dataclasses import replace
+from functools import partial
+
 import msgspec
 
 from plas.gateway.compatible.extensions import BodyDecoder
 from plas.gateway.compatible.history import detect_separator, restore_history
+from plas.gateway.compatible.item_references import ItemReferences
 from plas.gateway.compatible.responses_chain import ResponseId, continue_response, describe_preamble
 from plas.gateway.compatible.responses_rendering import ResponseRenderer
 from plas.gateway.compatible.responses_request import (
@@ -28,11 +32,16 @@ _request_decoder = BodyDecoder(_RawResponsesRequest)
 
 
 def create_response(gateway: Gateway, exchange: Exchange) -> None:
-    submit_request(gateway, exchange, HISTORY_SEARCH, _decode_request)
+    references = ItemReferences(gateway, exchange)
+    submit_request(gateway, exchange, HISTORY_SEARCH, partial(_decode_request, references))
 
 
 def _decode_request(
-    prompts: PromptEncoder, data: bytes, history: memoryview | None, is_whole: bool
+    references: ItemReferences,
+    prompts: PromptEncoder,
+    data: bytes,
+    history: memoryview | None,
+    is_whole: bool,
 ) -> CompletionRequest:
     body, extensions = _request_decoder.decode(data)
     items = (
@@ -41,7 +50,9 @@ def _decode_request(
         else body.input
     )
     conversation = Conversation(
-        ITEM_FORMAT, restore_history(items, history), detect_separator(data)
+        replace(ITEM_FORMAT, append_item=references.append_item),
+        restore_history(items, history),
+        detect_separator(data),
     )
     tools, instructions, parent = collect_tools(body), body.instructions or "", None
     call = translate_request(body, tools, extensions)
@@ -56,6 +67,7 @@ def _decode_request(
         response_id = (
             describe_preamble(prompts.hash, call, instructions) if is_stored else ResponseId()
         )
+    references.check_complete()
     return CompletionRequest(
         body.model,
         call,

@@ -1,6 +1,7 @@
 """Response IDs, and the continuation of a stored response by `previous_response_id`."""
 
 import base64
+import re
 import sys
 from functools import partial
 
@@ -41,7 +42,14 @@ class ResponseId(msgspec.Struct, gc=False, array_like=True):
         data = base64.urlsafe_b64encode(msgspec.msgpack.encode(fields))
         return RESPONSE_ID_PREFIX + data.decode().rstrip("=")
 
+    def encode_item_id(self, kind: str, index: int) -> str:
+        """Return the ID of the output item at `index` among those of its `kind`, such as `msg`."""
+        locator = ResponseId(self.program_id, self.call_id, self.is_inferred, self.is_stored)
+        locator.model_index = self.model_index
+        return f"{kind}_{locator.encode().removeprefix(RESPONSE_ID_PREFIX)}_{index}"
 
+
+_match_item_id = re.compile(r"(msg|rs|fc|ctc)_([A-Za-z0-9_-]+)_([0-9]{1,6})").fullmatch
 _id_decoder = msgspec.msgpack.Decoder(ResponseId)
 _messages_decoder = msgspec.json.Decoder(list[ChatMessage])
 
@@ -86,6 +94,18 @@ def continue_response(
         new_instructions,
         copy_prompt,
     )
+
+
+def decode_item_id(item_id: str) -> tuple[str, ResponseId, int] | None:
+    """Return the kind, the response and the index of a stored item, or None for any other ID."""
+    if not (match := _match_item_id(item_id)):
+        return None
+    try:
+        response_id = _id_decoder.decode(base64.urlsafe_b64decode(match[2] + "=="))
+    except (ValueError, msgspec.DecodeError):
+        return None
+    is_valid = is_valid_id(response_id.program_id) and is_valid_id(response_id.call_id)
+    return (match[1], response_id, int(match[3])) if is_valid else None
 
 
 def build_previous_response_error(cause: str) -> HttpError:

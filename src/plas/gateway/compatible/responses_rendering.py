@@ -88,8 +88,8 @@ class ResponseRenderer(Renderer):
         if call.text or not call.tool_calls:
             item_id = self._build_item_id(TEXT_CHANNEL)
             output.append(MessageItem(item_id, status, [OutputText(call.text)]))
-        for tool_call in self._decode_tool_calls(call):
-            item = self._build_tool_item(tool_call.id, tool_call.function.name)
+        for index, tool_call in enumerate(self._decode_tool_calls(call)):
+            item = self._build_tool_item(index, tool_call.id, tool_call.function.name)
             _complete_tool_item(item, status, tool_call.function.arguments)
             output.append(item)
         return _encode(self._response)
@@ -125,7 +125,7 @@ class ResponseRenderer(Renderer):
         return error
 
     def _render_tool_start(self, channel: int, tool_call_id: str, name: str) -> bytes:
-        return self._add_item(channel, self._build_tool_item(tool_call_id, name))
+        return self._add_item(channel, self._build_tool_item(channel, tool_call_id, name))
 
     def _render_delta(self, channel: int, text: str) -> bytes:
         events = b""
@@ -197,13 +197,17 @@ class ResponseRenderer(Renderer):
 
     def _build_item_id(self, channel: int) -> str:
         prefix = "msg" if channel == TEXT_CHANNEL else "rs"
-        suffix = f"_{len(self._response.output)}" if channel in self._item_indexes else ""
-        return f"{prefix}_{self._id.call_id}{suffix}"
+        index = len(self._response.output) if channel in self._item_indexes else 0
+        if self._id.is_stored:
+            return self._id.encode_item_id(prefix, index)
+        return f"{prefix}_{self._id.call_id}" + (f"_{index}" if index else "")
 
-    def _build_tool_item(self, tool_call_id: str, name: str) -> ToolCallItem:
+    def _build_tool_item(self, index: int, tool_call_id: str, name: str) -> ToolCallItem:
         namespace, name, is_custom = self._translated_tools.get(name, (None, name, False))
         item_type, prefix = (CustomToolCallItem, "ctc") if is_custom else (FunctionCallItem, "fc")
         item = item_type(f"{prefix}_{tool_call_id}", "in_progress", tool_call_id, name, "")
+        if self._id.is_stored:
+            item.id = self._id.encode_item_id(prefix, index)
         item.namespace = namespace or msgspec.UNSET
         return item
 

@@ -40,7 +40,7 @@ from plas.protocol.chat import ChatMessage
 
 # The last turn must follow the history, and its output can be several items.
 HISTORY_SEARCH = HistorySearch(b"input", (ASSISTANT_FIELD, (b"type", b"function_call")), 6)
-_OUTPUT_ITEM_TYPES = ("function_call", "custom_tool_call", "reasoning")
+_OUTPUT_ITEM_TYPES = ("function_call", "custom_tool_call", "reasoning", "item_reference")
 
 
 class InputPart(msgspec.Struct, gc=False):
@@ -66,6 +66,11 @@ class InputItem(msgspec.Struct, gc=False):
     output: str | list[InputPart] | None = None
     summary: list[InputPart] | None = None
     encrypted_content: str | None = None
+    id: str | None = None
+
+    def __post_init__(self) -> None:
+        if self.content is None and self.id and self.type == "message":
+            self.type = "item_reference"  # Its `type` is optional too.
 
 
 class ResponsesTool(msgspec.Struct, gc=False):
@@ -205,7 +210,7 @@ def _qualify_name(namespace: str | None, name: str) -> str:
     return f"{namespace}__{name}" if namespace else name
 
 
-def _append_item(messages: list[ChatMessage], item: InputItem) -> None:
+def append_item(messages: list[ChatMessage], item: InputItem) -> None:
     if item.type == "message":
         content = _translate_content(item.content)
         if not (item.role == "assistant" and messages and _extend_output(messages[-1], content)):
@@ -296,6 +301,6 @@ ITEM_FORMAT = ItemFormat(
     "input",
     msgspec.json.Decoder(InputItem),
     lambda item: item.type in _OUTPUT_ITEM_TYPES or item.role == "assistant",
-    _append_item,
+    append_item,
     unstable_turn_count=0,
 )

@@ -1,6 +1,6 @@
 """Submits the call of a request of a compatible API, in the form that its shard can accept."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from hashlib import sha256
 from math import inf
@@ -81,6 +81,14 @@ class CompletionRequest(msgspec.Struct, gc=False):
     parent: Parent | None = None
 
 
+class MissingInputError(Exception):
+    """A decoder raises this if the request refers to stored data, which `load_input` reads."""
+
+    def __init__(self, load_input: Callable[[], Awaitable[None]]) -> None:
+        super().__init__()
+        self.load_input = load_input
+
+
 class RequestDecoder(Protocol):
     def __call__(
         self, prompts: PromptEncoder, data: bytes, history: memoryview | None, is_whole: bool, /
@@ -102,7 +110,7 @@ def submit_request(
     submission.call_id = call_id or generate_call_id()
     if call_id is None:
         submission.has_generated_id, submission.is_retry = True, is_sdk_retry(headers)
-    submission.decode_and_start()
+    submission.run_decoding_step(submission.decode_and_start)
 
 
 class _ParentRead(Completion):
@@ -145,6 +153,17 @@ class _Submission(msgspec.Struct):
     """Submits the call if a `Submit.is_lookup` does not find it."""
     renderer: Renderer = None  # type: ignore[assignment]
     submit: Submit = None  # type: ignore[assignment]
+
+    def run_decoding_step(self, step: Callable[[], None]) -> None:
+        """Run `step`, and again whenever it has lacked input that has now been read."""
+        try:
+            step()
+        except MissingInputError as error:
+            self.gateway.router.start_task(self.exchange, self._load_and_repeat(error, step))
+
+    async def _load_and_repeat(self, error: MissingInputError, step: Callable[[], None]) -> None:
+        await error.load_input()
+        self.run_decoding_step(step)
 
     def decode_and_start(self) -> None:
         data, prompts = self.body, self.gateway.prompts
@@ -203,9 +222,9 @@ class _Submission(msgspec.Struct):
                 if request.translate_outline
                 else expose_opening(request.call.messages)
             )
-            root = derive_root(self.tenant, messages)
+            root, stop = derive_root(self.tenant, messages), request.call.parameters.stop
             submit.program_id = build_successor_id(root, self.call_digest)
-            submit.alias = build_reply_alias(messages) if submit.base_key else b""
+            submit.alias = build_reply_alias(messages, stop) if submit.base_key else b""
         if self.has_generated_id:
             self._send_submit()
             return
@@ -277,10 +296,10 @@ class _Submission(msgspec.Struct):
         if code in ROUTE_ERROR_CODES:
             routes = self.gateway.owners.model_routes
             self.route_step = routes.select_next_step(self.model, submit.route_step, code)
-            return self.decode_and_start
+            return partial(self.run_decoding_step, self.decode_and_start)
         # A wrong base also changes `body_hash`, so a resubmission can look like a reused ID.
         if code in ("base_unknown", "call_id_reused") and submit.base_key:
-            return self._submit_whole_prompt
+            return partial(self.run_decoding_step, self._submit_whole_prompt)
         if code == "call_not_found":
             return self.after_lookup
         if code == "other_program":

@@ -3,7 +3,7 @@
 from plas.policy.interface import Policy
 from plas.protocol.call_keys import get_root
 from plas.protocol.calls import Counters, Submit, Wait
-from plas.protocol.segments import count_tokens
+from plas.protocol.segments import count_tokens, find_context_overflow
 from plas.protocol.settings import Limits
 from plas.scheduler.core import submission
 from plas.scheduler.core.aliases import Aliases
@@ -112,7 +112,11 @@ class Admission:
                 raise RequestError("context_limit_exceeded", message)
         elif (parent := program.open_calls.get(record.parent or "")) is not None:
             parent_tokens = parent.prompt_tokens or parent.known_prompt_tokens
-            call.known_prompt_tokens = parent_tokens + count_tokens(record.segments)
+            new_tokens, limit_tokens = count_tokens(record.segments), self._limits.context_tokens
+            message = find_context_overflow(new_tokens, limit_tokens)
+            if message and not self._lifecycle.accepts_any_estimate(call):
+                raise RequestError("context_limit_exceeded", message)
+            call.known_prompt_tokens = min(parent_tokens + new_tokens, limit_tokens - 1)
         return call
 
     def _admit_program(self, program: Program, now: float) -> None:

@@ -96,12 +96,14 @@ class Lifecycle:
         call.prompt = context + call.record.segments
         call.prompt_tokens = call.parent_tokens + count_tokens(call.record.segments)
         max_tokens = self._limits.context_tokens - 1
-        if call.prompt_tokens > max_tokens and (
-            call.record.sampling.truncates_prompt or self._hosts.has_servers()
-        ):
-            # The engine decides whether the prompt fits, and the policy sees none that does not.
+        if call.prompt_tokens > max_tokens and self.accepts_any_estimate(call):
+            # The policy must see no prompt above the limit.
             call.prompt, call.prompt_tokens = clip_segments(call.prompt, max_tokens), max_tokens
             call.parent_tokens = min(call.parent_tokens, max_tokens)
+
+    def accepts_any_estimate(self, call: OpenCall) -> bool:
+        """Return whether the engine, not the estimate, decides if the prompt of `call` fits."""
+        return call.record.sampling.truncates_prompt or self._hosts.has_servers()
 
     def start_calls(self, calls: list[OpenCall], now: float) -> None:
         """Queue calls whose dependencies are final, or end them and then their dependents."""

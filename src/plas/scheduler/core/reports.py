@@ -20,6 +20,7 @@ from plas.protocol.engines import (
     OutputDelta,
     Polled,
     Progress,
+    PromptCounted,
     Snapshot,
 )
 from plas.scheduler.core.attempts import Attempts
@@ -27,6 +28,7 @@ from plas.scheduler.core.enrolment import Enrolment
 from plas.scheduler.core.hosts import HostLink, HostLinks
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.state import Attempt, EngineHandle
+from plas.scheduler.core.token_counts import TokenCounts
 from plas.scheduler.core.waiters import Waiters
 
 
@@ -40,6 +42,7 @@ class ReportHandler:
         waiters: Waiters,
         counters: Counters,
         enrolment: Enrolment,
+        token_counts: TokenCounts,
     ) -> None:
         self._policy = policy
         self._hosts = hosts
@@ -49,6 +52,7 @@ class ReportHandler:
         self._waiters = waiters
         self._counters = counters
         self._enrolment = enrolment
+        self._token_counts = token_counts
 
     def handle_reports(self, link: HostLink, reports: Iterable[HostReport], now: float) -> None:
         for report in reports:
@@ -71,6 +75,8 @@ class ReportHandler:
                 self._waiters.answer_polls(attempt.call, now)
         elif isinstance(report, ContextOffered):
             self._attempts.transfers.relay_offer(report)
+        elif isinstance(report, PromptCounted):
+            self._token_counts.handle_report(report)
         elif isinstance(report, Snapshot):
             self._reconcile(link, report, now)
         elif isinstance(report, EngineJoined):

@@ -8,7 +8,14 @@ import msgspec
 
 from plas.policy.interface import Dispatcher, PolicyFactory
 from plas.protocol.call_keys import build_migrated_keys, hash_id
-from plas.protocol.calls import Counters, GetUsage, MergeUsage, ProgramRequest, ShardUsage
+from plas.protocol.calls import (
+    Counters,
+    CountTokens,
+    GetUsage,
+    MergeUsage,
+    ProgramRequest,
+    ShardUsage,
+)
 from plas.protocol.engines import Hello, ReportFrame
 from plas.protocol.models import ModelTable
 from plas.protocol.moves import (
@@ -27,7 +34,7 @@ from plas.scheduler.core.call_index import CallIndex
 from plas.scheduler.core.commits import CommitQueue, Ready, Transaction
 from plas.scheduler.core.enrolment import Enrolment
 from plas.scheduler.core.history import decode_summary
-from plas.scheduler.core.hosts import HostLinks
+from plas.scheduler.core.hosts import EPOCH_SHIFT, HostLinks
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.loader import ProgramLoader
 from plas.scheduler.core.programs import Programs, restore_dormant_program, restore_program
@@ -36,6 +43,7 @@ from plas.scheduler.core.reports import ReportHandler
 from plas.scheduler.core.requests import RequestHandler
 from plas.scheduler.core.state import Attempt, CallPhase, OpenCall, Program
 from plas.scheduler.core.statistics import Statistics
+from plas.scheduler.core.token_counts import TokenCounts
 from plas.scheduler.core.usage import UsageTotals
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.log.compaction import LogLimits
@@ -129,8 +137,9 @@ class Shard:
             abandoned=abandoned,
         )
         self._enrolment = Enrolment(policy, hosts, programs, lifecycle, usage, time_scale, now)
+        self._counts = TokenCounts(commits, hosts, self.epoch << EPOCH_SHIFT, time_scale)
         self._reports = ReportHandler(
-            policy, hosts, attempts, lifecycle, waiters, counters, self._enrolment
+            policy, hosts, attempts, lifecycle, waiters, counters, self._enrolment, self._counts
         )
         admission = Admission(
             limits=limits,
@@ -187,7 +196,10 @@ class Shard:
         return [engine.spec.model for engine in self._enrolment.iterate_engines()]
 
     def handle_request(self, peer: int, request: ProgramRequest, now: float) -> None:
-        self._loader.handle_request(peer, request, now)
+        if type(request) is CountTokens:
+            self._counts.handle_request(peer, request, now)
+        else:
+            self._loader.handle_request(peer, request, now)
 
     def handle_usage_request(self, peer: int, request: GetUsage) -> None:
         if isinstance(request, MergeUsage):
@@ -226,6 +238,7 @@ class Shard:
         self._reports.drain_rebalanced_engines(now)
         self._reports.release_drained_engines()
         self.waiters.tick(now)
+        self._counts.tick(now)
         for call in self._abandoned.take_expired(now):
             self.lifecycle.cancel_call(call, "the client left and did not retry", now)
         self.statistics.tick(now)

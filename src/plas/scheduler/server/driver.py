@@ -10,7 +10,16 @@ from itertools import count
 
 from plas.policy.interface import PolicyFactory
 from plas.protocol import rpc
-from plas.protocol.calls import Error, GetStats, GetUsage, Request, ShardStats, Submit, Unsubscribe
+from plas.protocol.calls import (
+    CountTokens,
+    Error,
+    GetStats,
+    GetUsage,
+    Request,
+    ShardStats,
+    Submit,
+    Unsubscribe,
+)
 from plas.protocol.engines import Hello, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMap
@@ -213,6 +222,8 @@ class SchedulerServer:
                         pipeline.backlog_bytes += len(message.content) + len(
                             message.sampling.options
                         )
+                    elif isinstance(message, CountTokens):
+                        pipeline.backlog_bytes += len(message.content) + len(message.options)
                     shard.handle_request(peer, message, now)
                 else:
                     text = f"scheduler {self._name} has {pipeline.backlog_bytes} uncommitted bytes"

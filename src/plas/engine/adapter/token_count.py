@@ -1,0 +1,89 @@
+"""Lets a server's tokenizer count a prompt, without running the model."""
+
+import msgspec
+
+from plas.engine.adapter.client import ServerClient, ServerError
+from plas.engine.adapter.conversation import Conversation, assemble_conversation
+from plas.engine.adapter.requests import Request, encode_request
+from plas.engine.adapter.server_info import ServerInfo
+from plas.protocol.calls import PromptPart
+from plas.protocol.engines import CountPrompt, Dispatch, PromptCounted
+from plas.protocol.segments import find_context_overflow
+
+TIMEOUT_S = 20.0
+MISSING_ROUTE_STATUSES = (404, 405, 501)
+
+
+class _Tokens(msgspec.Struct):
+    count: int | None = None
+    tokens: list[int] = []
+
+
+class _RenderedPrompt(msgspec.Struct):
+    prompt: str
+
+
+class TokenCounter:
+    def __init__(self, client: ServerClient, info: ServerInfo, limit_tokens: int) -> None:
+        """`limit_tokens` is `Limits.context_tokens`."""
+        self._client = client
+        self._info = info
+        self._limit_tokens = limit_tokens
+
+    async def answer_command(self, command: CountPrompt, tenant_salt: str | None) -> PromptCounted:
+        report = PromptCounted(command.engine, command.query_id, None)
+        try:
+            parts = [PromptPart(command.content, None)]
+            conversation = assemble_conversation(parts, command.options)
+            report.token_count = await self._count_tokens(conversation, tenant_salt)
+        except (RecursionError, msgspec.DecodeError, UnicodeError) as error:
+            report.error, report.is_invalid = f"the JSON of the request is invalid: {error}", True
+        except ServerError as error:
+            report.error = f"the server did not count the tokens: {error}"
+            report.is_invalid = error.is_invalid_request()
+        return report
+
+    async def enforce_limit(
+        self, dispatch: Dispatch, conversation: Conversation, tenant_salt: str | None
+    ) -> str | None:
+        """Request the truncation of the prompt, or return an error if it exceeds the limit.
+
+        The server enforces its own context length. If the limit is below that, a prompt whose
+        estimate has reached it is counted first.
+        """
+        is_server_limit = 0 < (self._info.context_tokens or 0) <= self._limit_tokens
+        if dispatch.sampling.truncates_prompt:
+            is_explicit = self._info.context_tokens and not is_server_limit
+            kept_tokens = self._limit_tokens - 1 if is_explicit else -1
+            conversation.options["truncate_prompt_tokens"] = msgspec.Raw(b"%d" % kept_tokens)
+            return None
+        if is_server_limit or dispatch.prompt_tokens < self._limit_tokens - 1:
+            return None
+        try:
+            token_count = await self._count_tokens(conversation, tenant_salt)
+        except ServerError:
+            return None  # The completion request meets the same error, and handles it.
+        return find_context_overflow(token_count or 0, self._limit_tokens)
+
+    async def _count_tokens(
+        self, conversation: Conversation, tenant_salt: str | None
+    ) -> int | None:
+        """Return None if the server has no route for this. Raises `ServerError`."""
+        request, client = Request(conversation, None, is_streamed=False), self._client
+        body = encode_request(request, self._info, tenant_salt)
+        try:
+            if self._info.kind == "llama.cpp":  # Its `/tokenize` takes only text.
+                data = await client.fetch("/apply-template", body, TIMEOUT_S)
+                prompt = msgspec.json.decode(data, type=_RenderedPrompt).prompt
+                body = msgspec.json.encode({"content": prompt, "add_special": True})
+            data = await client.fetch("/tokenize", body, TIMEOUT_S)
+            result = msgspec.json.decode(data, type=_Tokens)
+        except msgspec.DecodeError:
+            return None
+        except ServerError as error:
+            # Only vLLM is known to accept messages, so another server can reject just their format.
+            is_unsupported = self._info.kind != "vllm" and error.is_invalid_request()
+            if is_unsupported or error.status in MISSING_ROUTE_STATUSES:
+                return None
+            raise
+        return result.count or len(result.tokens) or None

@@ -1,0 +1,105 @@
+"""Resolves each `item_reference` of a Responses request to the stored output that it names.
+
+The ID of an item holds its program and call, so gateways keep no table of items. Only the items
+that a submission translates are read, which are normally those of the last turn.
+"""
+
+import asyncio
+from itertools import islice
+
+from plas.gateway.compatible.responses_chain import ResponseId, decode_item_id
+from plas.gateway.compatible.responses_request import InputItem, append_item
+from plas.gateway.compatible.submission import MissingInputError
+from plas.gateway.context import Gateway
+from plas.gateway.errors import build_request_error
+from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.tool_call_ids import tag_tool_call_id
+from plas.protocol.calls import Call, CallState, GetCall
+from plas.protocol.chat import ChatMessage, decode_tool_calls
+
+MAX_CONCURRENT_READS = 16
+
+_CallKey = tuple[str, str]
+"""A program ID and a call ID."""
+
+
+class ItemReferences:
+    def __init__(self, gateway: Gateway, exchange: Exchange) -> None:
+        self._gateway = gateway
+        self._exchange = exchange
+        self._outputs: dict[_CallKey, Call] = {}
+        self._missing: dict[_CallKey, tuple[str, ResponseId]] = {}
+        """The ID of one referencing item, and the response, of each call that must be read."""
+        self._resolved_bytes = 0
+
+    def append_item(self, messages: list[ChatMessage], item: InputItem) -> None:
+        """Translate `item`. `check_complete` says whether a reference was skipped."""
+        if item.type != "item_reference":
+            append_item(messages, item)
+            return
+        item_id = item.id or ""
+        if (parts := decode_item_id(item_id)) is None:
+            raise _build_unknown_item_error(item_id)
+        kind, response_id, index = parts
+        key = (response_id.program_id, response_id.call_id)
+        if key not in self._outputs:
+            self._missing[key] = (item_id, response_id)
+        elif resolved := _select_item(self._outputs[key], response_id, kind, index):
+            self._count_bytes(len(resolved.content or resolved.arguments))
+            append_item(messages, resolved)
+
+    def check_complete(self) -> None:
+        self._resolved_bytes = 0
+        if self._missing:
+            raise MissingInputError(self._read_outputs)
+
+    def _count_bytes(self, byte_count: int) -> None:
+        """A short reference can stand for a long output, any number of times."""
+        self._resolved_bytes += byte_count
+        if self._resolved_bytes > (limit := self._gateway.config.limits.body_bytes):
+            message = f"the referenced items exceed the limit of {limit} bytes"
+            raise HttpError(413, "body_too_large", message)
+
+    async def _read_outputs(self) -> None:
+        while keys := list(islice(self._missing, MAX_CONCURRENT_READS)):
+            await asyncio.gather(*(self._read_output(*self._missing.pop(key)) for key in keys))
+        self._resolved_bytes = 0
+
+    async def _read_output(self, item_id: str, response_id: ResponseId) -> None:
+        owners, key = self._gateway.owners, (response_id.program_id, response_id.call_id)
+        request = GetCall(0, 0, self._exchange.tenant, *key)
+        if not 0 <= response_id.model_index < len(owners.slot_map.model_table.models):
+            raise _build_unknown_item_error(item_id)
+        try:
+            cell = owners.locate(request, response_id.model_index)
+            reply = await owners.fetch(cell, request, owners.settings.outcome_timeout_s)
+        except HttpError as error:
+            raise _build_unknown_item_error(item_id) if error.status < 429 else error from None
+        assert isinstance(reply, CallState)
+        if reply.call.status != "completed":
+            raise _build_unknown_item_error(item_id)
+        call = self._outputs[key] = reply.call
+        self._count_bytes(len(call.text) + len(call.reasoning) + len(call.tool_calls))
+
+
+def _select_item(call: Call, response_id: ResponseId, kind: str, index: int) -> InputItem | None:
+    """If a stream has split the text or the reasoning, its first item stands for all of it."""
+    if kind == "msg":
+        return None if index else InputItem(role="assistant", content=call.text)
+    if kind == "rs":
+        return None if index else InputItem("reasoning", content=call.reasoning)
+    tool_calls = decode_tool_calls(call.tool_calls)
+    if index >= len(tool_calls):
+        raise _build_unknown_item_error(response_id.encode_item_id(kind, index))
+    tool_call_id, function = tool_calls[index].id, tool_calls[index].function
+    if response_id.is_inferred:
+        tool_call_id = tag_tool_call_id(response_id.program_id, tool_call_id)
+    return InputItem(
+        "function_call", call_id=tool_call_id, name=function.name, arguments=function.arguments
+    )
+
+
+def _build_unknown_item_error(item_id: str) -> HttpError:
+    return build_request_error(
+        f"`item_reference` names no output item of a stored response of this tenant: {item_id!r}"
+    )
