@@ -1,11 +1,13 @@
 """The adapter in front of a real llama.cpp server, with a small model on the CPU."""
 
+import itertools
 import shutil
 import subprocess
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
 
+import httpx
 import pytest
 
 from plas.client import Client
@@ -14,6 +16,7 @@ from plas.engine.adapter.attempt import compute_call_service_us
 from plas.runtime.children import spawn_child
 from plas.runtime.ports import PortReservations
 from tests.engine.helpers import (
+    TIMEOUT_S,
     build_request,
     get_chunk_text,
     read_ledger,
@@ -21,6 +24,7 @@ from tests.engine.helpers import (
     wait_until,
 )
 from tests.engine.small_model import write_small_model
+from tests.vllm.answers import Case, request_chat
 
 OUTPUT_TOKENS = 80
 
@@ -94,6 +98,20 @@ def test_calls_run_on_llama_cpp_and_survive_its_crash(
         }
         assert work_us.keys() == {1, 2}
         assert client.get_program("p").attained_service.service_us >= sum(work_us.values())
+
+
+def test_answer_equals_that_of_llama_cpp(server, start_cluster):
+    server.start()
+    cluster = start_cluster("--server-url", server.url)
+    messages = [{"role": "user", "content": "What is the capital of France?"}]
+    options = {"messages": messages, "temperature": 0, "cache_prompt": False}
+    with httpx.Client(timeout=TIMEOUT_S) as client:
+        wait_until(lambda: client.get(f"{cluster.url}/v1/cluster").json()["engine_count"])
+        for max_tokens, is_streamed in itertools.product((3, 12), (False, True)):
+            case = Case("", max_tokens=max_tokens, options=options)
+            expected = request_chat(client, server.url, case, is_streamed)
+            assert expected["content"]
+            assert request_chat(client, cluster.url, case, is_streamed) == expected
 
 
 def test_calls_that_overflow_a_shared_cache_together_all_complete(server, start_cluster):

@@ -61,6 +61,19 @@ def test_continuation_extends_the_final_message_of_the_client(content):
     assert (body["continue_final_message"], body["add_generation_prompt"]) == (True, False)
 
 
+def test_final_message_keeps_its_parts_unless_the_server_needs_a_string():
+    parts = [{"type": "text", "text": text} for text in "12"]
+    messages = [USER, {"role": "assistant", "content": parts}]
+    conversation = build_conversation(messages, continue_final_message=True)
+    assert build_body(conversation)["messages"] == messages
+    assert build_body(conversation, kind="sglang")["messages"][-1]["content"] == "12"
+
+
+def test_request_with_tools_is_not_continued():
+    assert build_conversation([USER]).is_continuable()
+    assert not build_conversation([{"role": "tools", "content": TOOLS}, USER]).is_continuable()
+
+
 @pytest.mark.parametrize("kind", ["vllm", "sglang", "generic"])
 def test_client_cannot_choose_the_cache_salt_of_another_tenant(kind):
     def get_salt(tenant_salt, **options):

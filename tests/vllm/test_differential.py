@@ -1,12 +1,14 @@
 """An answer through plas equals vLLM's direct answer, with each of vLLM's parsers."""
 
 import json
+import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import httpx
 
-from tests.engine.helpers import TIMEOUT_S, wait_until
+from tests.engine.helpers import TIMEOUT_S, get_chunk_text, stream_chat, wait_until
 from tests.vllm import answers
 from tests.vllm.answers import Case
 from tests.vllm.outputs import (
@@ -124,6 +126,17 @@ def compare_options(comparison):
     comparison.compare_cases([Case("<think>a</think>b", options={"include_reasoning": False})])
 
 
+def check_lost_attempt(client, cluster):
+    """The output takes seconds, so the host dies in the middle of it."""
+    case = Case("word " * 2000, max_tokens=20_000)
+    chunks = stream_chat(cluster.url, case.build_body())
+    first_text = next(filter(None, map(get_chunk_text, chunks)))
+    os.kill(cluster.read_processes("engine")[0]["pid"], signal.SIGKILL)
+    assert first_text + "".join(map(get_chunk_text, chunks)) == case.output
+    call = client.get(f"{cluster.url}/v1/programs/p/calls/c0").json()
+    assert (call["attempt_count"], call["usage"]["output_tokens"]) == (2, len(case.output) + 1)
+
+
 def test_answers_equal_those_of_vllm(tmp_path, start_cluster):
     """This is one test, so that parallel workers do not each start a server."""
     with (
@@ -139,4 +152,6 @@ def test_answers_equal_those_of_vllm(tmp_path, start_cluster):
         for parser in sorted(set(names["reasoning"]) - UNSUPPORTED_REASONING_PARSERS):
             compare_reasoning_parser(comparison, parser)
         compare_options(comparison)
+        comparison.select_parsers()
+        check_lost_attempt(client, cluster)
     assert not comparison.differences, "\n".join(comparison.differences[:20])

@@ -44,7 +44,7 @@ def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) 
     else:
         body.pop("tool_choice", None)
         body.pop("parallel_tool_calls", None)
-    _add_continuation(body, request.partial_text)
+    _add_continuation(body, request.partial_text, needs_string=info.kind == "sglang")
     if info.priority_sign:
         body["priority"] = info.priority_sign * request.rank
     if request.is_streamed:
@@ -64,7 +64,7 @@ def _request_running_usage(body: dict[str, Any], info: ServerInfo) -> None:
         body["stream_options"]["continuous_usage_stats"] = True
 
 
-def _add_continuation(body: dict[str, Any], partial_text: str) -> None:
+def _add_continuation(body: dict[str, Any], partial_text: str, needs_string: bool) -> None:
     """Continue the client's final assistant message, if it asks for that, and `partial_text`."""
     messages = body["messages"]
     message: dict[str, Any] = {"role": "assistant"}
@@ -76,7 +76,8 @@ def _add_continuation(body: dict[str, Any], partial_text: str) -> None:
         if is_requested:
             message, messages[-1:] = decoded, earlier_messages
     if partial_text or message.get("content"):
-        message["content"] = _join_text(message.get("content")) + partial_text
+        if partial_text or needs_string:  # A server has its own separator for content parts.
+            message["content"] = _join_text(message.get("content")) + partial_text
         messages.append(message)
         body |= {"continue_final_message": True, "add_generation_prompt": False}
 
