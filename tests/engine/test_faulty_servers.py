@@ -21,7 +21,7 @@ def fleet(start_cluster):
 def test_server_with_another_model_is_not_enrolled(fleet):
     first, second = fleet.create_servers(2)
     first.model["id"], second.model["id"] = "A", "B"
-    fleet.start(engine_count=1)
+    fleet.start("--server-model=A", engine_count=1)
     wait_until(lambda: f"{second.url} is not enrolled: it serves ['B']" in fleet.read_engine_log())
     (model,) = httpx.get(f"{fleet.cluster.url}/v1/models").json()["data"]
     assert (model["id"], model["max_model_len"]) == ("A", CONTEXT_TOKENS)
