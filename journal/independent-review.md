@@ -1,12 +1,12 @@
 # Independent review of the promises
 
 The reviewers are language models that wrote none of the product's code. Their clients and checks,
-in `journal/experiments/review/`, share no code with `plas`: they use plain HTTP, the vendors' SDKs, the
+in `tests/acceptance/`, share no code with `plas`: they use plain HTTP, the vendors' SDKs, the
 engines' ledgers, mock inference servers, backups and a list of the injected faults. Only the start of vLLM
 comes from the tests.
 
 ```
-review=journal.experiments.review
+review=tests.acceptance
 python -m $review local DIR [--store postgres] [--small-log] [--resize] [--upgrade-from SRC]
 python -m $review.stock_clients DIR [--store postgres] [--resize]
 python -m $review.stock_vllm DIR               # the SDKs on vLLM, one of which hangs
@@ -14,9 +14,9 @@ python -m $review.progress_bound DIR           # P5 against the proved bound
 python -m $review.upgrade DIR SRC [postgres]   # exits with 1: finding F6c
 python -m $review.edge_cases DIR               # inputs that 0.1.0 answered wrongly
 python -m $review.mutated_requests DIR 1 12000 # no input may stop a process
-python -m $review.probes DIR                   # the public interface, without faults
-python -m $review.archive_backlog DIR          # the longest commit during a mass eviction
-python -m $review.large_programs DIR 260       # one tenant's effect on another
+pytest tests/acceptance                        # short runs, and the public interface, without faults
+python -m journal.experiments.archive_backlog DIR # the longest commit during a mass eviction
+python -m journal.experiments.large_programs DIR 260 # one tenant's effect on another
 python -m $review.mutations DIR                # the checks, on a deliberately broken build
 ```
 
@@ -62,7 +62,7 @@ They fail 3% of the requests, with a status, a reset, an error event or a trunca
 | Cancellation reaches dependents, and nothing else | api.md | A call is cancelled only with a cause; a dependent of a cancelled call never runs |
 | After `finish` a new call gets 422; after deletion or retention everything gets 410 | api.md | Statuses, with no 410 before its time; 422 for a reused call ID |
 | Tenants share neither program IDs nor cached prompts | api.md | The twin programs pass separately, and no first prompt has cached tokens |
-| Routes, fields, headers, limits and bad input | api.md | `probes`, `edge_cases` and `mutated_requests` |
+| Routes, fields, headers, limits and bad input | api.md | `test_interface`, `edge_cases` and `mutated_requests` |
 | A real server gets exactly the submitted prompt, with its own tool call IDs | engines.md, agents.md | The client recomputes the digest of every turn |
 | A continued output is exact, and a retry joins only its own call | engines.md, api.md | Text, reasoning, arguments and token count follow from the nonce, and no nonce is delivered twice |
 | Inferred programs follow tool loops and handoffs, and end at a reply without a tool call | agents.md | `X-Program-Id` of consecutive turns. No two conversations share a program |
@@ -118,7 +118,7 @@ the checks still report these two cases:
 |---|---|
 | `stock_vllm` | Tool loops in all APIs, private caches, and 24 of 24 exact streams through a killed scheduler, a killed engine host and a hung server |
 | `mutated_requests` | 32,000 requests in three runs gave no 5xx and no exception |
-| `probes`, `edge_cases` | All pass after F1 and F2. 9,000 long polls and 30,000 unread replies left the gateway at 94 MiB |
+| `test_interface`, `edge_cases` | All pass after F1 and F2. 9,000 long polls and 30,000 unread replies left the gateway at 94 MiB |
 
 ### P5 against the proved bound
 

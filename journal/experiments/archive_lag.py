@@ -11,7 +11,7 @@ import random
 import time
 from pathlib import Path
 
-from journal.experiments.review.archive_backlog import send_heartbeats
+from journal.experiments.archive_backlog import send_heartbeats
 from plas.store.interface import Batch
 from plas.store.postgres import client as postgres
 from tests.store.postgres_server import PostgresServer

@@ -15,9 +15,9 @@ from pathlib import Path
 
 import httpx
 
-from journal.experiments.review.large_programs import TOPOLOGY, measure_delays
-from journal.experiments.review.local import Cluster
-from journal.experiments.review.probes import BODY
+from journal.experiments.large_programs import TOPOLOGY, measure_delays
+from tests.acceptance.expectations import BODY
+from tests.acceptance.local import Cluster
 
 
 def measure_longest_call_s(url: str, stop_path: Path) -> float:

@@ -1,9 +1,10 @@
 """Tries inputs that once gave wrong answers, leaks or false rejections, with default settings.
 
-python -m journal.experiments.review.edge_cases DIRECTORY [CHECK_NAME...]
+python -m tests.acceptance.edge_cases DIRECTORY [CHECK_NAME...]
 """
 
 import asyncio
+import json
 import os
 import shutil
 import signal
@@ -18,11 +19,12 @@ from pathlib import Path
 from typing import Any
 
 import aiohttp
+import httpx
 import psutil
 
-from .digest_server import DigestServer, Json
-from .local import Cluster
-from .probes import expect, failures
+from tests.acceptance.digest_server import DigestServer, Json
+from tests.acceptance.expectations import BODY, expect, failures
+from tests.acceptance.local import Cluster
 
 CHAT, RESPONSES, MESSAGES = "/v1/chat/completions", "/v1/responses", "/v1/messages"
 
@@ -204,6 +206,39 @@ async def check_greedy_client(directory: Path) -> None:
             peak_bytes = max(peak_bytes, gateway.memory_info().rss)
         print(f"100 calls of another tenant took {time.monotonic() - started_at:.1f} s")
         expect(f"gateway memory of {peak_bytes >> 20} MiB", peak_bytes < 600 << 20, True)
+
+
+async def send_burst(url: str, program_count: int, prompt_tokens: int) -> None:
+    """New programs that arrive together are refused, or make progress within the bound."""
+
+    async def measure_wait_s(number: int) -> float | None:
+        content = f"{number:08}" * (prompt_tokens // 2)
+        body = {**BODY, "messages": [{"role": "user", "content": content}]}
+        path = f"/v1/programs/burst-{prompt_tokens}-{number}/calls/c?wait_s=600"
+        reader, writer = await asyncio.open_connection(*url.removeprefix("http://").split(":"))
+        data = json.dumps(body).encode()
+        head = f"PUT {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n"
+        head += f"Content-Length: {len(data)}"
+        writer.write(head.encode() + b"\r\n\r\n" + data[:-1])
+        await barrier.wait()
+        await asyncio.sleep(2)
+        writer.write(data[-1:])
+        call = json.loads((await reader.read()).partition(b"\r\n\r\n")[2])
+        writer.close()
+        return call["timing"]["max_wait_s"] if "timing" in call else None
+
+    barrier = asyncio.Barrier(program_count)
+    waits_s = await asyncio.gather(*map(measure_wait_s, range(program_count)))
+    admitted = [wait_s for wait_s in waits_s if wait_s is not None]
+    name = (
+        f"burst of {prompt_tokens} tokens: {len(admitted)} admitted, waited {max(admitted):.0f} s"
+    )
+    expect(name, max(admitted) <= httpx.get(f"{url}/v1/cluster").json()["progress_bound_s"], True)
+
+
+async def check_burst(directory: Path) -> None:
+    async with Cluster(directory, "", "--engines=1", "--time-scale=10") as cluster:
+        await send_burst(cluster.url, 350, 60_000)
 
 
 async def main(directory: str, *names: str) -> None:

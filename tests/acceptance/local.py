@@ -15,7 +15,7 @@ from pathlib import Path
 import aiohttp
 import psutil
 
-from .recorder import API_KEYS
+from tests.acceptance.recorder import API_KEYS
 
 # A fault is an action and the roles of which it hits one process each.
 FAULTS = (

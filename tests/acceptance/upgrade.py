@@ -1,6 +1,6 @@
 """Repeats and continues, after an upgrade, requests that an earlier release has answered.
 
-    python -m journal.experiments.review.upgrade DIRECTORY RELEASED_SRC [STORE]
+    python -m tests.acceptance.upgrade DIRECTORY RELEASED_SRC [STORE]
 
 The requests have an `Idempotency-Key` and no program ID. The earlier release is killed.
 """
@@ -12,10 +12,10 @@ from pathlib import Path
 
 import aiohttp
 
-from .digest_server import DigestServer, Json, compute_digest
-from .edge_cases import CHAT, MESSAGES, RESPONSES, Client, build_body
-from .local import Cluster
-from .probes import expect, failures
+from tests.acceptance.digest_server import DigestServer, Json, compute_digest
+from tests.acceptance.edge_cases import CHAT, MESSAGES, RESPONSES, Client, build_body
+from tests.acceptance.expectations import expect, failures
+from tests.acceptance.local import Cluster
 
 HISTORY = [{"role": "user", "content": "u" * 20_000}, {"role": "assistant", "content": "a"}]
 TOOL_USE = {"type": "tool_use", "id": "i", "name": "f", "input": {}}

@@ -4,7 +4,7 @@ import asyncio
 import random
 from typing import Any
 
-from .recorder import Exchange, Recorder, extract_text
+from tests.acceptance.recorder import Exchange, Recorder, extract_text
 
 WAIT_S = 5
 COMPATIBLE_PATHS = {

@@ -1,6 +1,6 @@
 """Measures the longest commit while all idle programs of a scheduler are evicted, on PostgreSQL.
 
-    python -m journal.experiments.review.archive_backlog DIRECTORY [--shards 4] [--prompt-bytes 512]
+    python -m journal.experiments.archive_backlog DIRECTORY [--shards 4] [--prompt-bytes 512]
 
 Evictions run at the scheduler's limit per tick. The last commit reads one archived prompt per
 shard, as the first call of a returning program on a real server does.

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from .recorder import Exchange
+from tests.acceptance.recorder import Exchange
 
 FINAL_STATUSES = ("completed", "cancelled", "failed")
 COMPATIBLE_OPERATIONS = ("chat", "responses", "messages")

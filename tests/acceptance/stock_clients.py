@@ -1,7 +1,7 @@
 """Runs `agents` on faulty mock servers, while the cluster's processes fail and it is resized.
 
-    python -m journal.experiments.review.stock_clients DIRECTORY [--store postgres] [--resize]
-    python -m journal.experiments.review.stock_clients DIRECTORY --url URL --url URL
+    python -m tests.acceptance.stock_clients DIRECTORY [--store postgres] [--resize]
+    python -m tests.acceptance.stock_clients DIRECTORY --url URL --url URL
 
 The first form truncates the log after seconds. It ends with a backup, which must hold no output of
 a deleted program, and reads every result again from the restored copy. The second form only runs
@@ -15,12 +15,12 @@ import shutil
 import sys
 from pathlib import Path
 
-from .agents import AgentLoad
-from .digest_server import DigestServer
-from .local import Cluster, inject_faults, resize_repeatedly
-from .patching import SMALL_LOG_PATCHES, use_patched_source
-from .recorder import AUTH_SETTINGS, open_recorder
-from .sdk_clients import ChainedResponsesClient
+from tests.acceptance.agents import AgentLoad
+from tests.acceptance.digest_server import DigestServer
+from tests.acceptance.local import Cluster, inject_faults, resize_repeatedly
+from tests.acceptance.patching import SMALL_LOG_PATCHES, use_patched_source
+from tests.acceptance.recorder import AUTH_SETTINGS, open_recorder
+from tests.acceptance.sdk_clients import ChainedResponsesClient
 
 SETTINGS = "[policy]\nidle_timeout_s = 6\n" + AUTH_SETTINGS
 TOPOLOGY = "--gateways 2 --schedulers 2 --shards 2"

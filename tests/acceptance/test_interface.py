@@ -1,20 +1,15 @@
-"""Goes through the public interface line by line, on a cluster without faults.
+"""Goes through the public interface line by line, on a cluster without faults."""
 
-python -m journal.experiments.review.probes DIRECTORY
-"""
-
-import asyncio
 import json
-import sys
-from pathlib import Path
 from typing import Any
 from urllib.parse import quote
 
 import httpx
+import pytest
 
-from .local import Cluster
+from tests.acceptance.expectations import BODY, expect
+from tests.acceptance.local import Cluster
 
-BODY = {"messages": [{"role": "user", "content": "abcde"}], "simulation": {"output_tokens": 3}}
 SLOW_BODY = {**BODY, "simulation": {"output_tokens": 100_000}}
 MALFORMED_BODIES = (
     b"",
@@ -32,13 +27,20 @@ MALFORMED_BODIES = (
     b'{"messages": [{"role": "user", "content": "a"}], "simulation": {"output_tokens": -1}}',
     b'{"messages": [{"role": "user", "content": [' + b"[" * 100_000 + b"]}]}",
 )
-failures: list[str] = []
 
 
-def expect(name: str, actual: Any, expected: Any) -> None:
-    if actual != expected:
-        failures.append(name)
-    print("ok  " if actual == expected else f"FAIL {actual!r:.300} != {expected!r:.300}:", name)
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(
+        tmp_path_factory.mktemp("cluster"), "", "--engines=1", "--time-scale=10"
+    ) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    with httpx.Client(base_url=cluster.url, timeout=60) as client:
+        yield client
 
 
 def expect_error(name: str, response: httpx.Response, status: int) -> None:
@@ -46,7 +48,7 @@ def expect_error(name: str, response: httpx.Response, status: int) -> None:
     expect(name, (response.status_code, fields >= {"type", "code", "message"}), (status, True))
 
 
-def probe_native_calls(client: httpx.Client) -> None:
+def test_native_calls(client: httpx.Client) -> None:
     def submit(path: str, wait_s: float = 20, body: Any = BODY, **fields: Any) -> httpx.Response:
         program_id, call_id = path.split("/")
         url = f"/v1/programs/{program_id}/calls/{call_id}?wait_s={wait_s}"
@@ -116,7 +118,7 @@ def probe_native_calls(client: httpx.Client) -> None:
     expect_error("another tenant's program", other, 404)
 
 
-def probe_malformed_requests(client: httpx.Client) -> None:
+def test_malformed_requests(client: httpx.Client) -> None:
     routes = [("PUT", "/v1/programs/bad/calls/c"), ("POST", "/v1/chat/completions")]
     for method, path in [*routes, ("POST", "/v1/messages"), ("POST", "/v1/responses")]:
         for body in MALFORMED_BODIES:
@@ -127,7 +129,7 @@ def probe_malformed_requests(client: httpx.Client) -> None:
     expect_error("wrong method", client.post("/v1/programs/large"), 405)
 
 
-def probe_compatible_ids(client: httpx.Client) -> None:
+def test_compatible_ids(client: httpx.Client) -> None:
     def send(**headers: str) -> tuple[str, str]:
         headers = {name.replace("_", "-"): value for name, value in headers.items()}
         response = client.post("/v1/chat/completions", json=BODY, headers=headers)
@@ -145,7 +147,7 @@ def probe_compatible_ids(client: httpx.Client) -> None:
     expect("a new conversation that starts like a deleted one", response.status_code, 200)
 
 
-def probe_status_routes(client: httpx.Client, cluster: Cluster) -> None:
+def test_status_routes(client: httpx.Client, cluster: Cluster) -> None:
     names = "engine_count live_program_count promotion_threshold_s progress_bound_s grant_us"
     missing = {*names.split(), "worst_case_bound_s"} - client.get("/v1/cluster").json().keys()
     expect("/v1/cluster", missing, set())
@@ -156,7 +158,7 @@ def probe_status_routes(client: httpx.Client, cluster: Cluster) -> None:
         expect(f"cluster.json {role}", missing, set())
 
 
-def probe_large_programs(client: httpx.Client) -> None:
+def test_large_programs(client: httpx.Client) -> None:
     """Requests within the stated limits cannot make one commit arbitrarily large."""
     tool_call = {"name": "write", "arguments": {"text": "x" * 250_000}}
     body = {**BODY, "simulation": {"output_tokens": 1, "tool_calls": [tool_call]}}
@@ -178,52 +180,3 @@ def probe_large_programs(client: httpx.Client) -> None:
             break
     expect("a chain of large open calls is refused", response.status_code, 413)
     client.delete("/v1/programs/chain")
-
-
-async def probe_burst(url: str, program_count: int, prompt_tokens: int) -> None:
-    """New programs that arrive together are refused, or make progress within the bound."""
-
-    async def measure_wait_s(number: int) -> float | None:
-        content = f"{number:08}" * (prompt_tokens // 2)
-        body = {**BODY, "messages": [{"role": "user", "content": content}]}
-        path = f"/v1/programs/burst-{prompt_tokens}-{number}/calls/c?wait_s=600"
-        reader, writer = await asyncio.open_connection(*url.removeprefix("http://").split(":"))
-        data = json.dumps(body).encode()
-        head = f"PUT {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n"
-        head += f"Content-Length: {len(data)}"
-        writer.write(head.encode() + b"\r\n\r\n" + data[:-1])
-        await barrier.wait()
-        await asyncio.sleep(2)
-        writer.write(data[-1:])
-        call = json.loads((await reader.read()).partition(b"\r\n\r\n")[2])
-        writer.close()
-        return call["timing"]["max_wait_s"] if "timing" in call else None
-
-    barrier = asyncio.Barrier(program_count)
-    waits_s = await asyncio.gather(*map(measure_wait_s, range(program_count)))
-    admitted = [wait_s for wait_s in waits_s if wait_s is not None]
-    name = (
-        f"burst of {prompt_tokens} tokens: {len(admitted)} admitted, waited {max(admitted):.0f} s"
-    )
-    expect(name, max(admitted) <= httpx.get(f"{url}/v1/cluster").json()["progress_bound_s"], True)
-
-
-def main() -> int:
-    directory = Path(sys.argv[1])
-    directory.mkdir(parents=True)
-    with (
-        Cluster(directory, "", "--engines", "1", "--time-scale", "10") as cluster,
-        httpx.Client(base_url=cluster.url, timeout=60) as client,
-    ):
-        probe_status_routes(client, cluster)
-        probe_native_calls(client)
-        probe_malformed_requests(client)
-        probe_compatible_ids(client)
-        probe_large_programs(client)
-        asyncio.run(probe_burst(cluster.url, 350, 60_000))
-    print(f"{len(failures)} failures")
-    return 1 if failures else 0
-
-
-if __name__ == "__main__":
-    sys.exit(main())

@@ -9,10 +9,10 @@ import time
 from collections import Counter
 from dataclasses import replace
 
-from .digest_server import Json, build_words, compute_digest
-from .programs import Program
-from .recorder import API_KEYS, Exchange, Recorder
-from .sdk_clients import CLIENT_TYPES, ChainedResponsesClient, Reply, Sdks, Turn
+from tests.acceptance.digest_server import Json, build_words, compute_digest
+from tests.acceptance.programs import Program
+from tests.acceptance.recorder import API_KEYS, Exchange, Recorder
+from tests.acceptance.sdk_clients import CLIENT_TYPES, ChainedResponsesClient, Reply, Sdks, Turn
 
 SDK_TIMEOUT_S = 25.0
 TURN_TIMEOUT_S = 300.0

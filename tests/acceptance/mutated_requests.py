@@ -1,6 +1,6 @@
 """Sends valid requests with one or two values replaced. No process may fail, and no reply be 5xx.
 
-python -m journal.experiments.review.mutated_requests DIRECTORY SEED COUNT [simulated]
+python -m tests.acceptance.mutated_requests DIRECTORY SEED COUNT [simulated]
 """
 
 import asyncio
@@ -14,9 +14,9 @@ from typing import Any
 
 import aiohttp
 
-from .digest_server import DigestServer, Json
-from .local import Cluster
-from .recorder import API_KEYS, AUTH_SETTINGS
+from tests.acceptance.digest_server import DigestServer, Json
+from tests.acceptance.local import Cluster
+from tests.acceptance.recorder import API_KEYS, AUTH_SETTINGS
 
 TEXT = "words=3 tools=0 reasoning=1"
 FUNCTION = {"name": "f", "parameters": {"type": "object"}}

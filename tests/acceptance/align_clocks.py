@@ -1,6 +1,6 @@
 """Converts the ledgers of several machines to the client's clock, for `check` without a tolerance.
 
-    python -m journal.experiments.review.align_clocks DIRECTORY LEDGERS OUTPUT_DIRECTORY
+    python -m tests.acceptance.align_clocks DIRECTORY LEDGERS OUTPUT_DIRECTORY
 
 A call runs after its first submission and before the client has its result. That bounds the clock
 offset of each engine host from both sides, without using the order of calls. The midpoint is
@@ -13,7 +13,7 @@ import sys
 from collections import defaultdict
 from pathlib import Path
 
-from .evidence import SUBMISSIONS, Json, load_programs, read_json_lines
+from tests.acceptance.evidence import SUBMISSIONS, Json, load_programs, read_json_lines
 
 
 def get_host(line: Json) -> str:

@@ -7,7 +7,7 @@ from typing import Any
 import anthropic
 import openai
 
-from .digest_server import Json
+from tests.acceptance.digest_server import Json
 
 SCHEMA = {"type": "object", "properties": {"head": {"type": "string"}}}
 

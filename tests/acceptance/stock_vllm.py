@@ -1,6 +1,6 @@
 """Runs the stock SDKs through plas on two stock vLLM servers, one of which hangs and is killed.
 
-python -m journal.experiments.review.stock_vllm DIRECTORY
+python -m tests.acceptance.stock_vllm DIRECTORY
 """
 
 import asyncio
@@ -12,12 +12,11 @@ from pathlib import Path
 
 import psutil
 
+from tests.acceptance.expectations import expect, failures
+from tests.acceptance.local import Cluster
+from tests.acceptance.recorder import API_KEYS, AUTH_SETTINGS
+from tests.acceptance.sdk_clients import CLIENT_TYPES, Sdks, Turn
 from tests.vllm.servers import PARSER_ARGUMENTS, deploy_vllm
-
-from .local import Cluster
-from .probes import expect, failures
-from .recorder import API_KEYS, AUTH_SETTINGS
-from .sdk_clients import CLIENT_TYPES, Sdks, Turn
 
 OUTPUT_TOKENS = 3000
 STREAM_COUNT = 24

@@ -1,8 +1,8 @@
 """Checks the promises from outside. journal/independent-review.md has the results.
 
-    python -m journal.experiments.review local DIRECTORY [--store postgres] [--retention-s 40]
-    python -m journal.experiments.review load DIRECTORY --url URL --url URL
-    python -m journal.experiments.review check DIRECTORY --ledger-directory LEDGERS
+    python -m tests.acceptance local DIRECTORY [--store postgres] [--retention-s 40]
+    python -m tests.acceptance load DIRECTORY --url URL --url URL
+    python -m tests.acceptance check DIRECTORY --ledger-directory LEDGERS
 
 `local` starts a cluster, injects faults under load and checks the record. For other deployments,
 configure `SETTINGS`, run `load`, list the faults in DIRECTORY/faults.jsonl, and run `check`:
@@ -15,11 +15,11 @@ import asyncio
 import sys
 from pathlib import Path
 
-from .load import run_load
-from .local import Cluster, inject_faults, resize_repeatedly
-from .patching import SMALL_LOG_PATCHES, use_patched_source
-from .recorder import AUTH_SETTINGS
-from .verdict import check_run
+from tests.acceptance.load import run_load
+from tests.acceptance.local import Cluster, inject_faults, resize_repeatedly
+from tests.acceptance.patching import SMALL_LOG_PATCHES, use_patched_source
+from tests.acceptance.recorder import AUTH_SETTINGS
+from tests.acceptance.verdict import check_run
 
 SETTINGS = "[policy]\nidle_timeout_s = 20\npromotion_threshold_s = 40\n" + AUTH_SETTINGS
 TOPOLOGY = "--engines 16 --shards 2 --gateways 2 --schedulers 2 --engine-hosts 4 --time-scale 5"
@@ -70,6 +70,7 @@ def main() -> int:
     if arguments.command == "load":
         asyncio.run(generate_load(arguments, arguments.url))
         return 0
+    exceptions = []
     if arguments.command == "local":
         options = [*TOPOLOGY.split(), "--store", arguments.store, "--cells", arguments.cells]
         if arguments.retention_s:
@@ -80,10 +81,12 @@ def main() -> int:
         cluster.next_source_directory = arguments.upgrade_from
         with cluster:
             asyncio.run(run_with_faults(arguments, cluster))
-        print("logged exceptions:", cluster.list_logged_exceptions())
+        exceptions = cluster.list_logged_exceptions()
+        print("logged exceptions:", exceptions)
     ledger_directory = arguments.ledger_directory or directory / "data" / "ledger"
     clock = (arguments.clock_skew_s, arguments.clock_jump_s)
-    return 0 if check_run(directory, ledger_directory, arguments.retention_s, *clock) else 1
+    is_correct = check_run(directory, ledger_directory, arguments.retention_s, *clock)
+    return 0 if is_correct and not exceptions else 1
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 """Measures how long one tenant's large programs delay another tenant's calls.
 
-    python -m journal.experiments.review.large_programs DIRECTORY PROGRAM_COUNT
+    python -m journal.experiments.large_programs DIRECTORY PROGRAM_COUNT
 
 Each program gets calls of 20,000 messages until one is refused. Then all are finished at once.
 """
@@ -14,8 +14,8 @@ from pathlib import Path
 
 import httpx
 
-from .local import Cluster
-from .probes import BODY
+from tests.acceptance.expectations import BODY
+from tests.acceptance.local import Cluster
 
 LARGE_BODY = json.dumps({**BODY, "messages": [{"role": "user", "content": "a"}] * 20_000})
 MAX_CALL_COUNT = 5000

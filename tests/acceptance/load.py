@@ -9,8 +9,8 @@ from pathlib import Path
 
 import aiohttp
 
-from .programs import BEHAVIOURS, Program, reread_program, run_large_prompt
-from .recorder import API_KEYS, Recorder
+from tests.acceptance.programs import BEHAVIOURS, Program, reread_program, run_large_prompt
+from tests.acceptance.recorder import API_KEYS, Recorder
 
 BURST_INTERVAL_S = 45.0
 DRAIN_TIMEOUT_S = 240.0

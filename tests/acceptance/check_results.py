@@ -3,14 +3,14 @@
 import math
 from collections.abc import Iterator
 
-from .evidence import (
+from tests.acceptance.evidence import (
     COMPATIBLE_OPERATIONS,
     FINAL_STATUSES,
     SUBMISSIONS,
     Environment,
     ProgramEvidence,
 )
-from .recorder import UNKNOWN_STATUSES, extract_text, measure_output_bytes
+from tests.acceptance.recorder import UNKNOWN_STATUSES, extract_text, measure_output_bytes
 
 Violations = Iterator[str]
 

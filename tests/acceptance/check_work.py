@@ -4,8 +4,8 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from .check_results import Violations
-from .evidence import FINAL_STATUSES, Environment, ProgramEvidence
+from tests.acceptance.check_results import Violations
+from tests.acceptance.evidence import FINAL_STATUSES, Environment, ProgramEvidence
 
 Waits = Iterator[tuple[str, float, float]]
 """What waited, and the start and end of its wait in Unix seconds."""

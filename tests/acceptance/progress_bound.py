@@ -1,6 +1,6 @@
 """Checks P5 against `worst_case_bound_s` on one engine, in loads that admission cannot foresee.
 
-    python -m journal.experiments.review.progress_bound DIRECTORY
+    python -m tests.acceptance.progress_bound DIRECTORY
 
 Programs are admitted on a tiny call. They then all return at once, and keep sending cold prompts.
 """
@@ -11,11 +11,11 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
-from .check_work import iterate_program_waits
-from .evidence import load_programs
-from .local import Cluster
-from .programs import Program
-from .recorder import AUTH_SETTINGS, Exchange, open_recorder
+from tests.acceptance.check_work import iterate_program_waits
+from tests.acceptance.evidence import load_programs
+from tests.acceptance.local import Cluster
+from tests.acceptance.programs import Program
+from tests.acceptance.recorder import AUTH_SETTINGS, Exchange, open_recorder
 
 TIME_SCALE = 15
 DURATION_S = 1200

@@ -4,8 +4,8 @@ import json
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from . import check_results, check_work
-from .evidence import (
+from tests.acceptance import check_results, check_work
+from tests.acceptance.evidence import (
     COMPATIBLE_OPERATIONS,
     Environment,
     ProgramEvidence,

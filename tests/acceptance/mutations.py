@@ -1,6 +1,6 @@
 """Shows that the checks can fail: runs them on a copy of the source with a defect for each.
 
-python -m journal.experiments.review.mutations DIRECTORY
+python -m tests.acceptance.mutations DIRECTORY
 """
 
 import re
@@ -8,37 +8,37 @@ import subprocess
 import sys
 from pathlib import Path
 
-from .patching import use_patched_source
+from tests.acceptance.patching import use_patched_source
 
 # The check that must fail, the file, the correct code and its replacement.
 MUTATIONS = (
     (
         "check_service",
-        "scheduler/reports.py",
+        "scheduler/core/reports.py",
         "end_attempt(attempt, attempt.record.ceiling_us,",
         "end_attempt(attempt, attempt.record.service_us,",
     ),
-    ("check_charge", "scheduler/reports.py", "= report.service_us", "= report.service_us + 1"),
+    ("check_charge", "scheduler/core/reports.py", "= report.service_us", "= report.service_us + 1"),
     (
         "check_reruns",
-        "scheduler/reports.py",
+        "scheduler/core/reports.py",
         "received_ids = {",
         "snapshot.attempts = []; received_ids = {",
     ),
     (
         "check_order",
-        "scheduler/submission.py",
+        "scheduler/core/submission.py",
         "request.parent, request.depends_on",
         "request.parent, ()",
     ),
     ("check_streams", "gateway/compatible/rendering.py", "(channel, text)", "(channel, text[1:])"),
     (
         "check_durability",
-        "scheduler/log.py",
+        "scheduler/log/writer.py",
         "encode_record(call))",
         "encode_record(msgspec.structs.replace(call, text=call.text[::-1])))",
     ),
-    ("check_statuses", "scheduler/submission.py", "if program.is_finished or", "if"),
+    ("check_statuses", "scheduler/core/submission.py", "if program.is_finished or", "if"),
     ("check_private_cache", "gateway/prompts.py", "if self._is_private:", "if False:"),
 )
 # The same for `stock_clients`, with the message that it must print.
@@ -47,11 +47,11 @@ AGENT_MUTATIONS = (
     ("the output for", "engine/adapter/output.py", "earlier_tokens += ", "earlier_tokens += 1 + "),
     (
         "usage of",
-        "scheduler/replay.py",
+        "scheduler/log/replay.py",
         "usage.tenant] = usage",
         "usage.tenant] = usage; usage.usage.call_count = 0",
     ),
-    ("deleted output", "scheduler/log.py", "batch.dropped_results += [call", "_ = [call"),
+    ("deleted output", "scheduler/log/writer.py", "batch.dropped_results += [call", "_ = [call"),
     ("unneeded prompt", "gateway/prompts.py", "prompt = call.retains_prompt", "prompt = True"),
 )
 

@@ -1,6 +1,6 @@
 """Mock inference servers whose outputs prove which prompt they received, and which request.
 
-    python -m journal.experiments.review.digest_server HOST PORT COUNT [FAULT_RATE]
+    python -m tests.acceptance.digest_server HOST PORT COUNT [FAULT_RATE]
 
 An output starts with the digest of its prompt and a random nonce, from which every later word
 derives. The last message chooses its shape with `words=N tools=N reasoning=N`. The servers identify
