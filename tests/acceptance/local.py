@@ -48,7 +48,7 @@ class Cluster:
         config.write_text(settings)
         self._command = [sys.executable, "-m", "plas", "up", "--port", "0", "--ledger"]
         self._command += ["--data-dir", str(self.data_directory), "--config", str(config)]
-        self._command += arguments
+        self._command += [f"--parent-pid={os.getpid()}", *arguments]
         self._log_path = directory / "up.log"
         self.last_command: subprocess.Popen | None = None
         self.next_source_directory: str | None = None

@@ -2,7 +2,8 @@ import json
 
 import pytest
 
-from plas.bench.planning import choose_next_sizes
+from plas.bench.planning import search, trials
+from plas.bench.planning.search import choose_next_sizes
 from plas.cli.main import main
 
 
@@ -33,6 +34,47 @@ def test_plan_finds_the_smallest_fleet_that_simulate_confirms(workload_path, tmp
     )
     assert planned <= 1.25 < smaller
     assert "Engines" in (tmp_path / "plot.svg").read_text()
+
+
+def test_plan_of_a_large_workload_samples_it_and_stops_fleets_that_miss(
+    tmp_path, monkeypatch, capsys
+):
+    monkeypatch.setattr(search, "MAX_CALLS_PER_SHARD", 1000)
+    monkeypatch.setattr(search, "MIN_ENGINES_PER_SHARD", 1)
+    monkeypatch.setattr(search, "SAMPLE_ENGINE_COUNTS", [2])
+    monkeypatch.setattr(search, "SAMPLE_LOADS", [2.0, 1.0, 0.5])
+    monkeypatch.setattr(trials, "PROGRESS_INTERVAL_S", 0.05)
+    options = ("--engines", 8, "--duration-s", 40, "-o", path := tmp_path / "workload.jsonl")
+    assert run_command("workload", "generate", "steady", *options) == 0
+    plan = read_report("plan", path, "--slowdown", 1.3, "--workers", 2)
+    progress = capsys.readouterr().err
+    assert "the samples suggest" in progress and "% done" in progress
+    fleets = {fleet["engine_count"]: fleet for fleet in plan["fleets"]}
+    best, smaller = fleets[plan["engine_count"]], fleets[plan["engine_count"] - 1]
+    assert best["shard_count"] > 1 and smaller["is_stopped_early"]
+    best_p99, smaller_p99 = (
+        read_report(
+            "simulate",
+            path,
+            "--engines",
+            fleet["engine_count"],
+            "--shards",
+            fleet["shard_count"],
+            "--workers",
+            1,
+        )["short_p99_slowdown"]
+        for fleet in (best, smaller)
+    )
+    assert best["p99_slowdown"] == best_p99 <= 1.3 < smaller_p99
+
+
+@pytest.mark.parametrize("expected_count", [3, 90, 175, 176, 999])
+def test_search_with_a_tolerance_ends_near_the_boundary(expected_count):
+    results, sizes = {}, [100, 200]
+    while sizes:
+        results |= {size: size >= expected_count for size in sizes}
+        sizes = choose_next_sizes(results, 1000, tolerance=0.03)
+    assert min(size for size, is_met in results.items() if is_met) <= 1.03 * expected_count
 
 
 def test_plan_reports_an_unreachable_target(workload_path):

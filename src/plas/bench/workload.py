@@ -235,14 +235,16 @@ class WorkloadSummary(msgspec.Struct):
         self.last_arrival_s = program.arrival_s
 
 
-def scan_workload(path: Path) -> WorkloadSummary:
-    """Validate the whole file, so that a broken line is reported before a run starts."""
+def read_metadata(path: Path) -> WorkloadMetadata:
     if path.exists() and not path.is_file():
         raise ConfigError(f"{path} is read more than once, so it must be a regular file")
-    summary = WorkloadSummary(WorkloadMetadata())
+    return next(read_workload(path)).metadata or WorkloadMetadata()
+
+
+def scan_workload(path: Path) -> WorkloadSummary:
+    """Validate the whole file, so that a broken line is reported before a run starts."""
+    summary = WorkloadSummary(read_metadata(path))
     for program in read_workload(path):
-        if summary.program_count == 0 and program.metadata is not None:
-            summary.metadata = program.metadata
         summary.add_program(program)
     return summary
 

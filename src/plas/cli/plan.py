@@ -4,13 +4,14 @@ The exit code is 1 if no fleet does.
 """
 
 import argparse
+import sys
+import time
 from pathlib import Path
 
-from tqdm import tqdm
-
 from plas.bench.files import open_output_file, write_json_output
-from plas.bench.planning import format_scores, plot_scores, search_fleet_sizes
-from plas.bench.workload import scan_workload
+from plas.bench.planning.scores import format_scores, plot_scores
+from plas.bench.planning.search import FleetSearch
+from plas.bench.workload import read_metadata
 from plas.cli.options import parse_output_path, parse_positive_float, parse_positive_int
 from plas.cli.simulation_options import add_simulation_arguments, build_simulation_settings
 from plas.deploy.topology import count_usable_cores
@@ -48,13 +49,15 @@ def run(arguments: argparse.Namespace) -> int:
     max_slowdown = arguments.slowdown
     if max_slowdown <= 1:
         raise ConfigError(f"--slowdown must exceed 1, got {max_slowdown:g}")
-    metadata = scan_workload(arguments.file).metadata
+    metadata = read_metadata(arguments.file)
     settings = build_simulation_settings(arguments, metadata, engine_count=1)
-    search = search_fleet_sizes(arguments.file, settings, max_slowdown, arguments.workers)
-    scores = sorted(
-        tqdm(search, unit=" fleets", disable=None, leave=False),
-        key=lambda score: score.engine_count,
-    )
+    started_at = time.monotonic()
+
+    def log_progress(message: str) -> None:
+        print(f"[{time.monotonic() - started_at:4.0f} s] {message}", file=sys.stderr)
+
+    search = FleetSearch(arguments.file, settings, max_slowdown, arguments.workers, log_progress)
+    scores = sorted(search.run(), key=lambda score: score.engine_count)
     best = next((score for score in scores if score.meets_target(max_slowdown)), None)
     print(format_scores(scores), end="\n\n")
     if best is None:
