@@ -52,7 +52,7 @@ def replace_by_backup(cluster: Cluster, backup_directory: Path) -> None:
     cluster.run_command("backup", str(backup_directory)).check_returncode()
     cluster.stop()
     shutil.move(cluster.data_directory, cluster.data_directory.with_name("original"))
-    cluster.run_command("restore", str(backup_directory)).check_returncode()
+    cluster.run_command("restore", "--replace", str(backup_directory)).check_returncode()
     cluster.start()
 
 

@@ -22,7 +22,7 @@ def list_bench_modules(command, policy):
     return subprocess.run(arguments, capture_output=True, text=True, check=True).stdout.split()
 
 
-@pytest.mark.parametrize("command", [name for name in SERVER_COMMANDS if name != "up"])
+@pytest.mark.parametrize("command", SERVER_COMMANDS)
 def test_server_imports_no_benchmark_code(command):
     assert list_bench_modules(command, "plas") == []
 

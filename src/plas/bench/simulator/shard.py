@@ -49,6 +49,8 @@ class ShardSimulation:
         self.group = EngineGroup(index, "host", 1, TIME_SCALE, self._receive_from_host)
         programs = iterate_shard_programs(source, index, settings.shard_count)
         self._clients = SimulatedClients(programs, settings, self.shard.handle_request)
+        self.outcomes = self._clients.outcomes
+        """Of the programs that have arrived so far."""
         self._engines = ShardEngines(self.group, settings, self._clients.program_waits.end_wait)
         self._settings = settings
 
