@@ -9,7 +9,7 @@ import time
 from collections import Counter
 from dataclasses import replace
 
-from tests.acceptance.digest_server import Json, build_words, compute_digest
+from tests.acceptance.digest_server import Json, build_tool_call_id, build_words, compute_digest
 from tests.acceptance.programs import Program
 from tests.acceptance.recorder import API_KEYS, Exchange, Recorder
 from tests.acceptance.sdk_clients import CLIENT_TYPES, ChainedResponsesClient, Reply, Sdks, Turn
@@ -22,7 +22,6 @@ _TRANSIENT_ERROR = re.compile(
     "stream_diverged|outcome_unknown|gateway_stopping|program_rejected|shard_at_capacity"
     "|injected fault|finish_reason|call_failed|Connection|Timeout|RemoteProtocolError|ReadError"
 )
-_PROGRAM_TAG = re.compile(r"^plas_.{22}_")
 
 
 class AgentLoad:
@@ -69,6 +68,7 @@ class AgentLoad:
             return previous
         self.counts["usage readings"] += 1
         [totals] = exchange.body["tenants"]
+        del totals["models"]
         if totals.pop("tenant") != tenant or not minimum <= Counter(totals):
             self.violations.append(f"usage of {tenant} is {totals}, below {minimum}")
         return Counter(totals)
@@ -180,8 +180,11 @@ class Agent:
         self.client.add_reply(reply)
         message = {"role": "assistant", "content": reply.text, "reasoning": reply.reasoning}
         message["tool_calls"] = [
-            {"id": _PROGRAM_TAG.sub("", i), "function": {"name": n, "arguments": json.dumps(a)}}
-            for i, n, a in reply.tool_calls
+            {
+                "id": build_tool_call_id(reply.text[:29], index),
+                "function": {"name": name, "arguments": json.dumps(arguments)},
+            }
+            for index, (_, name, arguments) in enumerate(reply.tool_calls)
         ]
         self._messages.append(message)
         self._load.min_usage[self.tenant].update(call_count=1, output_tokens=reply.output_tokens)

@@ -58,6 +58,11 @@ def build_words(head: str, word_count: int) -> list[str]:
     return [head, *words][:word_count]
 
 
+def build_tool_call_id(head: str, index: int) -> str:
+    """Return an ID in vLLM's format, which a client can derive from the output."""
+    return f"chatcmpl-tool-{head[-12:]}{index:04x}"
+
+
 def _iterate_deltas(body: Json) -> Iterator[Json]:
     messages, earlier_text = list(body["messages"]), ""
     if body.get("continue_final_message"):
@@ -74,7 +79,7 @@ def _iterate_deltas(body: Json) -> Iterator[Json]:
         if (length := length + len(word)) > len(earlier_text) or not earlier_text.startswith(head):
             yield {"content": word}
     for index in range(tool_count):
-        start = {"index": index, "id": f"tool-{secrets.token_hex(6)}", "type": "function"}
+        start = {"index": index, "id": build_tool_call_id(head, index), "type": "function"}
         yield {"tool_calls": [{**start, "function": {"name": tool_names[0], "arguments": ""}}]}
         for part in ('{"head": "', head, f'", "index": {index}', "}"):
             yield {"tool_calls": [{"index": index, "function": {"arguments": part}}]}

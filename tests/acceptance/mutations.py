@@ -44,7 +44,12 @@ MUTATIONS = (
 # The same for `stock_clients`, with the message that it must print.
 AGENT_MUTATIONS = (
     ("another prompt", "engine/adapter/conversation.py", "call.reasoning or None", "None"),
-    ("the output for", "engine/adapter/output.py", "earlier_tokens += ", "earlier_tokens += 1 + "),
+    (
+        "the output for",
+        "engine/adapter/output.py",
+        "text, self.earlier_tokens + ",
+        "text, 1 + self.earlier_tokens + ",
+    ),
     (
         "usage of",
         "scheduler/log/replay.py",

@@ -2,6 +2,8 @@
 
 import pytest
 
+from plas.deploy import backup
+from plas.scheduler.core.call_index import CallIndex
 from plas.scheduler.core.shard import Shard
 from plas.scheduler.resize.slot_guard import SlotGuard
 from tests.fault_simulation.fleet.scenario import FleetScenario
@@ -30,14 +32,30 @@ def expire_during_resizes(monkeypatch):
     monkeypatch.setattr(SlotGuard, "is_resizing", lambda _: False)
 
 
+def ignore_stored_call_ids(monkeypatch):
+    find_program = CallIndex.find_program
+    monkeypatch.setattr(
+        CallIndex, "find_program", lambda self, keys, _: find_program(self, keys, {})
+    )
+
+
+def copy_only_the_first_cell(monkeypatch):
+    choose_next_cell = backup.choose_next_cell
+    monkeypatch.setattr(
+        backup, "choose_next_cell", lambda copies: choose_next_cell(copies) and None
+    )
+
+
 @pytest.mark.parametrize(
     ("break_build", "message"),
     [
         (ignore_commits_in_flight, "retention: .* changed at"),
         (expire_during_resizes, "backup: .* holds the text|retention: .* expired before"),
+        (ignore_stored_call_ids, "P1: "),
+        (copy_only_the_first_cell, "backup: the restore failed|P1: .* got 404"),
     ],
 )
-def test_fleet_simulation_catches_broken_retention(break_build, message, monkeypatch):
+def test_fleet_simulation_catches_broken_build(break_build, message, monkeypatch):
     break_build(monkeypatch)
     with pytest.raises(AssertionError, match=message):
         for seed in range(1, 200, 2):

@@ -177,7 +177,11 @@ class FleetScenario:
             histories = [deepcopy(agent.history) for agent in self.agents]
             checks.check_deleted_text(histories, backup)
             logger.info("restoring the backup of %.3f s", backup.started_at)
-            restore_backup(backup.directory, directory := self.directory / f"restored{index}")
+            directory = self.directory / f"restored{index}"
+            try:
+                restore_backup(backup.directory, directory)
+            except ConfigError as error:
+                raise AssertionError(f"backup: the restore failed: {error}") from error
             config = replace(load_config(directory / CONFIG_FILE), retention_s=None)
             identity, first_port = read_identity(directory), 11_000 + 1000 * index
             restored = Deployment(self.simulation, directory, identity, config, first_port)
