@@ -110,6 +110,15 @@ class Cluster:
         processes = json.loads((self.data_directory / "cluster.json").read_text())["processes"]
         return [process for process in processes if process["role"] == role]
 
+    def list_running_engine_hosts(self) -> list[dict]:
+        """Unlike cluster.json, include the hosts that a resize has removed and that still drain."""
+        hosts = []
+        for process in _list_process_tree(self.process.pid):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if "engine" in (command := process.cmdline()):
+                    hosts.append({"role": "engine", "name": command[command.index("--name") + 1]})
+        return hosts
+
     def list_gateway_urls(self) -> list[str]:
         addresses = [process["address"] for process in self.list_processes("gateway")]
         return [address if "://" in address else f"http://{address}" for address in addresses]
@@ -176,7 +185,7 @@ async def inject_faults(cluster: Cluster, path: Path, duration_s: float, seed: i
             processes = [p for target in targets for p in _list_process_tree(target["pid"])]
             started_at = time.time()
             if action == "restart-all":
-                targets = cluster.list_processes("engine")
+                targets = cluster.list_running_engine_hosts()
                 cluster.kill_processes()
                 await asyncio.to_thread(cluster.start)
             elif action == "pause":
