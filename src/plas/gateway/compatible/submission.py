@@ -275,6 +275,7 @@ class _Submission(msgspec.Struct):
         operation = operation_type(self.gateway, self.exchange, self.renderer)
         sampling, exchange = self.submit.sampling, self.exchange
         sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
+        sampling.is_streamed = self.submit.wait is _STREAM
         self._start_operation(
             operation, self.submit, self.renderer.model_index, self._choose_fallback
         )
