@@ -41,7 +41,7 @@ Released nodes take no lock that a new one could wait for, so the guard observes
 Stored addresses are not probed, or a rehearsal on a copy would wait for the original to stop. The SQLite server used
 to migrate at its own start, when it can see no gateway. It now migrates at a scheduler's first request, so one guard
 covers both back ends, and an upgraded store process alone can be downgraded again. An upgrade costs 3 s more: a 0.1.0
-cell on SQLite served again 4.0 s after the new processes started. A scheduler that is both paused and unlisted is
+cell on SQLite served again 4.0 s after the new processes started, and one on three members after 9.0 s. A scheduler that is both paused and unlisted is
 missed. The schema check of each write then stops it.
 
 ## Backups
@@ -80,3 +80,6 @@ A host that is lost while every scheduler restarts is forgotten, and any lost ho
 
 Schedulers read the store's status every 5 s, so the command could still count a member that had just been stopped. They
 now read it every second, and the command waits for a reading that began after its own start.
+
+In six restarts of members, each gated on the command, its first answer was 1 every time and 0 after 2.1 to 4.0 s. All
+340 sequential chat calls got 200, and the longest took 2.9 s.
