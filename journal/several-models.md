@@ -8,7 +8,7 @@ timeout let another model replace it. That gave two wrong answers.
 | Fault | 0.2.0 | Now |
 |---|---|---|
 | The only host of `large` pauses for 12 s while a host of `small` is attached | `small` answers from then on | `large` answers 5 of 5 |
-| Cell 1 gets a host of `small`; 20 requests for `large` | `small` answers 11 | `small` answers none; the 7 that hash to cell 1 get 429 |
+| Cell 1 gets a host of `small`; 20 requests for `large` | `small` answers 11 | `small` answers none; those that hash to cell 1 get 429 |
 
 Claude Code also needs two models, which took two fleets with separate keys and bills.
 
@@ -47,6 +47,20 @@ the present one. A name that never moved has one step, and touches no other mode
   named the new model before it existed, and that the first model answered, is not found again.
 
 The routes never shrink, because without retention a call ID never expires.
+
+## Measurements
+
+These ran on one busy 32-core machine, with `plas up` on SQLite.
+
+| Check | Result |
+|---|---|
+| Route checks of a fleet with one model | 0.6 us per call, gateway and scheduler together |
+| Median of a one-token first call, alias never moved, three rounds of 300 | 9.4, 10.1, 13.8 ms |
+| The same, alias moved once, sent alternately with those | 18.2, 19.6, 29.0 ms |
+| 51 repoints among three mock models and 8 kills of gateways and schedulers in 40 s; each of 4,080 calls sent twice at once | 4,080 billed, none sent to a server twice, no program changed its model |
+| The interleaving test without the version check | 75 of 300 seeds fail |
+| Claude Code 2.1.361 with a Haiku subagent, on two scripted mock servers | Each model got its calls. A session that was repointed midway kept its model, and the next one got the new model |
+| Deleting a tenant with 6,000 programs in two models | 1.6 s; 1.7 s on PostgreSQL |
 
 ## What went wrong
 
