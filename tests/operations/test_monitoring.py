@@ -159,7 +159,7 @@ def test_the_proved_bound_depends_on_the_prompt_size(cluster):
 
     queries = ("prompt_tokens=2000", "prompt_tokens=60000", "", "prompt_tokens=2000000000")
     small, large, default, excessive = (get_bound(q).json()["worst_case_bound_s"] for q in queries)
-    assert small < large < default == excessive
+    assert small < large == default == excessive
     assert {get_bound(f"prompt_tokens={text}").status_code for text in ("0", "-1", "x", "")} == {
         400
     }

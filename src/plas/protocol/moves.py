@@ -62,6 +62,8 @@ class ProgramPage(Message):
     snapshot: bytes = b""
     call_keys: list[bytes] = []
     """The last page has the program's stored state, and the keys of its call index entries."""
+    exported_at: float | None = None
+    """The source's model time, on whose clock the times in `snapshot` are."""
 
 
 class ProgramKeys(Message):

@@ -46,6 +46,7 @@ from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.token_counts import TokenCounts
 from plas.scheduler.core.usage import UsageTotals
 from plas.scheduler.core.waiters import Waiters
+from plas.scheduler.log.clocks import compute_clock_shift_s, shift_times
 from plas.scheduler.log.compaction import LogLimits
 from plas.scheduler.log.records import ProgramSnapshot, ShardRecord
 from plas.scheduler.log.replay import Replay
@@ -108,7 +109,13 @@ class Shard:
         if acquisition is not None:
             log_limits = log_limits or LogLimits()
             self._log = LogWriter(
-                index, acquisition, replay, log_limits, time_scale, now / time_scale
+                index,
+                acquisition,
+                replay,
+                log_limits,
+                time_scale,
+                now / time_scale,
+                lambda: self.policy.save_state(),
             )
         self._aliases = aliases = Aliases()
         self._abandoned = abandoned = AbandonedCalls(time_scale)
@@ -118,6 +125,8 @@ class Shard:
         )
         # A policy passes back only the calls and engines that it has received from the shard.
         self.policy = policy = create_policy(settings, limits, cast(Dispatcher, attempts))
+        if replay.policy_state:
+            policy.restore_state(replay.policy_state, now)
         self.call_index = call_index = CallIndex(commits)
         self.programs = programs = Programs(
             settings.idle_timeout_s, self._log, policy, commits, waiters, statistics, call_index
@@ -179,7 +188,7 @@ class Shard:
         if replay.snapshots:
             lifecycle.held_calls = {}
         for key, snapshot in replay.snapshots.items():
-            program = self._take_over_program(key, snapshot, now)
+            program = self._take_over_program(key, snapshot, replay.written_at, now)
             if not (replay.shard and replay.shard.has_call_index):
                 id_hashes = map(hash_id, (*program.history, *program.open_calls))
                 commits.add_call_keys(key, build_migrated_keys(key, id_hashes))
@@ -336,18 +345,27 @@ class Shard:
         self._commits.release_replies(committed)
         self.hosts.send_commands(committed)
 
-    def _take_over_program(self, key: str, snapshot: ProgramSnapshot, now: float) -> Program:
+    def _take_over_program(
+        self, key: str, snapshot: ProgramSnapshot, written_at: float | None, now: float
+    ) -> Program:
+        """`written_at` is the last known time of the clock that the snapshot's times are on."""
+        shift_s = compute_clock_shift_s(written_at, now, self._time_scale)
+        shift_times(snapshot.record, shift_s)
         summaries, record = list(map(decode_summary, snapshot.summaries)), snapshot.record
         program = restore_program(key, snapshot, summaries, now)
         if digests := [summary.digest for summary in summaries if summary.digest]:
             self.call_index.add_calls(program, digests)
         self.programs.mark_active(program, now)
+        if shift_s:
+            self._commits.mark_changed(program)  # The next commit changes the log's clock.
         for call_record in record.calls:
-            # Another machine's clock wrote these times. They affect only the call's priority.
             call = OpenCall(program, call_record, runnable_at=min(call_record.admitted_at, now))
             call.wait_started_at = min(call_record.wait_started_at, now)
             self.lifecycle.open_call(call)
             self._abandoned.add(call, Abandonment.TAKEOVER, now)
+        # The wait since then counts towards the program's delay.
+        wait_starts = (call.wait_started_at for call in program.open_calls.values())
+        program.last_active_at = max(wait_starts, default=now)
         if program.session_alias:
             self._aliases.register_session(program)
         elif program.is_inferred and not record.calls:

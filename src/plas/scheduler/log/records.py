@@ -189,6 +189,10 @@ class CommitRecord(Record, Generic[State]):
     """Set when it changes, and in the first commit of a compaction."""
     imported_prompts: list[tuple[str, int, int, int, int]] = []
     """A `PromptReference` for each prompt that came from another shard. Only backups read it."""
+    written_at: float | None = None
+    """The owner's model time. The times of all live programs are on that clock."""
+    policy_state: bytes = b""
+    """`Policy.save_state`, every few seconds and in the first commit of a compaction."""
 
 
 class ImportRecord(msgspec.Struct, array_like=True):

@@ -38,11 +38,15 @@ class Replay:
     def __init__(self, records: Iterable[bytes]) -> None:
         self.compaction_starts: list[CompactionStart] = []
         self.shard: ShardRecord | None = None
+        self.written_at: float | None = None
+        self.policy_state = b""
         self.usage: dict[UsageKey, UsageRecord] = {}
         programs: dict[str, _LoggedProgram] = {}
         for record in map(_decode_commit_record, records):
             self.compaction_starts = record.compaction_starts or self.compaction_starts
             self.shard = record.shard or self.shard
+            self.written_at = record.written_at
+            self.policy_state = record.policy_state or self.policy_state
             for usage in record.usage:
                 self.usage[usage.origin, usage.tenant] = usage
             for entry in record.changes + record.snapshots:

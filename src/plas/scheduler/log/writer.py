@@ -5,6 +5,7 @@ stored row. A program gets a row when it becomes dormant or is deleted.
 """
 
 import math
+from collections.abc import Callable
 from itertools import chain
 
 import msgspec
@@ -35,6 +36,9 @@ USAGE_RECORD_BYTES = 64
 CHECKPOINT_DELAY_S = 1.0
 """Wall seconds before a first attempt's output is logged. Most of it would be repeated by the
 result at once, and it is needed only if the owner and the engine's host fail together."""
+SAVE_INTERVAL_S = 5.0
+"""Wall seconds between two saves of the policy's state. A shard with a live program commits at
+least this often, so that its next owner can compare their clocks."""
 
 
 class LogWriter:
@@ -48,6 +52,7 @@ class LogWriter:
         limits: LogLimits,
         time_scale: float,
         now: float,
+        save_policy_state: Callable[[], bytes],
     ) -> None:
         self._compaction = Compaction(
             limits,
@@ -64,6 +69,8 @@ class LogWriter:
         """The programs that a replay would find."""
         self._usage = replay.usage
         self._shard_record = replay.shard
+        self._next_save_at = now + SAVE_INTERVAL_S
+        self._save_policy_state = save_policy_state
         self._archived_prompts: list[PromptReference] = []
         self._dropped_prompts: list[str] = []
         self._evicted_bytes = 0
@@ -71,7 +78,8 @@ class LogWriter:
 
     def needs_commit(self, now: float) -> bool:
         """Return whether the shard must commit even if its transaction is empty."""
-        return self._evicted_bytes > 0 or self._compaction.needs_commit(now)
+        is_save_due = now >= self._next_save_at and bool(self._live_keys)
+        return is_save_due or self._evicted_bytes > 0 or self._compaction.needs_commit(now)
 
     def prepare_eviction(self, program: Program) -> bool:
         """Archive or drop the program's prompts. Return whether its row fits the next commit."""
@@ -109,6 +117,9 @@ class LogWriter:
         snapshots = self._compact(live, usage, MAX_COMPACTED_PROMPT_BYTES + len(batch.prompts))
         self._archived_prompts, self._dropped_prompts, self._evicted_bytes = [], [], 0
         batch.log_start, batch.replay_start = compaction.log_start, compaction.replay_start
+        policy_state = b""
+        if has_started or now >= self._next_save_at:
+            self._next_save_at, policy_state = now + SAVE_INTERVAL_S, self._save_policy_state()
         commit_record = (  # The fields of a `CommitRecord`, the first two already encoded.
             msgspec.Raw(changes),
             snapshots,
@@ -116,6 +127,8 @@ class LogWriter:
             usage,
             shard_record if has_started or shard_record != self._shard_record else None,
             transaction.moved_rows.archived_prompts if transaction.moved_rows else (),
+            transaction.started_at,
+            policy_state,
         )
         self._shard_record = shard_record
         batch.record = encode_record(commit_record)

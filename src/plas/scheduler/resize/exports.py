@@ -119,8 +119,9 @@ class Exporter:
     def _read(self, key: str, read: Read, on_result: Callable[[ReadResult, float], None]) -> None:
         self._commits.reads.add(PendingRead(*split_program_key(key), read, on_result))
 
-    def _read_page(self, peer: int, request: ExportProgram, row: ReadResult, _now: float) -> None:
-        key, page = request.move.key, ProgramPage(request.request_id, request.offset, "absent")
+    def _read_page(self, peer: int, request: ExportProgram, row: ReadResult, now: float) -> None:
+        key = request.move.key
+        page = ProgramPage(request.request_id, request.offset, "absent", exported_at=now)
 
         def send_tombstone(call_keys: ReadResult, _now: float) -> None:
             page.status, page.call_keys = "deleted", call_keys.values

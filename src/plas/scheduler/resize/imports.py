@@ -23,7 +23,7 @@ class Importer:
         guard: SlotGuard,
         commits: CommitQueue,
         programs: Programs,
-        take_over_program: Callable[[str, ProgramSnapshot, float], object],
+        take_over_program: Callable[[str, ProgramSnapshot, float | None, float], object],
     ) -> None:
         self._guard = guard
         self._commits = commits
@@ -72,7 +72,7 @@ class Importer:
             self._store_calls(key, page, record)
             if page.status == "stored":
                 self._commits.add_call_keys(key, page.call_keys)
-                self._store_program(key, decode_snapshot(page.snapshot), record, now)
+                self._store_program(key, page, record, now)
                 return MoveOutcome(request.request_id, "done")
             rows.programs[key] = ProgramStatus.IMPORTING, encode_record(record)
         return MoveOutcome(request.request_id, "incomplete", record.call_count)
@@ -85,10 +85,9 @@ class Importer:
             location = record.prompt_locations[index] = commits.store_prompt(content)
             commits.get_moved_rows().archived_prompts.append((key, index, *location))
 
-    def _store_program(
-        self, key: str, snapshot: ProgramSnapshot, record: ImportRecord, now: float
-    ) -> None:
+    def _store_program(self, key: str, page: ProgramPage, record: ImportRecord, now: float) -> None:
         """Point the snapshot at this shard's copies. A program with open calls becomes live."""
+        snapshot = decode_snapshot(page.snapshot)
         for position, result_id in enumerate(record.result_ids):
             summary = decode_summary(snapshot.summaries[position])
             summary.result_id = result_id
@@ -101,6 +100,6 @@ class Importer:
             encode_record(snapshot),
         )
         if snapshot.record.calls:
-            self._take_over_program(key, snapshot, now)
+            self._take_over_program(key, snapshot, page.exported_at, now)
             if (program := self._programs.live.get(key)) is not None:
                 self._commits.mark_changed(program)
