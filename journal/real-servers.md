@@ -3,6 +3,8 @@
 **Problem.** A simulated engine stops at its grant, pauses when its lease ends and preempts at any
 step. An OpenAI-compatible server does none of these, and P3 and P5 still have to hold.
 
+[server-answers.md](server-answers.md) later removed preemption and `stream_interval`.
+
 ## Bounding a request before it is sent
 
 | Option | Verdict |
