@@ -1,10 +1,17 @@
 """What a shard's next owner keeps of the calls' waits and of the policy's measurements."""
 
+from functools import partial
+from unittest.mock import Mock
+
 import msgspec
 import pytest
 
 from plas.protocol.engines import Dispatch, Progress
+from plas.protocol.moves import ExportProgram, ImportProgram, Move
+from plas.protocol.routing import build_program_key
+from plas.scheduler.core.shard import Shard
 from plas.scheduler.log.compaction import LogLimits
+from tests.scheduler import shard_harness
 
 CLOCK_OFFSETS_S = [0, -500, 3600]
 
@@ -25,6 +32,25 @@ def test_wait_survives_takeovers_by_owners_with_other_clocks(
     harness.advance(1, harness.host)
     [dispatch] = harness.host.take_commands(Dispatch)
     assert dispatch.waited_s == pytest.approx(80, abs=1)
+
+
+@pytest.mark.parametrize("offset_s", CLOCK_OFFSETS_S)
+def test_wait_survives_a_move_to_a_shard_with_another_clock(build_harness, monkeypatch, offset_s):
+    def send_request(harness, request_type, *fields):
+        move = Move(build_program_key("t", "p"), 1, 1, (0, 0), (1, 0))
+        harness.shard.handle_resize_request(0, request_type(-1, 0, move, *fields), harness.now)
+        harness.commit()
+        return harness.replies[-1][0]
+
+    guard = Mock(**{"find_redirect.return_value": None})
+    monkeypatch.setattr(shard_harness, "Shard", partial(Shard, guard=guard))
+    source, target = build_harness(), build_harness()
+    source.submit("c0")
+    source.advance(40, source.host)
+    target.now = source.now + offset_s
+    send_request(target, ImportProgram, send_request(source, ExportProgram, 0, True))
+    [dispatch] = target.host.take_commands(Dispatch)
+    assert dispatch.waited_s == pytest.approx(40)
 
 
 def test_outage_of_a_takeover_counts_as_wait(harness):

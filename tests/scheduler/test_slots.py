@@ -1,0 +1,37 @@
+"""A large context takes several of the slots that limit the programs with an open call."""
+
+import pytest
+
+from plas.protocol import calls
+from plas.protocol.settings import Limits
+
+
+def get_code(replies):
+    return replies[0].code if isinstance(replies[0], calls.Error) else None
+
+
+@pytest.mark.parametrize("parent", [None, "c0"])
+def test_large_call_beside_an_open_one_takes_slots_until_its_program_is_idle(build_harness, parent):
+    harness = build_harness(Limits(active_programs_per_engine=10))
+    for harness.program_id in "ab":
+        harness.submit("c0")
+    fields = {"parent": parent, "depends_on": (parent,)} if parent else {}
+    harness.program_id = "a"
+    assert get_code(harness.submit("c1", 200_000, **fields)) is None
+    harness.program_id = "b"
+    assert get_code(harness.submit("c1", 200_000, **fields)) == "shard_at_capacity"
+    assert get_code(harness.submit("c2", 30_000, **fields)) is None
+    while harness.complete_all():
+        pass
+    harness.program_id = "a"
+    assert get_code(harness.submit("c2")) is None
+    harness.program_id = "b"
+    assert get_code(harness.submit("c1", 200_000, **fields)) is None
+
+
+def test_reload_changes_the_limit_and_the_bound(harness):
+    bound_s = harness.get_stats().worst_case_bound_s
+    harness.shard.set_limits(Limits(active_programs_per_engine=2))
+    codes = [get_code(harness.submit("c0")) for harness.program_id in "abc"]
+    assert codes == [None, None, "program_rejected"]
+    assert harness.get_stats().worst_case_bound_s < bound_s - 400
