@@ -58,5 +58,5 @@ def test_search_never_exceeds_the_bound(seed, prompt_tokens):
 
 def test_policy_that_never_serves_promotions_exceeds_the_bound(monkeypatch):
     monkeypatch.setattr(PromotionQueue, "__len__", lambda queue: 0)
-    [wait] = run_case(Case((Group(320, 58_000, output_tokens=2000),)))
+    [wait] = run_case(Case((Group(320, 58_000, output_tokens=2000),), promotion_threshold_s=120))
     assert wait.wait_s > wait.bound_s

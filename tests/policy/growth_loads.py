@@ -7,9 +7,11 @@ from plas.bench.scenarios.generator import GeneratedWorkload
 from plas.bench.simulator.fleet import simulate_fleet
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.workload import ScoringWindow, WorkloadCall, WorkloadProgram, write_workload
-from plas.protocol.settings import Limits
+from plas.protocol.settings import Limits, PolicySettings
 
 BACKGROUND_WARM_UP_S = 300
+POLICY = PolicySettings(promotion_threshold_s=120, progress_bound_s=240)
+"""The loads are sized for these settings, so a change of the defaults cannot loosen the tests."""
 
 
 def simulate_growth(
@@ -63,6 +65,7 @@ def simulate_growth(
     write_workload(path, programs)
     settings = SimulationSettings(
         engine_count=engine_count,
+        policy=POLICY,
         limits=limits or Limits(),
         scoring=ScoringWindow(stop_s=stop_s),
         drops_refused=drops_refused,

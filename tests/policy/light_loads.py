@@ -3,6 +3,7 @@
 from plas.bench.simulator.fleet import simulate_fleet
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.workload import ScoringWindow, WorkloadCall, WorkloadProgram, write_workload
+from tests.policy.growth_loads import POLICY
 
 DURATION_S = 600
 FIRST_CALL = WorkloadCall("c0", (), None, 0.0, 2000, 200)
@@ -45,5 +46,7 @@ def simulate_light_load(
     ]
     write_workload(path, sorted(programs, key=lambda program: program.arrival_s))
     scoring = ScoringWindow(stop_s=DURATION_S)
-    settings = SimulationSettings(engine_count=engine_count, scoring=scoring, drops_refused=True)
+    settings = SimulationSettings(
+        engine_count=engine_count, policy=POLICY, scoring=scoring, drops_refused=True
+    )
     return simulate_fleet(path, settings).outcomes

@@ -9,6 +9,7 @@ from plas.protocol.settings import Limits, PolicySettings
 from plas.scheduler.core.state import EngineHandle, OpenCall, Program
 from plas.scheduler.log.records import CallRecord
 
+THRESHOLD_S = 120
 TYPICAL_PROGRAM_US = 1_000_000
 LONG_PROGRAM_US = 60_000_000
 
@@ -18,7 +19,9 @@ class Fleet:
 
     def __init__(self, name, engine_count, limits=None, **parameters):
         self.policy = create_policy(
-            PolicySettings(name=name, parameters=parameters), limits or Limits(), self
+            PolicySettings(name=name, promotion_threshold_s=THRESHOLD_S, parameters=parameters),
+            limits or Limits(),
+            self,
         )
         self.now = 0.0
         self.programs, self.bound_engines, self.commands = {}, {}, []
@@ -82,12 +85,13 @@ class PlasFleet(Fleet):
 
     def __init__(self, engine_count, limits=None, **parameters):
         super().__init__("plas", 0, limits, **parameters)
-        self.now = -100.0
+        self.now = -1000.0
         engine = self.add_engine(-1)
         for index in range(100):
             self.serve_program(f"earlier-{index}", "earlier", TYPICAL_PROGRAM_US)
         self.run_pass(self.now)
         self.policy.remove_engine(engine, self.now)
+        self.run_pass(-10.0)
         self.now = 0.0
         self.commands.clear()
         self.engines = [self.add_engine(index) for index in range(engine_count)]

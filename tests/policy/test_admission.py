@@ -1,7 +1,15 @@
 """Admission rejects new programs by the backlog, the tenants' shares and their limits."""
 
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
 from plas.protocol.settings import Limits, TenantSettings
-from tests.policy.policy_harness import LONG_PROGRAM_US, PlasFleet, build_full_fleet
+from tests.policy.policy_harness import (
+    LONG_PROGRAM_US,
+    TYPICAL_PROGRAM_US,
+    PlasFleet,
+    build_full_fleet,
+)
 
 
 def get_reason(fleet, tenant, is_retry=False):
@@ -10,7 +18,7 @@ def get_reason(fleet, tenant, is_retry=False):
 
 
 def queue_calls(fleet, tenant, call_count):
-    """Each call adds about 0.9 s to the backlog, whose limit is 42 s per engine."""
+    """Each call adds about 0.9 s to the backlog, whose limit is at most 41 s per engine."""
     program_ids = [f"{tenant}-{index}" for index in range(call_count)]
     for program_id in program_ids:
         fleet.add_program(program_id, tenant, 60, attained_service_us=LONG_PROGRAM_US)
@@ -51,18 +59,85 @@ def test_backlog_of_many_tenants_rejects_a_new_tenant():
     assert get_reason(fleet, "unknown") == "backlog"
 
 
-def test_retries_get_the_capacity_that_first_attempts_leave():
-    fleet, _ = build_full_fleet()
+def count_admissions(fleet, tenant, request_count, is_retry=False):
+    return [get_reason(fleet, tenant, is_retry) for _ in range(request_count)].count(None)
+
+
+def reject_programs(program_count):
+    """Return a fleet that has rejected `program_count` programs of tenant t, and is idle again."""
+    fleet, bound_calls = build_full_fleet()
     calls = queue_calls(fleet, "t", 60)
     fleet.run_pass(5)
-    assert get_reason(fleet, "t") is not None
+    assert count_admissions(fleet, "t", program_count) == 0
     for call in calls:
         fleet.policy.release_call(call, None, None, fleet.now)
+    for call in bound_calls:
+        fleet.finish_call(call)
     fleet.run_pass(10)
-    assert [get_reason(fleet, "t") for _ in range(50)] == [None] * 50
+    return fleet
+
+
+def test_retries_get_the_capacity_that_first_attempts_leave():
+    fleet = reject_programs(1000)
+    assert count_admissions(fleet, "t", 50) == 50
     assert get_reason(fleet, "t", is_retry=True) is not None
-    fleet.run_pass(110)
-    assert 5 < [get_reason(fleet, "t", is_retry=True) for _ in range(50)].count(None) < 20
+    for index in range(50):
+        fleet.serve_program(f"p{index}", "t", TYPICAL_PROGRAM_US)
+    fleet.run_pass(400)
+    assert 5 < count_admissions(fleet, "t", 50, is_retry=True) < 20
+
+
+def test_retries_after_a_small_overload_are_admitted_as_soon_as_it_ends():
+    assert count_admissions(reject_programs(20), "t", 20, is_retry=True) == 20
+
+
+def pass_peak(program_count, queued_count):
+    """Return a fleet that has served `program_count` programs in 5 s, and has idled for 100 s."""
+    fleet, _ = build_full_fleet()
+    queue_calls(fleet, "t", queued_count)
+    for index in range(program_count):
+        fleet.serve_program(f"p{index}", "t", TYPICAL_PROGRAM_US)
+    fleet.run_pass(5)
+    fleet.run_pass(105)
+    return fleet
+
+
+def fill_backlog(fleet):
+    """Return how many programs with a queued call of 20,000 tokens the fleet admits."""
+    admitted_count = 0
+    while get_reason(fleet, "t") is None:
+        fleet.submit_call(f"new-{admitted_count}", 20_000, service_us=LONG_PROGRAM_US)
+        admitted_count += 1
+    return admitted_count
+
+
+def test_peak_of_foreground_load_lowers_the_limit_while_its_backlog_lasts():
+    assert fill_backlog(pass_peak(0, 8)) > 2 * fill_backlog(pass_peak(35, 8)) > 0
+    assert fill_backlog(pass_peak(0, 0)) < 1.3 * fill_backlog(pass_peak(35, 0))
+
+
+def test_takeover_keeps_the_lowered_limit():
+    fleet, successor = pass_peak(35, 8), pass_peak(0, 8)
+    successor.policy.restore_state(fleet.policy.save_state(), successor.now)
+    for item in (fleet, successor):
+        item.run_pass(110)
+    assert fill_backlog(successor) == fill_backlog(fleet) > 0
+
+
+@settings(derandomize=True, deadline=None, max_examples=30)
+@given(st.lists(st.tuples(st.integers(0, 60), st.integers(1, 4)), min_size=2, max_size=5))
+def test_tenant_is_rejected_only_if_every_tenant_with_more_backlog_per_weight_is(tenants):
+    fleet, _ = build_full_fleet()
+    fleet.policy.set_tenants(
+        {f"t{index}": TenantSettings(weight=weight) for index, (_, weight) in enumerate(tenants)}, 1
+    )
+    fleet.run_pass(10_000)
+    for index, (call_count, _) in enumerate(tenants):
+        queue_calls(fleet, f"t{index}", call_count)
+    fleet.run_pass(10_005)
+    heaviest_first = sorted(range(len(tenants)), key=lambda i: -tenants[i][0] / tenants[i][1])
+    are_admitted = [get_reason(fleet, f"t{index}") is None for index in heaviest_first]
+    assert are_admitted == sorted(are_admitted)
 
 
 def test_one_tenant_cannot_take_the_whole_limit_on_active_programs():

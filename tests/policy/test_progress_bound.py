@@ -2,8 +2,8 @@
 
 import pytest
 
-from plas.protocol.settings import Limits, PolicySettings
-from tests.policy.growth_loads import sample_growth, simulate_growth
+from plas.protocol.settings import Limits
+from tests.policy.growth_loads import POLICY, sample_growth, simulate_growth
 from tests.policy.light_loads import simulate_light_load
 
 CASES = {
@@ -37,15 +37,12 @@ CASES = {
 
 
 @pytest.mark.parametrize("case", CASES)
-def test_growing_programs_keep_the_progress_bound(tmp_path, case, request):
-    if case in ("wider", "after-four-calls"):
-        reason = "admission cannot see late growth, so a call waits 246 to 294 s"
-        request.applymarker(pytest.mark.xfail(reason=reason, strict=True))
+def test_growing_programs_keep_the_progress_bound(tmp_path, case):
     outcomes = simulate_growth(tmp_path / "growth.jsonl", **CASES[case])
     admitted = [outcome for outcome in outcomes if outcome.finish_s or not outcome.refusal_count]
     assert len(admitted) >= 3
     assert all(outcome.finish_s is not None for outcome in admitted)
-    assert max(outcome.max_wait_s for outcome in admitted) < PolicySettings().get_progress_bound_s()
+    assert max(outcome.max_wait_s for outcome in admitted) < POLICY.progress_bound_s
 
 
 def test_growing_programs_are_not_rejected_within_capacity(tmp_path):
@@ -79,7 +76,7 @@ def test_programs_keep_the_progress_bound_when_their_calls_cannot(tmp_path, case
     outcomes = simulate_growth(tmp_path / "growth.jsonl", **PROGRAM_CASES[case])
     admitted = [outcome for outcome in outcomes if not outcome.refusal_count]
     assert all(outcome.finish_s is not None for outcome in admitted)
-    bound_s = PolicySettings().get_progress_bound_s()
+    bound_s = POLICY.progress_bound_s
     assert max(outcome.max_program_wait_s for outcome in admitted) < bound_s
 
 
@@ -90,7 +87,7 @@ def test_programs_keep_the_progress_bound_if_one_call_of_each_fits(tmp_path, see
     }
     outcomes = simulate_growth(tmp_path / "growth.jsonl", **load)
     waits_s = [outcome.max_program_wait_s for outcome in outcomes if not outcome.refusal_count]
-    assert max(waits_s) < PolicySettings().get_progress_bound_s()
+    assert max(waits_s) < POLICY.progress_bound_s
 
 
 @pytest.mark.parametrize("delay_s", [0, 30, 100])
@@ -103,7 +100,6 @@ def test_repeated_fan_outs_cause_no_rejection_on_a_lightly_loaded_fleet(
     assert [outcome.refusal_count for outcome in outcomes] == [0] * (1200 + growing_count)
 
 
-@pytest.mark.xfail(reason="admission cannot see late growth, so a call waits 235 s", strict=True)
 def test_earlier_one_call_programs_do_not_hide_an_overload_by_growth(tmp_path):
     outcomes = simulate_light_load(
         tmp_path / "load",

@@ -11,9 +11,8 @@ from plas.protocol.cost_model import ENGINE_PRESETS, CostModel
 from plas.protocol.engines import EngineSpec, Finished
 from plas.protocol.settings import Limits, PolicySettings
 from plas.runtime.config import ConfigError
-from tests.policy.policy_harness import LONG_PROGRAM_US, PlasFleet, build_full_fleet
+from tests.policy.policy_harness import LONG_PROGRAM_US, THRESHOLD_S, PlasFleet, build_full_fleet
 
-THRESHOLD_S = PolicySettings().promotion_threshold_s
 COMPLETED = Finished(0, 0, 1000, 0, 64, "completed", "", b"", "stop", 0, 0, 0, 0)
 ABORTED = Finished(0, 0, 1000, 0, 0, "aborted", "", b"", "stop", 0, 0, 0, 0)
 
@@ -51,7 +50,7 @@ def cancel_call(fleet, call):
 
 @pytest.mark.parametrize("preset", ENGINE_PRESETS)
 @pytest.mark.parametrize("engine_count", [1, 2, 50])
-@pytest.mark.parametrize("threshold_s", [90, 120, THRESHOLD_S, 480])
+@pytest.mark.parametrize("threshold_s", [90, 120, PolicySettings().promotion_threshold_s])
 def test_default_bounds(preset, engine_count, threshold_s):
     costs = PromotionCosts([EngineSpec(0, "", ENGINE_PRESETS[preset])] * engine_count, 262_144)
     slots = ActiveSlots(Limits())

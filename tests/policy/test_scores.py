@@ -1,33 +1,37 @@
 """End-to-end scores of the default policy, on small fleets in the simulator."""
 
 import pytest
+from msgspec.structs import replace
 
 from plas.bench.report import build_report
 from plas.bench.scenarios.generator import GeneratedWorkload
 from plas.bench.simulator.settings import SimulationSettings, build_default_settings
 from plas.bench.simulator.shard import ShardSimulation
 from plas.bench.workload import ScoringWindow, WorkloadCall, WorkloadProgram, write_workload
-from plas.protocol.settings import TenantSettings
+from plas.protocol.settings import PolicySettings, TenantSettings
+from tests.policy.growth_loads import POLICY
 
 
-def score_scenario(scenario, engine_count, load, **options):
+def score_scenario(scenario, engine_count, load, policy=POLICY, **options):
     workload = GeneratedWorkload(scenario, engine_count, load, 1, **options)
-    settings = build_default_settings(workload.metadata, engine_count)
+    settings = replace(build_default_settings(workload.metadata, engine_count), policy=policy)
     outcomes = ShardSimulation(workload, settings, 0).run().outcomes
     return build_report(outcomes, settings.scoring, settings.probe_tenant)
 
 
-def test_short_programs_and_long_chats_stay_fast_through_a_swing():
-    report = score_scenario("chat-probe", 4, 0.55, duration_s=2400)
+@pytest.mark.parametrize(("policy", "max_wait_s"), [(POLICY, 240), (PolicySettings(), 550)])
+def test_short_programs_and_long_chats_stay_fast_through_a_swing(policy, max_wait_s):
+    report = score_scenario("chat-probe", 4, 0.55, policy, duration_s=2400)
     assert report.probe.others.short_slowdown.p99 < 2.7
     assert report.probe.late_call_p90_s < 5
     assert report.slowdown.p99 < 6
-    assert report.max_wait_s < 240
+    assert report.max_wait_s < max_wait_s
     assert report.refused_share == report.unfinished_count == 0
 
 
-def test_flooding_tenant_does_not_get_other_tenants_rejected():
-    others = score_scenario("flooding-tenant", 2, 0.3, duration_s=1200).probe.others
+@pytest.mark.parametrize("policy", [POLICY, PolicySettings()])
+def test_flooding_tenant_does_not_get_other_tenants_rejected(policy):
+    others = score_scenario("flooding-tenant", 2, 0.3, policy, duration_s=1200).probe.others
     assert others.rejected_share == 0
     assert others.short_slowdown.p50 < 3
 
@@ -47,7 +51,7 @@ def test_overloaded_tenants_get_service_in_proportion_to_their_weights(tmp_path,
     )
     write_workload(tmp_path / "tenants.jsonl", programs)
     settings = SimulationSettings(
-        engine_count=1, scoring=ScoringWindow(stop_s=2400), drops_refused=True
+        engine_count=1, policy=POLICY, scoring=ScoringWindow(stop_s=2400), drops_refused=True
     )
     simulation = ShardSimulation(tmp_path / "tenants.jsonl", settings, 0)
     simulation.shard.policy.set_tenants({"heavy": TenantSettings(weight=3)}, 1.0)
@@ -65,7 +69,8 @@ def test_promotions_of_long_outputs_leave_the_engine_time_to_decode(tmp_path):
     ]
     programs = [WorkloadProgram(f"p{index}", "t", index / 20, (), calls) for index in range(150)]
     write_workload(tmp_path / "return.jsonl", programs)
-    simulation = ShardSimulation(tmp_path / "return.jsonl", SimulationSettings(engine_count=1), 0)
+    settings = SimulationSettings(engine_count=1, policy=POLICY)
+    simulation = ShardSimulation(tmp_path / "return.jsonl", settings, 0)
     assert sum(outcome.prefill_tokens for outcome in simulation.run().outcomes) < 6 * 150 * 50_000
 
 

@@ -1,136 +1,85 @@
-"""The backlog's drain time first relaxes the slowdown target, and then rejects new programs.
+"""Rejects new programs before recomputes of waiting calls displace the work that would drain them.
 
-The backlog is the engine time that promoting every waiting call once would take, and the queue load
-is that as a share of the drain time. At 1, waits exceed `progress_bound_s`. Long before that, the
-recomputes displace useful work.
+The queue load is the share of the engines' time that the backlog takes, if each waiting call is
+promoted once per drain time. A new program is admitted while the forecast queue load is at most
+
+    max_queue_load * (1 - peak_foreground_load)
+
+Promotions compete with foreground calls, and a backlog can outlast a trough of demand. The limit
+therefore follows the highest foreground load since the backlog was last small. journal/admission.md
+has what each rule gains.
 """
 
-import math
-
 from plas.policy.interface import Rejection
-from plas.policy.parameters import PlasParameters
-from plas.policy.priority import HISTORY_S
-from plas.policy.tenants import RECENT_S, RETRY_AFTER_S, Tenant, Tenants
+from plas.policy.slots import RETRY_AFTER_S
+from plas.policy.tenants import RECENT_S, Tenant, Tenants
 
-OVERLOAD_SHARE = 0.31
-"""After a rejection, a tenant's limit is this share of `max_queue_load`. A burst can thus queue
-deeply, while a sustained overload wastes little time on recomputes."""
-RELAXATION_RANGE = (0.4, 0.51)
-"""The slowdown target rises while the queue load is within these shares of `max_queue_load`."""
+MIN_QUEUE_LOAD = 0.05
+"""The least limit for a first request. Such a backlog keeps engines busy and wastes little time."""
+MIN_RETRY_QUEUE_LOAD = 0.02
+"""The least limit for a retry, so that retries get the capacity that first requests leave."""
+BACKLOG_PER_SERVICE = 0.3
+"""The backlog that admitting programs adds, per second of their expected service."""
+USAGE_EXPONENT = 8
+"""A tenant's load includes the heaviest tenant's, times this power of the ratio of their usage."""
 
 
 class Admission:
-    def __init__(self, parameters: PlasParameters, drain_time_s: float, tenants: Tenants) -> None:
-        self.slowdown_target = parameters.slowdown_target
+    def __init__(self, max_queue_load: float, drain_time_s: float, tenants: Tenants) -> None:
+        self.max_queue_load = max_queue_load
+        self.total_speed = 1.0
+        """The owner keeps both values current."""
         self.queue_load = 0.0
-        self._parameters = parameters
+        self.peak_foreground_load = 0.0
+        """The highest share of engine time that foreground calls have taken, over `RECENT_S`, since
+        `queue_load` was last at most `MIN_QUEUE_LOAD`."""
         self._drain_time_s = drain_time_s
         self._tenants = tenants
-        self._admitted_count = self._recent_load = self._relaxation = 0.0
-        self._rejected_at = -math.inf
-        self._burst_limit_us = self._overload_limit_us = self._cap_us = math.inf
-        self._small_backlogs_us = 0.0
-        """The sum of the tenants' backlogs that are at most `_cap_us`."""
-        self._large_backlogs_us: list[float] = []
-        self._program_service_us = self._program_interval_s = 0.0
-        self._work_ends_at = -math.inf
-        """When the engines would finish the admitted programs, if each needed the mean service."""
 
-    def check_new_program(self, tenant: Tenant, is_retry: bool, now: float) -> Rejection | None:
-        tenant.offered_count += not is_retry
-        work_s = max(self._work_ends_at - now, 0.0)
-        if self._has_capacity(tenant, is_retry, work_s, now):
-            tenant.admitted_count += 1
-            self._work_ends_at = now + min(work_s + self._program_interval_s, self._drain_time_s)
+    def check_new_program(self, tenant: Tenant, is_retry: bool) -> Rejection | None:
+        tenants = self._tenants
+        heaviest_share = tenants.compute_usage_ratio(tenant) ** USAGE_EXPONENT
+        if self._has_capacity(tenant, heaviest_share, is_retry):
+            tenants.record_admission(tenant, is_retry)
             return None
-        tenant.rejected_at = self._rejected_at = now
         if not is_retry:
-            tenant.contended_at = now
-        has_large_share = tenant.backlog_us > self._cap_us and len(self._tenants.by_name) > 1
-        exceeds_share = tenant.exceeds_share or tenant.is_dominant or has_large_share
-        return Rejection("tenant_share" if exceeds_share else "backlog", RETRY_AFTER_S)
+            tenants.record_rejection(tenant)
+        admits_others = len(tenants.by_name) > 1 and self._has_capacity(tenant, 0.0, is_retry)
+        return Rejection("tenant_share" if admits_others else "backlog", RETRY_AFTER_S)
 
     def delays_others(self, tenant: Tenant) -> bool:
         """Return whether `tenant` has a large backlog, while other tenants start most programs."""
-        return tenant.backlog_us > self._cap_us and tenant.admitted_count < self._admitted_count / 2
+        return (
+            self._compute_queue_load(tenant.load.backlog_us) > MIN_QUEUE_LOAD
+            and tenant.load.admitted_count < self._tenants.total.admitted_count / 2
+        )
 
-    def measure_backlogs(self, total_speed: float, overflow_us: float) -> None:
-        """`overflow_us` is the cost of the bound calls that exceed their engines' caches."""
-        tenants = self._tenants.by_name.values()
-        capacity_us = 1e6 * self._drain_time_s * total_speed
-        self._overload_limit_us = OVERLOAD_SHARE * self._parameters.max_queue_load * capacity_us
-        self._cap_us = cap_us = self._overload_limit_us / 2
-        token_us = overflow_us and overflow_us / (sum(t.bound_tokens for t in tenants) or 1)
-        small_us = admitted_count = 0.0
-        self._large_backlogs_us = []
-        for tenant in tenants:
-            admitted_count += tenant.admitted_count
-            tenant.measured_queued_us = tenant.queued_us
-            tenant.backlog_us = backlog_us = tenant.queued_us + token_us * tenant.bound_tokens
-            if backlog_us > cap_us:
-                self._large_backlogs_us.append(backlog_us)
-            else:
-                small_us += backlog_us
-        self._small_backlogs_us, self._admitted_count = small_us, admitted_count
-        self.queue_load = (small_us + sum(self._large_backlogs_us)) / capacity_us
+    def update(self) -> None:
+        """Apply the tenants' last measurement."""
+        total = self._tenants.total
+        self.queue_load = self._compute_queue_load(total.backlog_us)
+        if self.queue_load <= MIN_QUEUE_LOAD:
+            self.peak_foreground_load = 0.0
+        foreground_load = total.foreground_us / 1e6 / RECENT_S / self.total_speed
+        self.peak_foreground_load = max(self.peak_foreground_load, foreground_load)
 
-    def update_limits(
-        self, elapsed_s: float, total_speed: float, program_service_us: float, now: float
-    ) -> None:
-        """Apply the last measurement. `program_service_us` is the mean service of a program."""
-        parameters, load = self._parameters, self.queue_load
-        capacity_us = 1e6 * self._drain_time_s * total_speed
-        if self._large_backlogs_us and self._admitted_count:
-            tenants = self._tenants.by_name.values()
-            total_us = sum(t.admitted_count * self._compute_backlog_us(t) for t in tenants)
-            load = total_us / self._admitted_count / capacity_us
-        self._recent_load += (load - self._recent_load) * (1 - math.exp(-elapsed_s / RECENT_S))
-        # A new program takes minutes to reach the queue, so the recent growth counts twice.
-        growth = 1 + max(load - self._recent_load, 0.0) / (load or 1)
-        self._burst_limit_us = parameters.max_queue_load * capacity_us / growth**2
-        utilization = 1 - 1 / parameters.slowdown_target
-        self._program_service_us = program_service_us
-        self._program_interval_s = program_service_us / 1e6 / utilization / total_speed
-        self._update_target(elapsed_s, now)
+    def compute_limit(self) -> float:
+        """Return the highest forecast queue load at which a first request is admitted."""
+        return max(self.max_queue_load * (1 - self.peak_foreground_load), MIN_QUEUE_LOAD)
 
-    def _has_capacity(self, tenant: Tenant, is_retry: bool, work_s: float, now: float) -> bool:
-        if not tenant.is_overloaded(now):
-            limit_us = self._burst_limit_us
-            if tenant.is_dominant:
-                # It leaves the other tenants as much again as they have queued.
-                limit_us -= self._small_backlogs_us
-            return self._compute_backlog_us(tenant) <= limit_us
-        if not (is_retry or tenant.exceeds_share or self._must_yield(tenant)):
-            return self._compute_backlog_us(tenant) <= self._overload_limit_us
-        # The rest get only spare capacity, tenants within their share first. A retry is late
-        # already, and would otherwise displace a program that can still finish on time.
-        backlog_us = max(self._small_backlogs_us, tenant.backlog_us, tenant.queued_us)
-        max_work_s = RETRY_AFTER_S * (1 if tenant.exceeds_share or tenant.is_dominant else 2)
-        return backlog_us <= self._program_service_us and work_s < max_work_s
+    def _compute_queue_load(self, backlog_us: float) -> float:
+        return backlog_us / 1e6 / self._drain_time_s / self.total_speed
 
-    def _must_yield(self, tenant: Tenant) -> bool:
-        """Return whether `tenant` dominates the demand, and other tenants' calls start to queue."""
-        if not tenant.is_dominant:
-            return False
-        others_us = self._small_backlogs_us + sum(self._large_backlogs_us) - tenant.backlog_us
-        return others_us > OVERLOAD_SHARE * self._cap_us
-
-    def _compute_backlog_us(self, tenant: Tenant) -> float:
-        """Return the backlog that `tenant` sees: another's counts up to its own, or to the cap."""
-        backlog_us = self._small_backlogs_us + tenant.queued_us - tenant.measured_queued_us
-        for large_us in self._large_backlogs_us:
-            backlog_us += min(large_us, max(tenant.backlog_us, self._cap_us))
-        return backlog_us
-
-    def _update_target(self, elapsed_s: float, now: float) -> None:
-        """Raise the target with the backlog, and lower it slowly, so that it holds for a drain."""
-        parameters = self._parameters
-        if now - self._rejected_at < RECENT_S:
-            self._relaxation = 0.5  # The rejections now limit the backlog.
-        else:
-            low, high = RELAXATION_RANGE
-            excess = (self._recent_load / parameters.max_queue_load - low) / (high - low)
-            decayed = self._relaxation * math.exp(-elapsed_s / HISTORY_S)
-            self._relaxation = min(max(decayed, excess), 1)
-        target_range = max(parameters.overload_slowdown_target - parameters.slowdown_target, 0)
-        self.slowdown_target = parameters.slowdown_target + target_range * self._relaxation
+    def _has_capacity(self, tenant: Tenant, heaviest_share: float, is_retry: bool) -> bool:
+        load = self._tenants.total.add(self._tenants.heaviest_load, heaviest_share - 1)
+        backlog_us = load.backlog_us + tenant.waiting_us - tenant.measured_waiting_us
+        # A program takes minutes to reach the queue, so the last minute's growth counts twice.
+        backlog_us += max(load.growth_us, 0)
+        limit = self.compute_limit()
+        if is_retry:
+            # Retries arrive in bulk, and are late already. They must not displace programs that can
+            # finish on time, so they wait until the limit has room for all rejected programs.
+            backlog_us += BACKLOG_PER_SERVICE * max(load.pending_us, 0)
+            rejected_load = self._compute_queue_load(BACKLOG_PER_SERVICE * load.rejected_us)
+            limit = max(limit - rejected_load, MIN_RETRY_QUEUE_LOAD)
+        return self._compute_queue_load(backlog_us) <= limit

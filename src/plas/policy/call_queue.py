@@ -29,7 +29,7 @@ class CallQueue:
 
     def add_call(self, call: OpenCall, is_foreground: bool, cost_us: int, key: float) -> None:
         state: ProgramState = call.program.policy_state
-        state.tenant.queued_us += cost_us
+        state.tenant.waiting_us += cost_us
         self.call_count += 1
         call.policy_state = QueueEntry(is_foreground, cost_us)
         self._not_promoted.push(call, call.wait_started_at)
@@ -51,7 +51,7 @@ class CallQueue:
     def remove_call(self, call: OpenCall) -> QueueEntry:
         entry: QueueEntry = call.policy_state
         state: ProgramState = call.program.policy_state
-        state.tenant.queued_us -= entry.cost_us
+        state.tenant.waiting_us -= entry.cost_us
         self.call_count -= 1
         self.require_promotion(call)
         self._not_promoted.discard(call)

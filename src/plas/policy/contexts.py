@@ -47,6 +47,7 @@ class Binding(msgspec.Struct, gc=False):
     tokens: int
     is_foreground: bool
     deadline_weight: float
+    prefill_us: int
     expires_at: float = 0.0
 
 
@@ -118,7 +119,12 @@ class ContextTracker:
         self._successors.decay_counts(decay)
 
     def bind_call(
-        self, call: OpenCall, load: EngineLoad, is_foreground: bool, deadline_weight: float
+        self,
+        call: OpenCall,
+        load: EngineLoad,
+        is_foreground: bool,
+        deadline_weight: float = 0.0,
+        prefill_us: int = 0,
     ) -> None:
         state: ProgramState = call.program.policy_state
         if call.record.parent == state.abandoned_call_id:
@@ -132,11 +138,12 @@ class ContextTracker:
             state.loads.append(load)
         tokens = call.prompt_tokens
         state.tenant.bound_tokens += tokens
+        state.tenant.waiting_us += prefill_us
         load.call_count += 1
         load.foreground_call_count += is_foreground
         load.deadline_weight += deadline_weight
         load.add_tokens(tokens, is_foreground)
-        call.policy_state = Binding(load, tokens, is_foreground, deadline_weight)
+        call.policy_state = Binding(load, tokens, is_foreground, deadline_weight, prefill_us)
 
     def release_call(self, call: OpenCall, shared_tokens: int, now: float) -> EngineLoad:
         """Unbind `call`. The context of a program's last call stays active for `idle_grace_s`."""
@@ -145,6 +152,7 @@ class ContextTracker:
         call.policy_state = None
         state.bound_count -= 1
         state.tenant.bound_tokens -= binding.tokens
+        state.tenant.waiting_us -= binding.prefill_us
         load = binding.load
         load.call_count -= 1
         load.foreground_call_count -= binding.is_foreground

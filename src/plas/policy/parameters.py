@@ -14,7 +14,7 @@ class PlasParameters(msgspec.Struct, frozen=True):
 
     slowdown_target: Slowdown = 2.43
     """The slowdown at which engines hold programs with little attained service."""
-    overload_slowdown_target: Slowdown = 3.35
+    overload_slowdown_target: Slowdown = 2.85
     """The value to which `slowdown_target` rises with the backlog."""
     foreground_share: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.38
     """At least this share of all service goes to programs that are held at `slowdown_target`."""
@@ -24,8 +24,12 @@ class PlasParameters(msgspec.Struct, frozen=True):
     """Above this, cached calls wait in the shard's queue, those with small contexts first."""
     idle_grace_s: Annotated[float, msgspec.Meta(ge=0)] = 10.0
     """A context counts towards its engine's load for this long after its call."""
-    max_queue_load: PositiveFloat = 0.38
-    """New programs are rejected once the backlog takes this share of the drain time."""
+    max_queue_load: PositiveFloat = 0.34
+    """New programs are rejected once the backlog takes this share of the engines' spare time."""
+
+    def compute_slowdown_target(self, relaxation: float) -> float:
+        target_range = max(self.overload_slowdown_target - self.slowdown_target, 0)
+        return self.slowdown_target + relaxation * target_range
 
 
 TIERED_DEFAULTS: dict[str, float | str] = {
@@ -35,7 +39,7 @@ TIERED_DEFAULTS: dict[str, float | str] = {
     "restore_watermark": 0.9,
     "pause_watermark": 0.95,
     "idle_grace_s": 0.0,
-    "max_queue_load": 0.8,
+    "max_queue_load": 0.6,
 }
 """The defaults if all engines have a host tier, with which a deferred call needs no recompute."""
 

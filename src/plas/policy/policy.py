@@ -20,7 +20,13 @@ from plas.policy.interface import Dispatcher, Rejection
 from plas.policy.migration import plan_returns
 from plas.policy.parameters import TIERED_DEFAULTS, PlasParameters
 from plas.policy.placement import DEADLINE_SLACK_S, Placement
-from plas.policy.priority import HISTORY_S, SavedScale, ServiceScale, compute_priority
+from plas.policy.priority import (
+    HISTORY_S,
+    SavedScale,
+    ServiceScale,
+    compute_priority,
+    update_relaxation,
+)
 from plas.policy.promotion import (
     DISPATCH_WINDOW_S,
     PromotionCosts,
@@ -30,7 +36,7 @@ from plas.policy.promotion import (
     estimate_promotion_us,
 )
 from plas.policy.slots import ActiveSlots, count_slots
-from plas.policy.tenants import Tenants
+from plas.policy.tenants import SavedTenant, Tenants
 from plas.policy.tiers import TieredPlacement
 from plas.policy.views import EngineHandle, OpenCall, Program
 from plas.protocol.cost_model import ENGINE_PRESETS
@@ -52,6 +58,9 @@ class SavedState(msgspec.Struct):
     """
 
     scale: SavedScale | None = None
+    tenants: dict[str, SavedTenant] = {}
+    relaxation: float = 0.0
+    peak_foreground_load: float = 0.0
 
 
 class PlasPolicy:
@@ -65,6 +74,8 @@ class PlasPolicy:
         self._queue = CallQueue(self._promotions)
         self._tenants = Tenants()
         self._scale = ServiceScale(PlasParameters().foreground_share)
+        self._admission = Admission(0.0, settings.get_drain_time_s(), self._tenants)
+        self._relaxation = 0.0
         self._configure(has_host_tier=False)
         self._demand = DemandEstimator()
         self._overdue_wait_s = compute_overdue_wait_s(settings)
@@ -97,7 +108,7 @@ class PlasPolicy:
         if (rejection := self._tenants.check_limits(state, now)) is not None:
             return rejection
         rejection = self._slots.check_new_program(tenant)
-        rejection = rejection or self._admission.check_new_program(state, is_retry, now)
+        rejection = rejection or self._admission.check_new_program(state, is_retry)
         if rejection is None:
             self._demand.admitted_count += 1
         elif not is_retry:
@@ -158,7 +169,7 @@ class PlasPolicy:
     def adopt_call(self, call: OpenCall, engine: EngineHandle, now: float) -> None:
         self._add_call(call)
         is_foreground = self._compute_priority(call, now) is not BACKGROUND_PRIORITY
-        self._contexts.bind_call(call, self._pool.get_load(engine), is_foreground, 0.0)
+        self._contexts.bind_call(call, self._pool.get_load(engine), is_foreground)
 
     def release_call(
         self, call: OpenCall, engine: EngineHandle | None, report: Finished | None, now: float
@@ -211,12 +222,21 @@ class PlasPolicy:
         return self._promotions.costs.compute_bound_s(self._settings, self._slots, prompt_tokens)
 
     def save_state(self) -> bytes:
-        return msgspec.msgpack.encode(SavedState(self._scale.save_state()))
+        state = SavedState(
+            scale=self._scale.save_state(),
+            tenants=self._tenants.save_state(),
+            relaxation=self._relaxation,
+            peak_foreground_load=self._admission.peak_foreground_load,
+        )
+        return msgspec.msgpack.encode(state)
 
     def restore_state(self, state: bytes, now: float) -> None:
         saved = msgspec.msgpack.decode(state, type=SavedState)
         if saved.scale is not None:
             self._scale.restore_state(saved.scale)
+        self._tenants.restore_state(saved.tenants)
+        self._relaxation = saved.relaxation
+        self._admission.peak_foreground_load = saved.peak_foreground_load
 
     def get_desired_engine_count(self) -> float:
         total_speed = self._promotions.costs.total_speed
@@ -235,7 +255,8 @@ class PlasPolicy:
         self._contexts.idle_grace_s = parameters.idle_grace_s
         self._placement = (TieredPlacement if has_host_tier else Placement)(parameters, self._pool)
         self._scale.foreground_share = parameters.foreground_share
-        self._admission = Admission(parameters, settings.get_drain_time_s(), self._tenants)
+        self._admission.max_queue_load = parameters.max_queue_load
+        self._slowdown_target = parameters.compute_slowdown_target(self._relaxation)
 
     def _build_costs(self) -> PromotionCosts:
         specs = [load.spec for load in self._pool.loads] or [ASSUMED_SPEC]
@@ -249,6 +270,7 @@ class PlasPolicy:
             self._configure(has_host_tier)
         self._slots.engine_count = len(specs)
         self._promotions.costs = self._build_costs()
+        self._admission.total_speed = self._promotions.costs.total_speed
         self._next_schedule_at = self._next_measure_at = now
 
     def _raise_slots(self, program: Program, slot_count: float) -> None:
@@ -271,7 +293,7 @@ class PlasPolicy:
         return state
 
     def _compute_priority(self, call: OpenCall, now: float) -> Priority:
-        target = self._admission.slowdown_target
+        target = self._slowdown_target
         scale_us = self._scale.scale_us * call.program.policy_state.tenant.scale_ratio
         return compute_priority(call, target, scale_us, self._overdue_wait_s, now)
 
@@ -281,9 +303,7 @@ class PlasPolicy:
         service_us = program.attained_service_us - state.counted_service_us
         state.counted_service_us += service_us
         self._demand.service_us += service_us
-        state.tenant.service_us += service_us
-        if is_foreground:
-            state.tenant.foreground_us += service_us
+        state.tenant.add_service(service_us, is_foreground)
 
     def _handle_incomplete_attempt(
         self, call: OpenCall, report: Finished | None, now: float
@@ -322,10 +342,6 @@ class PlasPolicy:
         # The siblings of a fan-out share one recompute of their parent's context.
         shared_tokens = call.parent_tokens if call.program.scheduled_count > 1 else 0
         cost_us = estimate_promotion_us(spec, call.prompt_tokens, shared_tokens)
-        tenant = call.program.policy_state.tenant
-        if not call.program.attained_service_us and tenant.is_overloaded(call.runnable_at):
-            # A cheap first call says nothing about the work that follows it.
-            cost_us = max(cost_us, self._scale.mean_us)
         self._queue.add_call(call, is_foreground, int(cost_us), key)
 
     def _serve_promotions(self, now: float) -> None:
@@ -367,12 +383,15 @@ class PlasPolicy:
         self._measured_at = now
         self._next_measure_at = now + MEASURE_INTERVAL_S
         total_speed = self._promotions.costs.total_speed
-        self._tenants.update(elapsed_s, self._parameters.foreground_share * total_speed, now)
-        self._admission.measure_backlogs(
-            total_speed, sum(map(estimate_overflow_us, self._pool.loads))
-        )
-        self._admission.update_limits(elapsed_s, total_speed, self._scale.mean_us, now)
-        self._demand.update(elapsed_s, self._admission.queue_load * total_speed)
+        overflow_us = sum(map(estimate_overflow_us, self._pool.loads))
+        self._tenants.update(elapsed_s, overflow_us, self._scale.mean_us, now)
+        self._tenants.share_foreground(self._parameters.foreground_share * total_speed)
+        self._admission.update()
+        queue_load = self._admission.queue_load
+        limit_share = queue_load / self._admission.compute_limit()
+        self._relaxation = update_relaxation(self._relaxation, limit_share, elapsed_s)
+        self._slowdown_target = self._parameters.compute_slowdown_target(self._relaxation)
+        self._demand.update(elapsed_s, queue_load * total_speed)
         self._placement.queued_count = self._queue.call_count
         if now >= self._next_scale_at:
             self._next_scale_at = now + SCALE_INTERVAL_S
@@ -390,10 +409,10 @@ class PlasPolicy:
     ) -> None:
         is_foreground = priority.slowdown_target < math.inf
         weight = math.exp(-max(priority.slack_s, 0.0) / DEADLINE_SLACK_S) if is_foreground else 0.0
-        self._contexts.bind_call(call, load, is_foreground, weight)
-        if not call.parent_tokens:
-            self._placement.record_prompt(call, load)
         cached_tokens = call.parent_tokens if load is cached else 0
         new_tokens = call.prompt_tokens + call.record.output_tokens - cached_tokens
         prefill_us = load.spec.cost_model.compute_prefill_us(cached_tokens, new_tokens)
+        self._contexts.bind_call(call, load, is_foreground, weight, prefill_us)
+        if not call.parent_tokens:
+            self._placement.record_prompt(call, load)
         self._dispatcher.start_attempt(call, load.handle, now, prefill_us, priority)

@@ -17,6 +17,8 @@ MEDIAN_RATIO = 3.0
 equally long, deferring the most served ones would only delay them just before their end."""
 HISTORY_S = 3600.0
 """The time constant of the long-term measurements of traffic."""
+RELAXATION_RANGE = (0.3, 0.55)
+"""The slowdown target rises while the queue load is within these shares of admission's limit."""
 BINS_PER_DOUBLING = 16
 BIN_BOUNDS_US = [2 ** (index / BINS_PER_DOUBLING) for index in range(80, 36 * BINS_PER_DOUBLING)]
 """These span 32 microseconds to 19 hours."""
@@ -79,6 +81,17 @@ class ServiceScale:
         similarity = min(median_us / self.mean_us, 1)
         median_ratio = MEDIAN_RATIO * max(2 * similarity**2, 1)
         self.scale_us = max(BIN_BOUNDS_US[quantile_index], median_ratio * median_us)
+
+
+def update_relaxation(relaxation: float, limit_share: float, elapsed_s: float) -> float:
+    """Return how far, from 0 to 1, the slowdown target has risen towards its overload value.
+
+    `limit_share` is the queue load over admission's limit. The result falls slowly, so that the
+    longer, more efficient steps last until the backlog has drained.
+    """
+    low, high = RELAXATION_RANGE
+    decayed = relaxation * math.exp(-elapsed_s / HISTORY_S)
+    return min(max(decayed, (limit_share - low) / (high - low)), 1.0)
 
 
 def compute_priority(

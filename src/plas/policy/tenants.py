@@ -1,62 +1,102 @@
-"""What a shard's policy knows about each tenant: its usage, its backlog and its limits."""
+"""What a shard's policy knows about each tenant: its usage, its load and its limits."""
 
+import heapq
 import math
 from collections.abc import Mapping
-from operator import attrgetter
+from copy import copy
 
 import msgspec
 
 from plas.policy.interface import Rejection
+from plas.policy.priority import HISTORY_S
+from plas.policy.slots import RETRY_AFTER_S
 from plas.protocol.settings import TenantSettings
 
 DEFAULT_SETTINGS = TenantSettings()
-RETRY_AFTER_S = 15.0
 RECENT_S = 60.0
 """The time constant of the measurements of the present load."""
-OVERLOAD_S = 600.0
-"""A tenant counts as overloaded for this long after a rejection. This is also the time constant of
-the service that weights divide."""
+USAGE_S = 600.0
+"""The time constant of the service that weights divide."""
+MAX_SAVED_TENANTS = 64
 DOMINANCE_GAIN = 40.0
 """How steeply the service scale falls for a tenant that dominates an overloaded foreground."""
 
-_get_offered_count = attrgetter("offered_count")
+
+class TenantLoad(msgspec.Struct, gc=False, array_like=True):
+    """The inputs of admission, for one tenant or summed over several."""
+
+    backlog_us: float = 0.0
+    """The prefill work that waiting calls need to make progress, in the shard or in an engine."""
+    growth_us: float = 0.0
+    """The change of `backlog_us`, decaying over `RECENT_S`."""
+    admitted_count: float = 0.0
+    """The number of new programs, decaying over `RECENT_S`."""
+    pending_us: float = 0.0
+    """The expected service of new programs less the service given, decaying over `RECENT_S`."""
+    foreground_us: float = 0.0
+    """The service of foreground calls, decaying over `RECENT_S`."""
+    rejected_us: float = 0.0
+    """The expected service of programs that were rejected, decaying over `HISTORY_S`."""
+
+    def add(self, other: "TenantLoad", factor: float = 1.0) -> "TenantLoad":
+        """Return the sum of this load and `factor` times `other`."""
+        return TenantLoad(
+            self.backlog_us + factor * other.backlog_us,
+            self.growth_us + factor * other.growth_us,
+            self.admitted_count + factor * other.admitted_count,
+            self.pending_us + factor * other.pending_us,
+            self.foreground_us + factor * other.foreground_us,
+            self.rejected_us + factor * other.rejected_us,
+        )
+
+
+class SavedTenant(msgspec.Struct, array_like=True):
+    load: TenantLoad
+    usage_us: float
+    usage_count: float
 
 
 class Tenant(msgspec.Struct, gc=False, eq=False):
     settings: TenantSettings
+    load: TenantLoad = msgspec.field(default_factory=TenantLoad)
     program_count: int = 0
-    """Its programs in the shard's memory."""
+    """The number of its programs in the shard's memory."""
     active_count: int = 0
-    """Its programs with an open call."""
-    admitted_count: float = 0.0
-    foreground_us: float = 0.0
-    """Its new programs and the service of its foreground calls, decaying over `RECENT_S`."""
-    offered_count: float = 0.0
-    service_us: float = 0.0
-    """Its new programs, rejected ones included, and its service, decaying over `OVERLOAD_S`."""
+    """The number of its programs with an open call."""
+    usage_us: float = 0.0
+    usage_count: float = 0.0
+    """Its service and the number of its new programs, each decaying over `USAGE_S`."""
     scale_ratio: float = 1.0
     """The factor by which its programs' service scale is reduced."""
-    exceeds_share: bool = False
-    is_dominant: bool = False
-    rejected_at: float = -math.inf
-    contended_at: float = -math.inf
-    """The times of its last rejection for the backlog, and of the last that was not of a retry."""
     bound_tokens: int = 0
-    queued_us: int = 0
-    """The cost of its calls in the shard's queue."""
-    measured_queued_us: int = 0
-    backlog_us: float = 0.0
-    """`queued_us` at the last measurement, without and with the calls that wait in engines."""
-    tokens_paid_at: float = -math.inf
-    """When its `tokens_per_minute` will have covered all of its tokens so far."""
+    waiting_us: int = 0
+    """The cost of promoting each of its queued calls once, and of prefilling its bound calls."""
+    measured_waiting_us: int = 0
+    """The value of `waiting_us` that `load.backlog_us` includes."""
+    token_bucket_full_at: float = -math.inf
+    """When the bucket of `tokens_per_minute` will have refilled."""
 
-    def is_overloaded(self, now: float) -> bool:
-        return now - self.rejected_at < OVERLOAD_S
+    def add_service(self, service_us: int, is_foreground: bool) -> None:
+        self.usage_us += service_us
+        self.load.pending_us -= service_us
+        if is_foreground:
+            self.load.foreground_us += service_us
+
+    def compute_weighted_usage(self) -> float:
+        """Return its recent service and its backlog, per unit of weight."""
+        return (self.usage_us + self.load.backlog_us) / self.settings.weight
 
 
 class Tenants:
     def __init__(self) -> None:
         self.by_name: dict[str, Tenant] = {}
+        self.total = TenantLoad()
+        """The sum of all loads at the last `update`, and of the programs admitted since."""
+        self.heaviest_load = TenantLoad()
+        """The part of `total` that belongs to the tenant with the highest weighted usage."""
+        self._heaviest: Tenant | None = None
+        self._max_usage = 0.0
+        self._program_service_us = 0.0
         self._settings: Mapping[str, TenantSettings] = {}
         self._shard_share = 1.0
 
@@ -70,75 +110,106 @@ class Tenants:
             tenant = self.by_name[name] = Tenant(self._settings.get(name, DEFAULT_SETTINGS))
         return tenant
 
+    def save_state(self) -> dict[str, SavedTenant]:
+        """Return the measurements of the `MAX_SAVED_TENANTS` tenants with the most usage."""
+        items = heapq.nlargest(MAX_SAVED_TENANTS, self.by_name.items(), lambda i: i[1].usage_us)
+        return {name: SavedTenant(t.load, t.usage_us, t.usage_count) for name, t in items}
+
+    def restore_state(self, saved: dict[str, SavedTenant]) -> None:
+        for name, state in saved.items():
+            tenant = self.ensure_tenant(name)
+            tenant.load = state.load
+            tenant.usage_us, tenant.usage_count = state.usage_us, state.usage_count
+
     def add_tokens(self, tenant: Tenant, token_count: int, now: float) -> None:
         if rate := (tenant.settings.tokens_per_minute or 0) * self._shard_share / 60:
-            tenant.tokens_paid_at = max(tenant.tokens_paid_at, now) + token_count / rate
+            tenant.token_bucket_full_at = max(tenant.token_bucket_full_at, now) + token_count / rate
 
     def check_limits(self, tenant: Tenant, now: float) -> Rejection | None:
         """Check the shard's share of the tenant's fleet-wide limits for a new program."""
         settings = tenant.settings
         if tenant.active_count >= (settings.concurrent_programs or math.inf) * self._shard_share:
             return Rejection("tenant_program_limit", RETRY_AFTER_S)
-        if settings.tokens_per_minute and (excess_s := tenant.tokens_paid_at - now - 60) > 0:
+        if settings.tokens_per_minute and (excess_s := tenant.token_bucket_full_at - now - 60) > 0:
             return Rejection("tenant_token_limit", excess_s)
         return None
 
-    def update(self, elapsed_s: float, max_foreground_rate: float, now: float) -> None:
-        """Age the measurements, forget idle tenants, and compare the rest with their shares.
+    def record_admission(self, tenant: Tenant, is_retry: bool) -> None:
+        service_us = self._estimate_program_us(tenant)
+        if is_retry:
+            tenant.load.rejected_us = max(tenant.load.rejected_us - service_us, 0.0)
+        tenant.usage_count += 1
+        tenant.load.admitted_count += 1
+        tenant.load.pending_us += service_us
+        self.total.pending_us += service_us
+        if tenant is self._heaviest:
+            self.heaviest_load.pending_us += service_us
+
+    def record_rejection(self, tenant: Tenant) -> None:
+        tenant.load.rejected_us += self._estimate_program_us(tenant)
+
+    def compute_usage_ratio(self, tenant: Tenant) -> float:
+        """Return the weighted usage of `tenant` over that of the heaviest tenant, at most 1."""
+        usage = tenant.compute_weighted_usage()
+        return usage / self._max_usage if usage < self._max_usage else 1.0
+
+    def update(self, elapsed_s: float, overflow_us: float, program_us: float, now: float) -> None:
+        """Age the measurements, forget idle tenants, and sum the loads of the rest.
+
+        `overflow_us` is the cost of promoting the bound calls that exceed their engines' caches,
+        and `program_us` is the mean service of a program.
+        """
+        self._program_service_us = program_us
+        recent_decay, usage_decay, history_decay = (
+            math.exp(-elapsed_s / duration_s) for duration_s in (RECENT_S, USAGE_S, HISTORY_S)
+        )
+        tenants = self.by_name.values()
+        token_us = overflow_us and overflow_us / (sum(t.bound_tokens for t in tenants) or 1)
+        self.total = TenantLoad()
+        for name, tenant in list(self.by_name.items()):
+            load = tenant.load
+            backlog_us = tenant.waiting_us + token_us * tenant.bound_tokens
+            load.growth_us = recent_decay * load.growth_us + backlog_us - load.backlog_us
+            load.backlog_us = backlog_us
+            load.admitted_count *= recent_decay
+            load.pending_us *= recent_decay
+            load.foreground_us *= recent_decay
+            load.rejected_us *= history_decay
+            tenant.usage_us *= usage_decay
+            tenant.usage_count *= usage_decay
+            tenant.measured_waiting_us = tenant.waiting_us
+            has_history = tenant.usage_us + load.rejected_us > program_us / 2
+            if tenant.program_count or has_history or tenant.token_bucket_full_at > now:
+                self.total = self.total.add(load)
+            else:
+                del self.by_name[name]
+        self._heaviest = heaviest = max(tenants, key=Tenant.compute_weighted_usage, default=None)
+        self._max_usage = heaviest.compute_weighted_usage() if heaviest else 0.0
+        self.heaviest_load = copy(heaviest.load) if heaviest else TenantLoad()
+
+    def share_foreground(self, max_foreground_rate: float) -> None:
+        """Stop a tenant from displacing the others by splitting its work into short programs.
 
         `max_foreground_rate` is the foreground service per second that engines can hold on target.
         """
-        decay, service_decay = math.exp(-elapsed_s / RECENT_S), math.exp(-elapsed_s / OVERLOAD_S)
-        foreground_us, overload_from = 0.0, now - OVERLOAD_S
-        contenders = []
-        for name, tenant in list(self.by_name.items()):
-            tenant.service_us *= service_decay
-            tenant.offered_count *= service_decay
-            tenant.admitted_count *= decay
-            tenant.foreground_us *= decay
-            foreground_us += tenant.foreground_us
-            tenant.exceeds_share, tenant.is_dominant, tenant.scale_ratio = False, False, 1.0
-            if tenant.contended_at > overload_from:
-                contenders.append(tenant)
-            elif not (
-                tenant.program_count
-                or tenant.foreground_us > 1
-                or tenant.rejected_at > overload_from
-                or tenant.tokens_paid_at > now
-            ):
-                del self.by_name[name]
-        if len({tenant.settings.weight for tenant in contenders}) > 1:
-            _mark_excess_shares(contenders)
-        elif self.by_name:
-            self._mark_dominant()
-        if (overload := foreground_us / 1e6 / RECENT_S / max_foreground_rate - 1) > 0:
-            self._share_foreground(foreground_us, min(overload, 1))
-
-    def _mark_dominant(self) -> None:
-        """Mark a tenant that offers its weighted share plus a third of all new programs."""
+        total_us = self.total.foreground_us
+        overload = min(max(total_us / 1e6 / RECENT_S / max_foreground_rate - 1, 0), 1)
         tenants = self.by_name.values()
-        largest = max(tenants, key=_get_offered_count)
-        share = largest.offered_count / (sum(map(_get_offered_count, tenants)) or 1)
-        if (excess := share - 1 / 3) > 0:
-            total_weight = sum(tenant.settings.weight for tenant in tenants)
-            largest.is_dominant = excess > largest.settings.weight / total_weight
-
-    def _share_foreground(self, foreground_us: float, overload: float) -> None:
-        """Stop a tenant from displacing the others by splitting its work into short programs."""
-        tenants = [tenant for tenant in self.by_name.values() if tenant.program_count]
-        total_weight = sum(tenant.settings.weight for tenant in tenants)
+        total_weight = sum(tenant.settings.weight for tenant in tenants if tenant.program_count)
         for tenant in tenants:
-            share = tenant.foreground_us / foreground_us
-            excess = max(share - tenant.settings.weight / total_weight, 0)
-            # The square spares the largest of many ordinary tenants, and the last factor spares a
-            # tenant that has almost nobody to displace.
-            dominance = excess**2 * min(1, 4 * (1 - share)) ** 2
-            tenant.scale_ratio = math.exp(-DOMINANCE_GAIN * overload * dominance)
+            tenant.scale_ratio = 1.0
+            if overload and tenant.program_count:
+                share = tenant.load.foreground_us / total_us
+                excess = max(share - tenant.settings.weight / total_weight, 0)
+                # Squaring `excess` leaves the largest of many ordinary tenants almost unaffected.
+                # The second factor is 0 if no other tenant has foreground service to protect.
+                dominance = excess**2 * min(1, 4 * (1 - share)) ** 2
+                tenant.scale_ratio = math.exp(-DOMINANCE_GAIN * overload * dominance)
 
+    def _estimate_program_us(self, tenant: Tenant) -> float:
+        """Return the mean service of the tenant's programs. The shard's mean counts as one.
 
-def _mark_excess_shares(tenants: list[Tenant]) -> None:
-    """Mark the `tenants` whose service per weight is above the mean over their service."""
-    total_us = sum(tenant.service_us for tenant in tenants)
-    weighted_sum = sum(tenant.service_us**2 / tenant.settings.weight for tenant in tenants)
-    for tenant in tenants:
-        tenant.exceeds_share = tenant.service_us / tenant.settings.weight * total_us > weighted_sum
+        Programs of the last `RECENT_S` do not count, because they have hardly been served.
+        """
+        program_count = tenant.usage_count - tenant.load.admitted_count + 1
+        return (tenant.usage_us + self._program_service_us) / program_count

@@ -16,7 +16,7 @@ class PolicySettings(Settings, frozen=True):
     """Durations are in model seconds."""
 
     name: str = "plas"
-    promotion_threshold_s: PositiveFloat = 120.0
+    promotion_threshold_s: PositiveFloat = 450.0
     progress_bound_s: PositiveFloat | None = None
     grant_us: PositiveInt = 250_000
     idle_timeout_s: PositiveFloat = 1000.0
