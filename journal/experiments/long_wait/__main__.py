@@ -3,7 +3,8 @@
     npm install --prefix DIR @anthropic-ai/claude-code @anthropic-ai/sdk openai ai @ai-sdk/openai
     unshare --net sh -c 'ip link set lo up; python -m journal.experiments.long_wait DIR 550'
 
-`codex` and `nginx` must be on PATH. The server holds every call until the wait has passed.
+`codex` and `nginx` must be on PATH. The server has one slot, which a slow stream occupies until
+the wait has passed, so the calls wait in the queue of plas.
 """
 
 import itertools
@@ -17,6 +18,7 @@ import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import httpx
@@ -29,6 +31,12 @@ from tests.operations.test_production import start_nginx
 SOURCE_DIRECTORY = Path(__file__).parent
 PROXY_PORT = 8443
 MODES = ("streamed", "unstreamed")
+
+
+class SlowGate(threading.Event):
+    def wait(self, _timeout_s):
+        """Delay each token by 1 s until the gate is set."""
+        return super().wait(1)
 
 
 def list_commands(node_directory):
@@ -70,8 +78,12 @@ def start_proxy(directory, url, processes):
 
 
 def run_clients(node_directory, wait_s, directory, server, cluster):
-    gate = threading.Event()
-    server.scripts = [[gate, {"content": "Answer."}]] * 1000
+    gate = SlowGate()
+    server.scripts = [[gate, {"content": "."}] * 2000, *[[{"content": "Answer."}]] * 1000]
+    body = {"messages": [{"role": "user", "content": "Occupy the slot."}], "stream": True}
+    url = f"{cluster.url}/v1/chat/completions"
+    threading.Thread(target=partial(httpx.post, url, json=body, timeout=None)).start()
+    time.sleep(2)
     urls = {"direct": cluster.url, "nginx": f"http://127.0.0.1:{PROXY_PORT}"}
     with ThreadPoolExecutor(64) as pool:
         futures = {
@@ -79,7 +91,9 @@ def run_clients(node_directory, wait_s, directory, server, cluster):
             for name, command in list_commands(node_directory)
             for path, url in urls.items()
         }
-        while count_admitted_calls(cluster) < len(futures):
+        while count_admitted_calls(cluster) <= len(futures):
+            if any(future.done() for future in futures.values()):
+                break  # A client has failed.
             time.sleep(0.5)
         time.sleep(wait_s)
         gate.set()
@@ -87,7 +101,7 @@ def run_clients(node_directory, wait_s, directory, server, cluster):
     for marker, future in futures.items():
         request_count = sum(f"<{marker}>" in body for body in bodies)
         print(f"{marker}: {future.result()}; {request_count} server requests")
-    print(f"{len(futures)} clients, {count_admitted_calls(cluster)} admitted calls")
+    print(f"{len(futures)} clients, {count_admitted_calls(cluster) - 1} admitted calls")
 
 
 def count_admitted_calls(cluster):
@@ -96,11 +110,11 @@ def count_admitted_calls(cluster):
 
 def main():
     node_directory, wait_s = Path(sys.argv[1]).resolve(), float(sys.argv[2])
-    model_server.TIMEOUT_S, processes = wait_s + 60, []
+    processes = []
     with tempfile.TemporaryDirectory() as name, model_server.run_model_server() as server:
         directory = Path(name)
-        arguments = ("--server-url", server.url, "--promotion-threshold-s", wait_s + 60)
-        with LocalCluster(directory / "data", *arguments, "--server-concurrency", 64) as cluster:
+        arguments = ("--server-url", server.url, "--policy", "fcfs")  # It rejects no program.
+        with LocalCluster(directory / "data", *arguments, "--server-concurrency", 1) as cluster:
             try:
                 start_proxy(directory, cluster.url, processes)
                 run_clients(node_directory, wait_s, directory, server, cluster)
