@@ -25,7 +25,7 @@ def admit_request(scripted, body, headers=None, path=CHAT):
     return request, submit
 
 
-@pytest.mark.parametrize("path", [CHAT, "/v1/messages"])
+@pytest.mark.parametrize("path", [CHAT, "/v1/messages", "/v1/responses"])
 @pytest.mark.parametrize(
     "headers",
     [
@@ -37,7 +37,8 @@ def admit_request(scripted, body, headers=None, path=CHAT):
 )
 def test_late_overflow_of_a_stream_is_a_status_for_sdks(start_scripted, path, headers):
     scripted = start_scripted(gateway=GatewaySettings(keep_alive_interval_s=SHORT_S))
-    request, submit = admit_request(scripted, BODY | {"stream": True}, headers, path)
+    body = ({"input": "hello"} if path == "/v1/responses" else BODY) | {"stream": True}
+    request, submit = admit_request(scripted, body, headers, path)
     time.sleep(PAUSE_S)
     scripted.owner.send_call(submit, "failed", error=f"{CONTEXT_OVERFLOW_PREFIX}too long")
     assert request.read_head().status == 400

@@ -58,7 +58,7 @@ class Endpoint(msgspec.Struct):
 
 def _describe_completion(path: str, name: str, request_type: Any, response_type: Any) -> Endpoint:
     summary = "Run a call and wait for its result, or stream it"
-    errors = (*_SUBMIT_ERRORS, 502)
+    errors = (*_SUBMIT_ERRORS, 500, 502)
     return Endpoint("post", path, name, summary, response_type, errors, request_type, (), True)
 
 

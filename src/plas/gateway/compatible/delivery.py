@@ -60,7 +60,9 @@ class Completion(Operation):
         self._cancel_timer()
         if isinstance(self.request, calls.Submit | calls.GetCall) and not self._id_headers:
             self._identify_call("", self.request.call_id)
-        error = self._renderer.translate_error(error)
+        # An SDK, which states its timeout, gets a server's rejection as the server gives it.
+        if self._admitted is None or not self._exchange.get_client_timeout_s():
+            error = self._renderer.translate_error(error)
         error.headers += self._id_headers
         self._gateway.send_error(self._exchange, error)
 
