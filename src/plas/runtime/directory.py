@@ -96,7 +96,7 @@ class Directory:
             async with asyncio.TaskGroup() as tasks:
                 while True:
                     self._needs_connections.clear()
-                    for address in self._list_addresses() - self._connections.keys():
+                    for address in sorted(self._list_addresses() - self._connections.keys()):
                         self._connections[address] = None
                         tasks.create_task(self._hold_connection(address))
                     await asyncio.sleep(RECONNECT_INTERVAL_S)

@@ -8,6 +8,7 @@ from tests.fault_simulation.fleet.http_client import HttpClient
 
 KINDS = ("native", "native", "explicit", "session", "tool_calls", "reply", "responses")
 """Except for `native`, the evidence by which a gateway finds the program of a call."""
+TENANTS = ("a", "b")
 TOOLS = [{"type": "function", "function": {"name": "run", "parameters": {"type": "object"}}}]
 
 
@@ -55,11 +56,26 @@ async def submit_call(client, history, call):
     return response.body if text else None
 
 
+async def delete_tenant(deployment, tenant, agents):
+    client = HttpClient(deployment, tenant, deployment.simulation.create_rng("tenant", tenant))
+    sent_at, request = deployment.simulation.now, Request("DELETE", f"/v1/tenants/{tenant}")
+    while (response := await client.fetch(request)).status == 202:
+        await asyncio.sleep(0.5)
+    assert response.status == 200, f"the deletion of tenant {tenant} got {response}"
+    for history in (agent.history for agent in agents if agent.history.tenant == tenant):
+        history.tenant_deleted_at = response.received_at
+        for call in history.calls:
+            if call.program_id is not None:
+                program = history.get_program(call.program_id)
+                program.deletion_sent_at = min(program.deletion_sent_at, sent_at)
+                program.deletions.append(response.received_at)
+
+
 class Agent:
     def __init__(self, deployment, name):
         self._simulation, self._config = deployment.simulation, deployment.config
         self._rng = rng = self._simulation.create_rng(name)
-        self.history = AgentHistory(name, rng.choice(["a", "b"]), rng.choice(KINDS))
+        self.history = AgentHistory(name, rng.choice(TENANTS), rng.choice(KINDS))
         self._client = HttpClient(deployment, self.history.tenant, rng)
         self._generated_share = rng.choice([0.0, 0.0, 0.5, 1.0])
         self._messages = []
@@ -151,6 +167,7 @@ class Agent:
                 body["tools"] = TOOLS
                 if rng.random() < 0.7:  # A reply without a tool call ends an inferred program.
                     body["simulation"]["tool_calls"] = [{"name": "run", "arguments": {}}]
+            body["stream"] = rng.random() < 0.3
             request = Request("POST", "/v1/chat/completions", headers, body)
         return CallHistory(request, call_id, output_tokens, self._simulation.now, is_generated)
 

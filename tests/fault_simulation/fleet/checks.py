@@ -65,7 +65,8 @@ def list_deleted_texts(history, before):
         call.program_id and history.get_program(call.program_id).get_deleted_at() < before
         for call in history.calls
     )
-    if history.has_unknown_calls or not (history.calls and is_deleted):
+    is_deleted &= bool(history.calls) and not history.has_unknown_calls
+    if not (is_deleted or history.tenant_deleted_at < before):
         return []
     return [history.marker, *(r.text[:60] for c in history.calls if (r := c.find_result()))]
 

@@ -22,7 +22,7 @@ class Faults:
 
     def __init__(self, deployment):
         self._deployment, self._simulation = deployment, deployment.simulation
-        self._rng = self._simulation.create_rng("faults")
+        self._rng = self._simulation.create_rng("faults", self._simulation.now)
 
     def inject_fault(self, kind):
         action, _, role = kind.partition(":")

@@ -60,6 +60,8 @@ class AgentHistory:
     has_unknown_calls: bool = False
     """A request without a call ID had no reply, so an unknown program can hold the agent's text."""
 
+    tenant_deleted_at: float = math.inf
+
     @property
     def marker(self):
         """Every prompt of the agent contains this text."""

@@ -8,6 +8,13 @@ from dataclasses import dataclass
 import h11
 
 RETRY_INTERVAL_S = 0.5
+STREAM_ERROR_STATUSES = {
+    "program_deleted": 410,
+    "call_cancelled": 422,
+    "gateway_stopping": 503,
+    "outcome_unknown": 503,
+    "stream_diverged": 503,
+}
 
 logger = logging.getLogger(__name__)
 
@@ -26,6 +33,27 @@ class Response:
     @property
     def error_code(self):
         return (self.body.get("error") or {}).get("code") if self.status >= 400 else None
+
+
+def join_chat_stream(content):
+    """Return the status and the body that the same reply has without streaming."""
+    message = {"role": "assistant", "content": ""}
+    for line in content.splitlines():
+        if line == b"data: [DONE]":
+            return 200, {"choices": [{"message": message}]}
+        event = json.loads(line.removeprefix(b"data: ")) if line.startswith(b"data: ") else {}
+        if "error" in event:
+            return STREAM_ERROR_STATUSES.get(event["error"]["code"], 500), event
+        for choice in event.get("choices", []):
+            message["content"] += choice["delta"].get("content") or ""
+            for delta in choice["delta"].get("tool_calls", []):
+                if "id" in delta:
+                    del delta["index"]
+                    message.setdefault("tool_calls", []).append(delta)
+                else:
+                    function = message["tool_calls"][delta["index"]]["function"]
+                    function["arguments"] += delta["function"]["arguments"]
+    raise AssertionError("Stream: a stream ended without a final event or an error")
 
 
 class HttpClient:
@@ -70,4 +98,8 @@ class HttpClient:
         finally:
             writer.close()
         headers = {name.decode(): value.decode() for name, value in head.headers}
-        return Response(head.status_code, headers, json.loads(content), sent_at, simulation.now)
+        if headers["content-type"].startswith("text/event-stream"):
+            status, body = join_chat_stream(content)
+        else:
+            status, body = head.status_code, json.loads(content)
+        return Response(status, headers, body, sent_at, simulation.now)

@@ -25,7 +25,7 @@ from plas.runtime.config import (
 )
 from tests.fault_simulation.cluster import SMALL_LOG_LIMITS
 from tests.fault_simulation.fleet import checks
-from tests.fault_simulation.fleet.agents import Agent
+from tests.fault_simulation.fleet.agents import TENANTS, Agent, delete_tenant
 from tests.fault_simulation.fleet.deployment import Deployment
 from tests.fault_simulation.fleet.environment import patch_environment
 from tests.fault_simulation.fleet.event_loop import Process, Simulation
@@ -100,18 +100,37 @@ class FleetScenario:
         self.deployment = Deployment(simulation, directory, self.identity, self.config, 10_000)
         self.agents = [Agent(self.deployment, f"agent{i}") for i in range(rng.randint(20, 50))]
         clients = self._start_clients(agent.run(FAULT_DURATION_S * 0.7) for agent in self.agents)
-        simulation.sockets.late_probability = rng.choice([0.0, 0.01, 0.1])
-        kinds = rng.sample(Faults.KINDS, rng.randint(1, len(Faults.KINDS)))
-        simulation.call_at(rng.uniform(1, 5), self._inject_fault, Faults(self.deployment), kinds)
+        self._start_faults(FAULT_DURATION_S)
         simulation.call_at(rng.uniform(2, 15), self._continue_resizes)
         while simulation.now < FAULT_DURATION_S:
             simulation.run_for(rng.uniform(2, 15))
             self._take_backup()
         simulation.run_until(clients.done, RECOVERY_LIMIT_S, "P5: the agents did not end")
-        simulation.run_until(lambda: not self.resizes, RECOVERY_LIMIT_S, "a resize did not end")
-        for run_phase in (Agent.resubmit_all_calls, Agent.delete_all_programs):
-            self._run_clients(map(run_phase, self.agents))
-            assert self._take_backup(), "backup: a healthy fleet has no backup"
+        self._check_healed_fleet()
+        if rng.random() < 0.5:
+            self._run_clients(map(Agent.delete_all_programs, self.agents))
+        else:
+            self.resizes.append((rng.randint(1, 2), rng.randint(1, 2)))
+            self._start_faults(FAULT_DURATION_S / 3)
+            simulation.run_for(rng.uniform(0, FAULT_DURATION_S / 3))
+            self._run_clients(delete_tenant(self.deployment, name, self.agents) for name in TENANTS)
+        self._check_healed_fleet()
+
+    def _check_healed_fleet(self):
+        def is_healed():
+            return not self.resizes and self.simulation.now >= self.faults_end_at
+
+        self.simulation.run_until(is_healed, RECOVERY_LIMIT_S, "a resize did not end")
+        self._run_clients(map(Agent.resubmit_all_calls, self.agents))
+        assert self._take_backup(), "backup: a healthy fleet has no backup"
+
+    def _start_faults(self, duration_s):
+        simulation, rng = self.simulation, self.rng
+        self.faults_end_at = simulation.now + duration_s
+        simulation.sockets.late_probability = rng.choice([0.0, 0.01, 0.1])
+        kinds = rng.sample(Faults.KINDS, rng.randint(1, len(Faults.KINDS)))
+        faults, first_at = Faults(self.deployment), simulation.now + rng.uniform(1, 5)
+        simulation.call_at(first_at, self._inject_fault, faults, kinds)
 
     def _start_clients(self, coroutines):
         async def run_all():
@@ -125,7 +144,7 @@ class FleetScenario:
 
     def _inject_fault(self, faults, kinds):
         simulation = self.simulation
-        if simulation.now >= FAULT_DURATION_S:
+        if simulation.now >= self.faults_end_at:
             simulation.sockets.late_probability = 0.0
             return
         logger.info("injecting the fault %s", kind := self.rng.choice(kinds))

@@ -4,7 +4,6 @@ import asyncio
 import logging
 from collections import deque
 from collections.abc import Callable, Iterator
-from itertools import count
 
 from plas.scheduler.core.shard import Shard
 from plas.store.interface import Batch, Outcome, Store, StoreUnavailableError
@@ -36,13 +35,15 @@ class CommitPipeline:
         self.backlog_bytes = 0
         """The size of the accepted requests whose commit has not ended. The server adds to it."""
         self._in_flight_bytes = 0
+        self._repeated_count = 0
         self._store = store
         self._on_commit_end = on_commit_end
         self._commits: deque[tuple[list[Shard], asyncio.Task[list[Outcome]], int]] = deque()
         """The shards, the task and the part of `backlog_bytes` of each commit in flight."""
 
     def has_capacity(self) -> bool:
-        return len(self._commits) < MAX_COMMITS_IN_FLIGHT
+        """A new commit would overtake a repeated one and be repeated too, so none starts."""
+        return len(self._commits) < MAX_COMMITS_IN_FLIGHT and not self._repeated_count
 
     def start_commit(self, batches: dict[Shard, Batch]) -> None:
         if batches:
@@ -71,11 +72,16 @@ class CommitPipeline:
             self._on_commit_end()
 
     async def _commit_until_known(self, batches: list[Batch]) -> list[Outcome]:
-        failure_counts = count()
-        while True:
-            try:
-                return await self._store.commit(batches)
-            except StoreUnavailableError as error:
-                if next(failure_counts) % 100 == 0:
-                    logger.warning("repeating a commit of unknown outcome: %s", error)
-                await asyncio.sleep(RETRY_INTERVAL_S)
+        failure_count = 0
+        try:
+            while True:
+                try:
+                    return await self._store.commit(batches)
+                except StoreUnavailableError as error:
+                    if failure_count % 100 == 0:
+                        logger.warning("repeating a commit of unknown outcome: %s", error)
+                    self._repeated_count += not failure_count
+                    failure_count += 1
+                    await asyncio.sleep(RETRY_INTERVAL_S)
+        finally:
+            self._repeated_count -= bool(failure_count)
