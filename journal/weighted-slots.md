@@ -48,6 +48,35 @@ above 5,000 tokens. Below a threshold of about 80 s, the small calls' bound stay
 
 The prototype's rate limit on promotions was not adopted. It takes top priority from promoted calls, and had waits of 1,890 s.
 
+## What the proof leaves free
+
+The proof only needs programs that have waited for the threshold to go first, and their work to fit W. Both freedoms mattered, at a threshold of 120 s.
+
+**The order of the other calls.** 57 programs with 8 calls of 20,000 tokens each (`after-a-long-pause-with-a-lower-limit`) must keep each call under 240 s.
+
+| Order | Longest wait of a call, s |
+|---|---|
+| Round robin over programs, as before | 282 |
+| The same, but a newly promoted call does not pass earlier programs | 272 |
+| Oldest call first, which proves nothing for programs | 185 |
+| **Programs that have waited for the threshold, and then the oldest call** | 197 |
+
+**The time reserved for a call that resumes its output.** 150 calls of 50,000 tokens with outputs of 2,000 need more than the threshold for one round, so
+the engine only recomputes. A slot's time is hardly more than its call's cost, so the calls now also share the time of the unused slots. The table has
+prefill over the minimum at overload targets of 2.43, 2.85 and 3.35, and the longest wait of 400 small calls on a cache of 100,000 tokens at a threshold of 1 s.
+
+| Reserved time over cost | Prefill | Wait, s |
+|---|---|---|
+| 1 | 21.8, 22.0, 4.2 | 32 |
+| 2, for any resumed call | 4.1, 4.2, 3.4 | 55 |
+| 2, from 256 tokens of output | 5.8, 6.4, 4.7 | 51 |
+| 2.5 | 5.5, 5.6, 4.2 | 62 |
+| 3 | 4.7, 5.1, 4.2 | 74 |
+
+The second row took two growth loads from 163 and 147 s to 411 and 296 s. We chose 2.75, from 256 tokens. The price is that the 150 calls wait up to
+about 270 s instead of 145, although they end almost four times sooner. A larger quantum was rejected on paper: a full batch's quantum is 21 s of the engine's 66, and the
+small calls' bound has no room for four times that.
+
 ## How close the waits come
 
 `run_case` on one engine. Each cell is the longest wait and the bound, in seconds.

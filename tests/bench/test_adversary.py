@@ -3,6 +3,9 @@
 import pytest
 
 from plas.bench.simulator.adversary import Case, Group, run_case, search_worst_case
+from plas.bench.simulator.settings import SimulationSettings
+from plas.bench.simulator.shard import ShardSimulation
+from plas.bench.workload import WorkloadCall, WorkloadProgram, write_workload
 from plas.policy.promotion import PromotionQueue
 from plas.protocol.settings import PolicySettings
 
@@ -60,3 +63,30 @@ def test_policy_that_never_serves_promotions_exceeds_the_bound(monkeypatch):
     monkeypatch.setattr(PromotionQueue, "__len__", lambda queue: 0)
     [wait] = run_case(Case((Group(320, 58_000, output_tokens=2000),), promotion_threshold_s=120))
     assert wait.wait_s > wait.bound_s
+
+
+def simulate_return(path, call, program_count, threshold_s, cache_tokens=None, **parameters):
+    """Programs are admitted on a tiny call, and submit `call` 30 s later."""
+    calls = [WorkloadCall("c0", (), None, 0.0, 10, 1), call]
+    programs = [WorkloadProgram(f"p{n}", "t", n / 20, (), calls) for n in range(program_count)]
+    write_workload(path, programs)
+    policy = PolicySettings(
+        promotion_threshold_s=threshold_s, progress_bound_s=2 * threshold_s, parameters=parameters
+    )
+    settings = SimulationSettings(engine_count=1, cache_tokens=cache_tokens, policy=policy)
+    outcomes = ShardSimulation(path, settings, 0).run().outcomes
+    assert all(outcome.finish_s and not outcome.refusal_count for outcome in outcomes)
+    return outcomes
+
+
+def test_outputs_of_preempted_calls_do_not_shrink_the_batch_of_promoted_ones(tmp_path):
+    call = WorkloadCall("c1", ("c0",), None, 30.0, 2000, 1000)
+    outcomes = simulate_return(tmp_path / "w", call, 400, threshold_s=1, cache_tokens=100_000)
+    assert max(outcome.max_wait_s for outcome in outcomes) < 80
+
+
+@pytest.mark.parametrize("target", [2.43, 2.85, 3.35])
+def test_recomputes_of_long_outputs_are_limited_at_any_slowdown_target(tmp_path, target):
+    call = WorkloadCall("c1", ("c0",), "c0", 30.0, 50_000, 2000)
+    outcomes = simulate_return(tmp_path / "w", call, 150, 120, overload_slowdown_target=target)
+    assert sum(outcome.prefill_tokens for outcome in outcomes) < 6 * 150 * 50_000

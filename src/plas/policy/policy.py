@@ -70,7 +70,10 @@ class PlasPolicy:
         self._dispatcher = dispatcher
         self._pool = EnginePool()
         self._contexts = ContextTracker(self._pool)
-        self._promotions = PromotionQueue(self._build_costs())
+        self._slots = ActiveSlots(limits)
+        self._promotions = PromotionQueue(
+            self._build_costs(), self._slots, settings.promotion_threshold_s
+        )
         self._queue = CallQueue(self._promotions)
         self._tenants = Tenants()
         self._scale = ServiceScale(PlasParameters().foreground_share)
@@ -79,7 +82,6 @@ class PlasPolicy:
         self._configure(has_host_tier=False)
         self._demand = DemandEstimator()
         self._overdue_wait_s = compute_overdue_wait_s(settings)
-        self._slots = ActiveSlots(limits)
         self._next_schedule_at = self._next_measure_at = self._next_scale_at = -math.inf
         self._measured_at: float | None = None
 
@@ -311,7 +313,7 @@ class PlasPolicy:
         state: ProgramState = call.program.policy_state
         timed_out_from = now - self._settings.promotion_threshold_s
         if report is not None and report.finish_reason == WAIT_TIMEOUT_CAUSE:
-            # The checkpoint that precedes the report has restarted the call's wait.
+            # The engine's clock can run at another rate than the shard's.
             call.wait_started_at = min(call.wait_started_at, timed_out_from)
         elif call.record.call_id not in call.program.open_calls:
             return  # A promotion counts even if its call is cancelled before its first token.
@@ -347,12 +349,11 @@ class PlasPolicy:
     def _serve_promotions(self, now: float) -> None:
         """Give each engine promoted calls as fast as it serves them in the worst case."""
         promotions = self._promotions
-        threshold_s, slots = self._settings.promotion_threshold_s, self._slots
+        threshold_s = self._settings.promotion_threshold_s
         self._queue.promote_calls(threshold_s, self._admission.delays_others, now)
-        wait_s = promotions.costs.compute_overtaking_wait_s(threshold_s, slots.get_max_programs())
         free_before = now + DISPATCH_WINDOW_S
         while promotions and any(load.promotions_end_at < free_before for load in self._pool.loads):
-            call, cost_s = promotions.select_call(now - wait_s)
+            call, cost_s = promotions.select_call(now)
             cached = self._contexts.find_cached_engine(call)
             load = self._placement.select_for_promotion(call, cached, free_before)
             load.promotions_end_at = max(load.promotions_end_at, now) + cost_s / load.spec.speed

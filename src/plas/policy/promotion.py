@@ -22,6 +22,10 @@ MAX_OVERTAKING_SHARE = 0.4
 OUTPUT_ALLOWANCE = 0.1
 """The bound allows for this share of the slots beyond the limit. Admission knows only prompts, and
 outputs enlarge the contexts afterwards."""
+LONG_OUTPUT_TOKENS = 4 * PROMOTION_QUANTUM_TOKENS
+RESUMED_TIME_RATIO = 2.75
+"""A promoted call that resumes a long output reserves up to this multiple of its cost. Its engine
+can then decode, instead of recomputing every waiting context for each quantum of output."""
 PACED_DRAIN_SHARE = 0.15
 MAX_PACED_S = 18.0
 """A promoted prefill is paced for `PACED_DRAIN_SHARE` of the drain time, but at most this long."""
@@ -83,8 +87,10 @@ class PromotionCosts:
             work_ps = cost_model.compute_prefill_ps(0, tokens)
             work_ps += cost_model.compute_decode_ps(tokens, PROMOTION_QUANTUM_TOKENS)
             # A step without a prefill has a full batch or a full cache, which share its overhead.
+            # The cache is full except for the next call. That call is at most `max_tokens`, and it
+            # waits for at most one quantum, so it can also pay its share twice instead.
             held_tokens = tokens + 2 * PROMOTION_QUANTUM_TOKENS
-            share = min(1 / slot_count + held_tokens / max(cache_tokens - max_tokens, 1), 1)
+            share = 1 / slot_count + held_tokens / max(cache_tokens - max_tokens, cache_tokens / 2)
             step_count = math.ceil(tokens / max(MAX_STEP_TOKENS - slot_count, 1))
             step_count += math.ceil(share * PROMOTION_QUANTUM_TOKENS)
             cost_s = max(cost_s, work_ps / PS_PER_S + step_count * cost_model.step_overhead_s)
@@ -125,49 +131,60 @@ class PromotionCosts:
         return residual_s
 
 
-def _get_order_key(call: OpenCall) -> float:
+def _get_program_wait_start(call: OpenCall) -> float:
     promoted_at: float = call.program.policy_state.promoted_at
     return max(call.wait_started_at, promoted_at)
 
 
 class PromotionQueue:
-    """Orders calls by the later of the start of their wait and their program's last promotion.
+    """Serves the programs that have waited for the threshold, and then the calls, longest first.
 
-    A program therefore passes a waiting call at most once, however many calls it has.
+    A program's wait restarts at each of its promotions. It therefore passes another waiting program
+    at most once, however many calls it has.
     """
 
-    def __init__(self, costs: PromotionCosts) -> None:
+    def __init__(self, costs: PromotionCosts, slots: ActiveSlots, threshold_s: float) -> None:
         self.costs = costs
         """The owner keeps this current."""
-        self._calls: KeyedHeap[OpenCall] = KeyedHeap()
+        self._slots = slots
+        self._threshold_s = threshold_s
+        self._peak_slot_count = 0.0
+        """The most slots in use since the queue was last empty."""
+        self._by_call_wait: KeyedHeap[OpenCall] = KeyedHeap()
+        self._by_program_wait: KeyedHeap[OpenCall] = KeyedHeap()
         self._small_calls: KeyedHeap[OpenCall] = KeyedHeap()
 
     def __len__(self) -> int:
-        return len(self._calls)
+        return len(self._by_call_wait)
 
     def add_call(self, call: OpenCall) -> None:
-        self._calls.push(call, _get_order_key(call))
+        earlier_peak = self._peak_slot_count if self else 0.0
+        self._peak_slot_count = max(earlier_peak, self._slots.used_count)
+        self._by_call_wait.push(call, call.wait_started_at)
+        self._by_program_wait.push(call, _get_program_wait_start(call))
         if call.prompt_tokens + call.record.output_tokens <= SMALL_CALL_TOKENS:
-            self._small_calls.push(call, _get_order_key(call))
+            self._small_calls.push(call, _get_program_wait_start(call))
 
     def remove_call(self, call: OpenCall) -> None:
-        self._calls.discard(call)
-        self._small_calls.discard(call)
+        for heap in (self._by_call_wait, self._by_program_wait, self._small_calls):
+            heap.discard(call)
 
-    def select_call(self, overtakes_before: float) -> tuple[OpenCall, float]:
-        """Return the next call, which the caller removes, and the engine time to reserve for it.
-
-        A small call overtakes if its key is at most `overtakes_before`.
-        """
-        small_call = self._small_calls.peek_current(_get_order_key, overtakes_before)
-        call = small_call or self._calls.peek_current(_get_order_key)
+    def select_call(self, now: float) -> tuple[OpenCall, float]:
+        """Return the next call, which the caller removes, and the engine time to reserve for it."""
+        slots, costs, threshold_s = self._slots, self.costs, self._threshold_s
+        wait_s = costs.compute_overtaking_wait_s(threshold_s, slots.get_max_programs())
+        small_call = self._small_calls.peek_current(_get_program_wait_start, now - wait_s)
+        call = (
+            small_call
+            or self._by_program_wait.peek_current(_get_program_wait_start, now - threshold_s)
+            or self._by_call_wait.peek()
+        )
         assert call is not None
         context_tokens = call.prompt_tokens + call.record.output_tokens
-        cost_s = self.costs.compute_cost_s(context_tokens)
-        if small_call is not None:
+        cost_s = costs.compute_cost_s(context_tokens)
+        if small_call is not None or call.record.output_tokens < LONG_OUTPUT_TOKENS:
             return call, cost_s
-        # A call that resumes a long output takes more of its slots' time, which leaves its engine
-        # time to decode. Such calls would otherwise recompute their prompts for every few tokens.
-        ratio = call.record.output_tokens / (4 * PROMOTION_QUANTUM_TOKENS)
-        max_cost_s = count_slots(context_tokens) * self.costs.slot_cost_s
-        return call, max(cost_s, min(ratio * cost_s, max_cost_s))
+        # The bound allows time for all slots, so the calls can share that of the unused ones.
+        spare_ratio = max(slots.get_limit() / self._peak_slot_count, 1)
+        allowed_s = spare_ratio * count_slots(context_tokens) * costs.slot_cost_s
+        return call, min(RESUMED_TIME_RATIO * cost_s, allowed_s)
