@@ -8,6 +8,7 @@ import msgspec
 from plas.policy.engines import EngineLoad, EnginePool
 from plas.policy.tenants import Tenant
 from plas.policy.views import OpenCall, Program
+from plas.protocol.priority import FOREGROUND, PriorityClass
 from plas.protocol.segments import SEGMENT_BYTES
 
 MAX_BRANCH_COUNT = 16
@@ -45,10 +46,20 @@ class Binding(msgspec.Struct, gc=False):
 
     load: EngineLoad
     tokens: int
-    is_foreground: bool
+    priority_class: PriorityClass
     deadline_weight: float
     prefill_us: int
     expires_at: float = 0.0
+
+
+def get_program_state(program: Program) -> ProgramState:
+    assert isinstance(program.policy_state, ProgramState)
+    return program.policy_state
+
+
+def get_binding(call: OpenCall) -> Binding:
+    assert isinstance(call.policy_state, Binding)
+    return call.policy_state
 
 
 class _ReturnRate:
@@ -92,7 +103,7 @@ class ContextTracker:
         return self._successors.abandon_contexts(state) if program.has_ended else state.loads
 
     def find_cached_engine(self, call: OpenCall) -> EngineLoad | None:
-        state: ProgramState = call.program.policy_state
+        state = get_program_state(call.program)
         if state.last_load is None:
             # The program is a successor, has been idle, or was served by the shard's last owner.
             return self._pool.by_name.get(call.program.last_engine)
@@ -122,11 +133,11 @@ class ContextTracker:
         self,
         call: OpenCall,
         load: EngineLoad,
-        is_foreground: bool,
+        priority_class: PriorityClass,
         deadline_weight: float = 0.0,
         prefill_us: int = 0,
     ) -> None:
-        state: ProgramState = call.program.policy_state
+        state = get_program_state(call.program)
         if call.record.parent == state.abandoned_call_id:
             state.abandoned_call_id = ""
             self._branch_returns.return_count += 1
@@ -140,22 +151,22 @@ class ContextTracker:
         state.tenant.bound_tokens += tokens
         state.tenant.waiting_us += prefill_us
         load.call_count += 1
-        load.foreground_call_count += is_foreground
+        load.foreground_call_count += priority_class is FOREGROUND
         load.deadline_weight += deadline_weight
-        load.add_tokens(tokens, is_foreground)
-        call.policy_state = Binding(load, tokens, is_foreground, deadline_weight, prefill_us)
+        load.add_tokens(tokens, priority_class)
+        call.policy_state = Binding(load, tokens, priority_class, deadline_weight, prefill_us)
 
     def release_call(self, call: OpenCall, shared_tokens: int, now: float) -> EngineLoad:
         """Unbind `call`. The context of a program's last call stays active for `idle_grace_s`."""
-        state: ProgramState = call.program.policy_state
-        binding: Binding = call.policy_state
+        state = get_program_state(call.program)
+        binding = get_binding(call)
         call.policy_state = None
         state.bound_count -= 1
         state.tenant.bound_tokens -= binding.tokens
         state.tenant.waiting_us -= binding.prefill_us
         load = binding.load
         load.call_count -= 1
-        load.foreground_call_count -= binding.is_foreground
+        load.foreground_call_count -= binding.priority_class is FOREGROUND
         load.deadline_weight -= binding.deadline_weight
         branch_loads = state.branch_loads
         branch_loads.pop(call.record.parent or "", None)
@@ -163,13 +174,13 @@ class ContextTracker:
         if len(branch_loads) > MAX_BRANCH_COUNT:
             del branch_loads[next(iter(branch_loads))]
         if state.bound_count:
-            load.add_tokens(-binding.tokens, binding.is_foreground)
+            load.add_tokens(-binding.tokens, binding.priority_class)
         else:
             if state in self._idle:
                 self.deactivate(state)
             shared_tokens = shared_tokens and min(shared_tokens, binding.tokens)
             binding.tokens -= shared_tokens
-            load.add_tokens(-shared_tokens, binding.is_foreground)
+            load.add_tokens(-shared_tokens, binding.priority_class)
             binding.expires_at = now + self.idle_grace_s
             self._idle[state] = binding
         return load
@@ -185,7 +196,7 @@ class ContextTracker:
     def deactivate(self, state: ProgramState) -> None:
         """Stop counting the idle context of the program with `state`."""
         if (binding := self._idle.pop(state, None)) is not None:
-            binding.load.add_tokens(-binding.tokens, binding.is_foreground)
+            binding.load.add_tokens(-binding.tokens, binding.priority_class)
 
     def expire_idle(self, now: float) -> None:
         while self._idle:

@@ -8,6 +8,7 @@ import msgspec
 from plas.policy.views import EngineHandle, OpenCall
 from plas.protocol.cost_model import PS_PER_S
 from plas.protocol.engines import EngineSpec
+from plas.protocol.priority import BACKGROUND, FOREGROUND, PriorityClass
 
 CANDIDATE_COUNT = 16
 """A placement compares this many engines, so its cost does not grow with the shard."""
@@ -56,10 +57,10 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
     loads_end_at: float = -math.inf
     """With a host tier, when the foreground calls' prefills and loads are expected to end."""
 
-    def add_tokens(self, token_count: int, is_foreground: bool) -> None:
+    def add_tokens(self, token_count: int, priority_class: PriorityClass) -> None:
         """Add context tokens, or remove them if `token_count` is negative."""
         self.context_tokens += token_count
-        if is_foreground:
+        if priority_class is FOREGROUND:
             self.foreground_tokens += token_count
         call_count = self.call_count
         self.step_s = (
@@ -80,7 +81,7 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
             max(self.spec.confidence * term_s, fastest_s)
             for term_s, fastest_s in zip(_compute_step_terms(self.spec), fastest_terms, strict=True)
         )
-        self.add_tokens(0, False)
+        self.add_tokens(0, BACKGROUND)
 
 
 class EnginePool:
@@ -95,9 +96,9 @@ class EnginePool:
 
     @staticmethod
     def get_load(engine: EngineHandle) -> EngineLoad:
-        load: EngineLoad | None = engine.policy_state
+        load = engine.policy_state
         # An engine that was never added, or has been removed, is only counted.
-        return load or EngineLoad(engine, engine.spec)
+        return load if isinstance(load, EngineLoad) else EngineLoad(engine, engine.spec)
 
     def add_engine(self, engine: EngineHandle) -> None:
         spec = engine.spec
@@ -113,8 +114,7 @@ class EnginePool:
         self._compare_specs()
 
     def remove_engine(self, engine: EngineHandle) -> None:
-        load: EngineLoad | None = engine.policy_state
-        if load is not None:
+        if isinstance(load := engine.policy_state, EngineLoad):
             engine.policy_state = None
             load.is_usable = False
             self.loads.remove(load)

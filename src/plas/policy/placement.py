@@ -3,12 +3,13 @@
 import math
 
 from plas.policy.batching import RESERVED_CACHE_SHARE, SLACK_HORIZON_STEPS
+from plas.policy.contexts import get_program_state
 from plas.policy.engines import EngineLoad, EnginePool
 from plas.policy.migration import is_worth_moving
 from plas.policy.parameters import PlasParameters
 from plas.policy.prefix_index import PrefixIndex
 from plas.policy.views import OpenCall
-from plas.protocol.priority import Priority
+from plas.protocol.priority import FOREGROUND, Priority, PriorityClass
 
 PAUSE_RANGE = 0.08
 """A context of average size is paused this far above `pause_watermark`. A fan-out stays on one
@@ -25,14 +26,14 @@ An engine that holds only a few contexts needs that headroom for those which are
 
 def _follows_siblings(call: OpenCall, load: EngineLoad) -> bool:
     """Return whether siblings pin its context on `load`, so that pausing it would free little."""
-    sibling_count: int = call.program.policy_state.bound_count
+    sibling_count = get_program_state(call.program).bound_count
     new_tokens = sibling_count * (call.prompt_tokens - call.parent_tokens)
     return sibling_count > 0 and new_tokens <= PAUSE_RANGE * load.spec.cache_tokens
 
 
-def _has_slot(load: EngineLoad, is_foreground: bool) -> bool:
+def _has_slot(load: EngineLoad, priority_class: PriorityClass) -> bool:
     # A stock server cannot always preempt a request, so each of its calls takes a slot.
-    can_preempt = is_foreground and load.spec.can_preempt
+    can_preempt = priority_class is FOREGROUND and load.spec.can_preempt
     return (load.foreground_call_count if can_preempt else load.call_count) < load.slot_count
 
 
@@ -51,14 +52,16 @@ class Placement:
         self.queued_count = 0
         """The calls in the shard's queue at the last measurement."""
 
-    def can_return(self, call: OpenCall, load: EngineLoad, is_foreground: bool) -> bool:
+    def can_return(self, call: OpenCall, load: EngineLoad, priority_class: PriorityClass) -> bool:
         """Return whether a call whose context is cached on `load` may bind to it at once."""
-        if not (_has_slot(load, is_foreground) and self._pool.is_eligible(call, load)):
+        if not (_has_slot(load, priority_class) and self._pool.is_eligible(call, load)):
             return False
         tokens = call.prompt_tokens
         if is_worth_moving(load, self._pool.least_loaded, tokens):
             return False
-        load_tokens = load.foreground_tokens if is_foreground else load.context_tokens
+        load_tokens = (
+            load.foreground_tokens if priority_class is FOREGROUND else load.context_tokens
+        )
         excess = (load_tokens + tokens) * load.token_share - self._parameters.pause_watermark
         # A paused context is recomputed at each promotion, so the small ones are paused first.
         if excess <= 0:
@@ -70,16 +73,18 @@ class Placement:
         self, call: OpenCall, cached: EngineLoad | None, priority: Priority, now: float
     ) -> EngineLoad | None:
         """Return the engine with capacity on which `call` costs the least, if any has capacity."""
-        is_foreground = priority.slowdown_target < math.inf
+        priority_class = priority.get_class()
         matches = self._match_context(call, cached)
         if (
             cached in matches
             and _follows_siblings(call, cached)
-            and _has_slot(cached, is_foreground)
+            and _has_slot(cached, priority_class)
             and not is_worth_moving(cached, self._pool.least_loaded, call.prompt_tokens)
         ):
             return cached
-        deadline_load = DEADLINE_LOAD if is_foreground and call.parent_tokens else 0.0
+        deadline_load = (
+            DEADLINE_LOAD if priority_class is FOREGROUND and call.parent_tokens else 0.0
+        )
         best, best_cost_s = None, math.inf
         for load in self._list_candidates(call, matches):
             cost_s = load.step_s
@@ -87,7 +92,7 @@ class Placement:
                 cost_s += deadline_load * load.deadline_weight * load.overhead_s
             if load in matches:
                 cost_s -= load.compute_recompute_s(matches[load]) / SLACK_HORIZON_STEPS
-            if cost_s < best_cost_s and self._has_capacity(call, load, is_foreground):
+            if cost_s < best_cost_s and self._has_capacity(call, load, priority_class):
                 best, best_cost_s = load, cost_s
         return best
 
@@ -117,10 +122,12 @@ class Placement:
         holders = [load for load in matches if load.is_usable and pool.is_eligible(call, load)]
         return holders + pool.sample_candidates(call)
 
-    def _has_capacity(self, call: OpenCall, load: EngineLoad, is_foreground: bool) -> bool:
+    def _has_capacity(
+        self, call: OpenCall, load: EngineLoad, priority_class: PriorityClass
+    ) -> bool:
         """Return whether the engine can take a call whose context it has to compute."""
         parameters = self._parameters
-        if is_foreground:
+        if priority_class is FOREGROUND:
             occupancy = (load.foreground_tokens + call.prompt_tokens) * load.token_share
             has_cache = occupancy < parameters.pause_watermark or not load.foreground_call_count
         else:
@@ -129,4 +136,4 @@ class Placement:
                 own_share, RESERVED_CACHE_SHARE
             )
             has_cache = occupancy < parameters.restore_watermark or not load.call_count
-        return has_cache and _has_slot(load, is_foreground)
+        return has_cache and _has_slot(load, priority_class)

@@ -13,7 +13,7 @@ import msgspec
 from plas.policy.admission import Admission
 from plas.policy.batching import SHORT_PREFILL_TOKENS
 from plas.policy.call_queue import CallQueue
-from plas.policy.contexts import ContextTracker, ProgramState
+from plas.policy.contexts import ContextTracker, ProgramState, get_binding, get_program_state
 from plas.policy.demand import DemandEstimator
 from plas.policy.engines import EngineLoad, EnginePool
 from plas.policy.interface import Dispatcher, Rejection
@@ -41,7 +41,14 @@ from plas.policy.tiers import TieredPlacement
 from plas.policy.views import EngineHandle, OpenCall, Program
 from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.engines import EngineSpec, EngineStatus, Finished, ReleaseContext
-from plas.protocol.priority import BACKGROUND_PRIORITY, WAIT_TIMEOUT_CAUSE, Priority
+from plas.protocol.priority import (
+    BACKGROUND,
+    BACKGROUND_PRIORITY,
+    FOREGROUND,
+    WAIT_TIMEOUT_CAUSE,
+    Priority,
+    PriorityClass,
+)
 from plas.protocol.settings import Limits, PolicySettings, TenantSettings
 
 SCHEDULE_INTERVAL_S = 0.4
@@ -84,6 +91,8 @@ class PlasPolicy:
         self._overdue_wait_s = compute_overdue_wait_s(settings)
         self._next_schedule_at = self._next_measure_at = self._next_scale_at = -math.inf
         self._measured_at: float | None = None
+        self._timed_out_call: OpenCall | None = None
+        """A call that `release_call` found to be past the threshold. `enqueue_call` follows."""
 
     def add_engine(self, engine: EngineHandle, now: float) -> None:
         self._pool.add_engine(engine)
@@ -118,7 +127,7 @@ class PlasPolicy:
         return rejection
 
     def check_call(self, program: Program, prompt_tokens: int, now: float) -> float | None:
-        state: ProgramState | None = program.policy_state
+        state = None if program.policy_state is None else get_program_state(program)
         if state is None or not state.call_count:
             if state is not None and not program.open_calls:
                 state.max_slot_count = 1.0
@@ -138,7 +147,7 @@ class PlasPolicy:
             self._scale.add_restored_program(program.attained_service_us)
 
     def remove_program(self, program: Program, now: float) -> None:
-        state: ProgramState = program.policy_state
+        state = get_program_state(program)
         state.tenant.program_count -= 1
         self._release_contexts(program, self._contexts.remove_program(program), state.prefix)
 
@@ -149,35 +158,35 @@ class PlasPolicy:
         if is_restart and state.branch_loads and len(program.open_calls) == 1:
             self._release_contexts(program, self._contexts.abandon_contexts(state), call.prompt)
         priority = self._compute_priority(call, now)
-        is_foreground = priority is not BACKGROUND_PRIORITY
-        is_short = is_foreground and call.prompt_tokens < SHORT_PREFILL_TOKENS
+        priority_class = priority.get_class()
+        is_short = priority_class is FOREGROUND and call.prompt_tokens < SHORT_PREFILL_TOKENS
         load = cached = self._contexts.find_cached_engine(call)
-        if has_timed_out := call.policy_state == WAIT_TIMEOUT_CAUSE:
+        if has_timed_out := call is self._timed_out_call:
+            load = self._timed_out_call = None
+        elif cached is None or not self._placement.can_return(call, cached, priority_class):
             load = None
-        elif cached is None or not self._placement.can_return(call, cached, is_foreground):
-            load = None
-            if is_short or self._queue.get_first(is_foreground) is None:
+            if is_short or self._queue.get_first(priority_class) is None:
                 load = self._placement.select_engine(call, cached, priority, now)
         if load is not None:
             self._bind_call(call, load, cached, priority, now)
             return
-        self._queue_call(call, is_foreground, -math.inf if is_short else now + priority.slack_s)
+        self._queue_call(call, priority_class, -math.inf if is_short else now + priority.slack_s)
         if has_timed_out:
             self._queue.require_promotion(call)
-        elif cached is not None and not is_foreground and state.call_count == 1:
+        elif cached is not None and priority_class is BACKGROUND and state.call_count == 1:
             # Its context would be evicted before it resumes, after displacing others.
             self._release_contexts(program, [cached], frees_host=False)
 
     def adopt_call(self, call: OpenCall, engine: EngineHandle, now: float) -> None:
         self._add_call(call)
-        is_foreground = self._compute_priority(call, now) is not BACKGROUND_PRIORITY
-        self._contexts.bind_call(call, self._pool.get_load(engine), is_foreground)
+        priority_class = self._compute_priority(call, now).get_class()
+        self._contexts.bind_call(call, self._pool.get_load(engine), priority_class)
 
     def release_call(
         self, call: OpenCall, engine: EngineHandle | None, report: Finished | None, now: float
     ) -> None:
         program = call.program
-        state: ProgramState = program.policy_state
+        state = get_program_state(program)
         tenant = state.tenant
         state.call_count -= 1
         self._pool.call_count -= 1
@@ -189,7 +198,7 @@ class PlasPolicy:
             self._queue.remove_call(call)
             state.next_promotion_at = min(state.next_promotion_at, now)
             return
-        self._count_service(program, call.policy_state.is_foreground)
+        self._count_service(program, get_binding(call).priority_class)
         # What a call without a parent has found in the cache belongs to other programs too.
         shared_tokens = 0
         if report is not None and not call.parent_tokens:
@@ -211,8 +220,8 @@ class PlasPolicy:
         self._pool.update_least_loaded()
         if self._queue.call_count and self._pool.loads:
             self._serve_promotions(now)
-            self._serve_queue(True, now)
-            self._serve_queue(False, now)
+            self._serve_queue(FOREGROUND, now)
+            self._serve_queue(BACKGROUND, now)
         else:
             for engine, command in plan_returns(self._pool, self._parameters.restore_watermark):
                 self._dispatcher.send_command(engine, command)
@@ -277,13 +286,13 @@ class PlasPolicy:
 
     def _raise_slots(self, program: Program, slot_count: float) -> None:
         """Make `program`, which has a queued or bound call, take at least `slot_count` slots."""
-        state: ProgramState = program.policy_state
+        state = get_program_state(program)
         if slot_count > state.max_slot_count:
             self._slots.add_slots(program.tenant, slot_count - state.max_slot_count)
             state.max_slot_count = slot_count
 
     def _add_call(self, call: OpenCall) -> ProgramState:
-        state: ProgramState = call.program.policy_state
+        state = get_program_state(call.program)
         self._contexts.deactivate(state)
         if not state.call_count:
             state.tenant.active_count += 1
@@ -296,21 +305,27 @@ class PlasPolicy:
 
     def _compute_priority(self, call: OpenCall, now: float) -> Priority:
         target = self._slowdown_target
-        scale_us = self._scale.scale_us * call.program.policy_state.tenant.scale_ratio
+        scale_us = self._scale.scale_us * get_program_state(call.program).tenant.scale_ratio
         return compute_priority(call, target, scale_us, self._overdue_wait_s, now)
 
-    def _count_service(self, program: Program, is_foreground: bool) -> None:
-        state: ProgramState = program.policy_state
+    def _update_priority(self, call: OpenCall, queued_class: PriorityClass, now: float) -> Priority:
+        """Return the priority of a queued call, which never returns to the foreground."""
+        if queued_class is BACKGROUND:
+            return BACKGROUND_PRIORITY
+        return self._compute_priority(call, now)
+
+    def _count_service(self, program: Program, priority_class: PriorityClass) -> None:
+        state = get_program_state(program)
         self._scale.add_service(state.counted_service_us, program.attained_service_us)
         service_us = program.attained_service_us - state.counted_service_us
         state.counted_service_us += service_us
         self._demand.service_us += service_us
-        state.tenant.add_service(service_us, is_foreground)
+        state.tenant.add_service(service_us, priority_class)
 
     def _handle_incomplete_attempt(
         self, call: OpenCall, report: Finished | None, now: float
     ) -> None:
-        state: ProgramState = call.program.policy_state
+        state = get_program_state(call.program)
         timed_out_from = now - self._settings.promotion_threshold_s
         if report is not None and report.finish_reason == WAIT_TIMEOUT_CAUSE:
             # The engine's clock can run at another rate than the shard's.
@@ -323,7 +338,7 @@ class PlasPolicy:
         if report is None or not report.decode_tokens:
             state.next_promotion_at = min(state.next_promotion_at, now)
         if call.wait_started_at <= timed_out_from:
-            call.policy_state = WAIT_TIMEOUT_CAUSE  # `enqueue_call` follows.
+            self._timed_out_call = call
 
     def _release_contexts(
         self,
@@ -339,12 +354,12 @@ class PlasPolicy:
                 )
                 self._dispatcher.send_command(load.handle, command)
 
-    def _queue_call(self, call: OpenCall, is_foreground: bool, key: float) -> None:
+    def _queue_call(self, call: OpenCall, priority_class: PriorityClass, key: float) -> None:
         spec = load.spec if (load := self._pool.least_loaded) else ASSUMED_SPEC
         # The siblings of a fan-out share one recompute of their parent's context.
         shared_tokens = call.parent_tokens if call.program.scheduled_count > 1 else 0
         cost_us = estimate_promotion_us(spec, call.prompt_tokens, shared_tokens)
-        self._queue.add_call(call, is_foreground, int(cost_us), key)
+        self._queue.add_call(call, priority_class, int(cost_us), key)
 
     def _serve_promotions(self, now: float) -> None:
         """Give each engine promoted calls as fast as it serves them in the worst case."""
@@ -357,20 +372,18 @@ class PlasPolicy:
             cached = self._contexts.find_cached_engine(call)
             load = self._placement.select_for_promotion(call, cached, free_before)
             load.promotions_end_at = max(load.promotions_end_at, now) + cost_s / load.spec.speed
-            call.program.policy_state.promoted_at = now
+            get_program_state(call.program).promoted_at = now
             entry = self._queue.remove_call(call)
-            priority = (
-                self._compute_priority(call, now) if entry.is_foreground else BACKGROUND_PRIORITY
-            )
+            priority = self._update_priority(call, entry.priority_class, now)
             overdue_in_s = max(call.wait_started_at + self._overdue_wait_s - now, 0.0)
             priority = msgspec.structs.replace(priority, overdue_in_s=overdue_in_s)
             # The grant covers a cold prefill, so that the call never waits for another one.
             self._bind_call(call, load, None, priority, now)
 
-    def _serve_queue(self, is_foreground: bool, now: float) -> None:
-        while (call := self._queue.get_first(is_foreground)) is not None:
-            priority = self._compute_priority(call, now) if is_foreground else BACKGROUND_PRIORITY
-            if is_foreground and priority is BACKGROUND_PRIORITY:
+    def _serve_queue(self, priority_class: PriorityClass, now: float) -> None:
+        while (call := self._queue.get_first(priority_class)) is not None:
+            priority = self._update_priority(call, priority_class, now)
+            if priority.get_class() is not priority_class:
                 self._queue.demote_call(call)  # Its siblings have added service.
                 continue
             cached = self._contexts.find_cached_engine(call)
@@ -408,12 +421,14 @@ class PlasPolicy:
         priority: Priority,
         now: float,
     ) -> None:
-        is_foreground = priority.slowdown_target < math.inf
-        weight = math.exp(-max(priority.slack_s, 0.0) / DEADLINE_SLACK_S) if is_foreground else 0.0
+        priority_class = priority.get_class()
+        weight = 0.0
+        if priority_class is FOREGROUND:
+            weight = math.exp(-max(priority.slack_s, 0.0) / DEADLINE_SLACK_S)
         cached_tokens = call.parent_tokens if load is cached else 0
         new_tokens = call.prompt_tokens + call.record.output_tokens - cached_tokens
         prefill_us = load.spec.cost_model.compute_prefill_us(cached_tokens, new_tokens)
-        self._contexts.bind_call(call, load, is_foreground, weight, prefill_us)
+        self._contexts.bind_call(call, load, priority_class, weight, prefill_us)
         if not call.parent_tokens:
             self._placement.record_prompt(call, load)
         self._dispatcher.start_attempt(call, load.handle, now, prefill_us, priority)

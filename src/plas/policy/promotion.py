@@ -7,6 +7,7 @@ import math
 from collections.abc import Sequence
 
 from plas.policy.batching import MIN_ATTEMPT_S, PROMOTION_QUANTUM_TOKENS
+from plas.policy.contexts import get_program_state
 from plas.policy.engines import EngineLoad, get_context_limit
 from plas.policy.heap import KeyedHeap
 from plas.policy.slots import SLOT_TOKENS, ActiveSlots, count_slots
@@ -132,7 +133,7 @@ class PromotionCosts:
 
 
 def _get_program_wait_start(call: OpenCall) -> float:
-    promoted_at: float = call.program.policy_state.promoted_at
+    promoted_at = get_program_state(call.program).promoted_at
     return max(call.wait_started_at, promoted_at)
 
 

@@ -10,6 +10,7 @@ import msgspec
 from plas.policy.interface import Rejection
 from plas.policy.priority import HISTORY_S
 from plas.policy.slots import RETRY_AFTER_S
+from plas.protocol.priority import FOREGROUND, PriorityClass
 from plas.protocol.settings import TenantSettings
 
 DEFAULT_SETTINGS = TenantSettings()
@@ -76,10 +77,10 @@ class Tenant(msgspec.Struct, gc=False, eq=False):
     token_bucket_full_at: float = -math.inf
     """When the bucket of `tokens_per_minute` will have refilled."""
 
-    def add_service(self, service_us: int, is_foreground: bool) -> None:
+    def add_service(self, service_us: int, priority_class: PriorityClass) -> None:
         self.usage_us += service_us
         self.load.pending_us -= service_us
-        if is_foreground:
+        if priority_class is FOREGROUND:
             self.load.foreground_us += service_us
 
     def compute_weighted_usage(self) -> float:

@@ -7,7 +7,7 @@ from plas.policy.engines import EngineLoad
 from plas.policy.placement import DEADLINE_LOAD, DEADLINE_SLACK_S, Placement
 from plas.policy.views import OpenCall
 from plas.protocol.cost_model import PS_PER_S
-from plas.protocol.priority import Priority
+from plas.protocol.priority import BACKGROUND, FOREGROUND, Priority, PriorityClass
 
 LOW_LATENCY_FILL = 0.6
 """A low-latency engine is full once decoding takes this share of the target's allowed delay."""
@@ -22,26 +22,30 @@ class TieredPlacement(Placement):
     Calls with slack avoid that low-latency pool, so the other engines run long, efficient steps.
     """
 
-    def can_return(self, call: OpenCall, load: EngineLoad, is_foreground: bool) -> bool:
-        if is_foreground or (self.queued_count and not self._accepts_background(load)):
+    def can_return(self, call: OpenCall, load: EngineLoad, priority_class: PriorityClass) -> bool:
+        if priority_class is FOREGROUND or (
+            self.queued_count and not self._accepts_background(load)
+        ):
             return False
-        return super().can_return(call, load, is_foreground)
+        return super().can_return(call, load, priority_class)
 
     def select_engine(
         self, call: OpenCall, cached: EngineLoad | None, priority: Priority, now: float
     ) -> EngineLoad | None:
-        is_foreground = priority.slowdown_target < math.inf
-        has_slack = not is_foreground or priority.slack_s > DEADLINE_SLACK_S
+        priority_class = priority.get_class()
+        has_slack = priority_class is BACKGROUND or priority.slack_s > DEADLINE_SLACK_S
         matches = self._match_context(call, cached)
         stored_tokens = call.parent_tokens or max(matches.values(), default=0)
         new_tokens = call.prompt_tokens - stored_tokens
         best, best_cost_s, best_load_s, best_prefill_s = None, math.inf, 0.0, 0.0
         pool = None if has_slack else self._list_low_latency_pool(call, priority.slowdown_target)
         for load in pool or self._list_candidates(call, matches):
-            if not (is_foreground or self._accepts_background(load)):
+            if not (priority_class is FOREGROUND or self._accepts_background(load)):
                 continue
             spec = load.spec
-            step_s = _compute_foreground_step_s(load) if is_foreground else load.step_s
+            step_s = (
+                _compute_foreground_step_s(load) if priority_class is FOREGROUND else load.step_s
+            )
             if has_slack:
                 step_s += DEADLINE_LOAD * load.deadline_weight * spec.cost_model.step_overhead_s
             prefill_s = spec.cost_model.compute_prefill_ps(stored_tokens, new_tokens) / PS_PER_S
@@ -55,9 +59,9 @@ class TieredPlacement(Placement):
             if spec.host_tier and (missing_tokens := stored_tokens - matches.get(load, 0)) > 0:
                 load_s = spec.host_tier.compute_load_s(missing_tokens, is_remote=True)
                 cost_s += 2 * load_s + max(load.loads_end_at - now, 0.0)
-            if cost_s < best_cost_s and self._has_capacity(call, load, is_foreground):
+            if cost_s < best_cost_s and self._has_capacity(call, load, priority_class):
                 best, best_cost_s, best_load_s, best_prefill_s = load, cost_s, load_s, prefill_s
-        if best is not None and is_foreground:
+        if best is not None and priority_class is FOREGROUND:
             best.prefills_end_at = max(best.prefills_end_at, now) + best_prefill_s / best.spec.speed
             best.loads_end_at = max(best.loads_end_at, now) + best_load_s
         return best
@@ -77,7 +81,7 @@ class TieredPlacement(Placement):
         for index, load in enumerate(loads):
             max_step_s = max_slowdown * load.spec.cost_model.step_overhead_s
             if _compute_foreground_step_s(load) < max_step_s and self._has_capacity(
-                call, load, True
+                call, load, FOREGROUND
             ):
                 return loads[: index + 1]
         return None

@@ -1,17 +1,18 @@
 """The parts of a shard's state that a policy reads. Times are model seconds.
 
 Each view has a `policy_state`, which belongs to the policy and which the shard never reads.
+A policy narrows it to its own type.
 """
 
 from collections.abc import Collection
-from typing import Any, Protocol
+from typing import Protocol
 
 from plas.protocol.engines import EngineSpec
 
 
 class EngineHandle(Protocol):
     spec: EngineSpec
-    policy_state: Any
+    policy_state: object
 
 
 class Program(Protocol):
@@ -29,7 +30,7 @@ class Program(Protocol):
     """The number of calls that the policy has queued or bound."""
     has_ended: bool
     """Whether the gateway has inferred its end. A successor can still continue its context."""
-    policy_state: Any
+    policy_state: object
 
     @property
     def open_calls(self) -> Collection[str]: ...
@@ -55,7 +56,7 @@ class OpenCall(Protocol):
     """The names of the engines on which its latest attempts failed."""
     min_context_tokens: int
     """A server has found the prompt to be longer than this."""
-    policy_state: Any
+    policy_state: object
 
     @property
     def program(self) -> Program: ...

@@ -1,12 +1,21 @@
 """What a shard's policy tells an engine about the priority of a call."""
 
 import math
+from enum import Enum, auto
 
 import msgspec
 
 WAIT_TIMEOUT_CAUSE = "wait_timeout"
 """The `finish_reason` with which an engine aborts an attempt that has had no token for
 `promotion_threshold_s` and is not promoted. The shard then promotes the call."""
+
+
+class PriorityClass(Enum):
+    FOREGROUND = auto()  # Engines hold its program at a slowdown target.
+    BACKGROUND = auto()  # It gets the engine time that foreground calls leave.
+
+
+FOREGROUND, BACKGROUND = PriorityClass.FOREGROUND, PriorityClass.BACKGROUND
 
 
 class Priority(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -18,6 +27,9 @@ class Priority(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """None unless the call is promoted. After this long, nothing may delay its first token."""
     earlier_wait_s: float = 0.0
     """How long the program's earlier calls have waited. Only the baseline `autellix` uses it."""
+
+    def get_class(self) -> PriorityClass:
+        return FOREGROUND if self.slowdown_target < math.inf else BACKGROUND
 
 
 BACKGROUND_PRIORITY = Priority()

@@ -22,6 +22,11 @@ class _ProgramState(msgspec.Struct, gc=False):
     """Of its completed calls. The ratio promotion compares it with the program's service."""
 
 
+def _get_state(program: Program) -> _ProgramState:
+    assert isinstance(program.policy_state, _ProgramState)
+    return program.policy_state
+
+
 class PinnedRoutingPolicy(BaselinePolicy):
     def __init__(self, settings: PolicySettings, limits: Limits, dispatcher: Dispatcher) -> None:
         super().__init__(settings, limits, dispatcher)
@@ -36,10 +41,10 @@ class PinnedRoutingPolicy(BaselinePolicy):
     ) -> None:
         super().release_call(call, engine, report, now)
         if report is not None:
-            call.program.policy_state.wait_s += report.queue_s
+            _get_state(call.program).wait_s += report.queue_s
 
     def _route_call(self, call: OpenCall, now: float) -> None:
-        state: _ProgramState = call.program.policy_state
+        state = _get_state(call.program)
         if call.prompt_tokens <= self._parameters.max_unpinned_tokens:
             load = self._find_least_loaded()
         else:

@@ -3,8 +3,8 @@
 import msgspec
 
 from plas.bench.baselines.working_set import (
-    Context,
     WorkingSetPolicy,
+    get_context,
     resize_context,
 )
 from plas.engine.simulated.policies.fcfs import read_parameters
@@ -32,7 +32,7 @@ class StickyAdmissionPolicy(WorkingSetPolicy):
         return super().check_admission(tenant, is_retry, now)
 
     def _route_call(self, call: OpenCall, now: float) -> None:
-        context: Context = call.program.policy_state
+        context = get_context(call.program)
         resize_context(context, call)
         if context.working_set is None:
             self._restore_assignment(context)

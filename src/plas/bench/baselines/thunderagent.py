@@ -10,6 +10,7 @@ from plas.bench.baselines.working_set import (
     Context,
     WorkingSet,
     WorkingSetPolicy,
+    get_context,
     resize_context,
 )
 from plas.engine.simulated.policies.fcfs import read_parameters
@@ -64,14 +65,14 @@ class ThunderAgentPolicy(WorkingSetPolicy):
         self._next_pass_at = -math.inf
 
     def remove_program(self, program: Program, now: float) -> None:
-        self._paused.pop(program.policy_state, None)
+        self._paused.pop(get_context(program), None)
         super().remove_program(program, now)
 
     def release_call(
         self, call: OpenCall, engine: EngineHandle | None, report: Finished | None, now: float
     ) -> None:
         super().release_call(call, engine, report, now)
-        context: Context = call.program.policy_state
+        context = get_context(call.program)
         if context.is_marked and not context.running_count:
             self._pause_program(context)
 
@@ -88,7 +89,7 @@ class ThunderAgentPolicy(WorkingSetPolicy):
                 self._pause_programs(working_set)
 
     def _route_call(self, call: OpenCall, now: float) -> None:
-        context: Context = call.program.policy_state
+        context = get_context(call.program)
         resize_context(context, call)
         if context.working_set is None and context not in self._paused:
             self._restore_assignment(context)

@@ -30,6 +30,11 @@ class Context(msgspec.Struct, gc=False, eq=False):
     """Whether it is paused when its calls end."""
 
 
+def get_context(program: Program) -> Context:
+    assert isinstance(program.policy_state, Context)
+    return program.policy_state
+
+
 class WorkingSet(msgspec.Struct, gc=False, eq=False):
     engine: EngineHandle
     capacity_tokens: float
@@ -101,7 +106,7 @@ class WorkingSetPolicy(BaselinePolicy):
         program.policy_state = Context(program, now)
 
     def remove_program(self, program: Program, now: float) -> None:
-        context: Context = program.policy_state
+        context = get_context(program)
         if context.working_set is not None:
             if self.releases_finished_contexts:
                 self._release_context(context)
@@ -110,7 +115,7 @@ class WorkingSetPolicy(BaselinePolicy):
 
     def adopt_call(self, call: OpenCall, engine: EngineHandle, now: float) -> None:
         super().adopt_call(call, engine, now)
-        context: Context = call.program.policy_state
+        context = get_context(call.program)
         context.running_count += 1
         resize_context(context, call)
         if context.working_set is None and not context.waiting_calls:
@@ -120,7 +125,7 @@ class WorkingSetPolicy(BaselinePolicy):
         self, call: OpenCall, engine: EngineHandle | None, report: Finished | None, now: float
     ) -> None:
         super().release_call(call, engine, report, now)
-        context: Context = call.program.policy_state
+        context = get_context(call.program)
         if engine is not None:
             context.running_count -= 1
             context.idle_since = now
@@ -144,5 +149,5 @@ class WorkingSetPolicy(BaselinePolicy):
         return max(self._working_sets.values(), key=get_free_tokens)
 
     def _start_call(self, call: OpenCall, working_set: WorkingSet, now: float) -> None:
-        call.program.policy_state.running_count += 1
+        get_context(call.program).running_count += 1
         self._bind_call(call, working_set.engine, now)

@@ -1,7 +1,6 @@
 """A shard's in-memory state: programs, their open calls and attempts, and engines."""
 
 from enum import Enum, auto
-from typing import Any
 
 import msgspec
 
@@ -43,7 +42,7 @@ class EngineHandle(msgspec.Struct, gc=False, eq=False):
     attempt_count: int = 0
     is_draining: bool = False
     status: EngineStatus | None = None
-    policy_state: Any = None
+    policy_state: object = None
     is_enrolled: bool = False
     """Whether the policy has received it. An engine with another model than the shard's is not."""
 
@@ -94,7 +93,7 @@ class Program(msgspec.Struct, gc=False, eq=False):
     """Runnable calls beyond the limit on concurrent calls."""
     result_waiters: dict[int, dict[Waiter, None]] | None = None
     """The waiters for results, by their `after_sequence`."""
-    policy_state: Any = None
+    policy_state: object = None
     rejection_count: int = 0
     rejected_s: float = 0.0
     """From its first rejection to its admission."""
@@ -145,7 +144,7 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     """Requests for the call's state that wait for its engine's next report."""
     is_streaming: bool = False
     engine_name: str = ""
-    policy_state: Any = None
+    policy_state: object = None
     phase: CallPhase = CallPhase.BLOCKED
     logged_state: CallUpdate | None = None
     """The state of `record` in the log, or None before the call's first commit."""
