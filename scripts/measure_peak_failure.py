@@ -2,7 +2,7 @@
 
 The engines crash, and restart with empty caches after an eighth of a period (300 s). Meanwhile the
 owner of the shard is killed twice. The exit code is 1 if a program fails or the checker
-finds a violated promise. A run takes about 22 minutes on 8 cores.
+finds a violated promise. A run takes about 20 minutes on 8 cores.
 """
 
 import argparse
