@@ -20,7 +20,8 @@ and server extensions were lost, and sorted keys made a model answer before it r
 - **A real server decides the context limit.** Four bytes per token is wrong by up to four times in
   either direction. A shard with servers clips the estimate to the limit instead of rejecting, so that
   its policy never sees a larger prompt. If `limits.context_tokens` is below the server's context, the
-  adapter counts a clipped prompt before it runs it.
+  adapter counts a clipped prompt before it runs it. At first a server without `/tokenize` then got
+  every prompt, which disabled a lowered limit; the test of Codex's compaction found that.
 - **`count_tokens` asks a server's `/tokenize`.** A completion of one token would work on every
   server, but costs a prefill and would wait in the queue.
 - **A later system message becomes a user message.** Moving it to the front would invalidate the

@@ -5,6 +5,7 @@ import openai
 import pytest
 
 from plas.deploy.local import LocalCluster
+from tests.gateway.model_server import run_model_server
 from tests.gateway.scripted import ScriptedCluster
 
 TIME_SCALE = 20
@@ -25,6 +26,18 @@ def scripted(start_scripted):
 def cluster(tmp_path_factory):
     arguments = ("--engines", 4, "--gateways", 2, "--time-scale", TIME_SCALE)
     with LocalCluster(tmp_path_factory.mktemp("cluster"), *arguments) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def server():
+    with run_model_server() as server:
+        yield server
+
+
+@pytest.fixture(scope="module")
+def server_cluster(server, tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("cluster"), "--server-url", server.url) as cluster:
         yield cluster
 
 

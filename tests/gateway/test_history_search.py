@@ -70,6 +70,7 @@ def test_request_is_right_or_is_corrected_after_base_unknown(scripted, head, tur
     expected.request_id = actual.request_id
     actual.sampling.request_id = actual.sampling.traceparent = ""
     expected.wait = calls.Wait.STREAM if "stream" in body else calls.Wait.ADMISSION_AND_FINAL
+    expected.sampling.is_streamed = "stream" in body
     assert actual == expected
     scripted.owner.send_call(actual)
     assert request.read_head().status == 200

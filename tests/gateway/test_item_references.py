@@ -3,23 +3,15 @@
 import openai
 import pytest
 
-from plas.deploy.local import LocalCluster
-from tests.gateway.model_server import build_tool_deltas, run_model_server
+from tests.gateway.model_server import build_tool_deltas
 
 TOOLS = [{"type": "function", "name": "run", "parameters": {"type": "object"}}]
 USER = {"role": "user", "content": "task"}
 
 
 @pytest.fixture(scope="module")
-def server():
-    with run_model_server() as server:
-        yield server
-
-
-@pytest.fixture(scope="module")
-def cluster(server, tmp_path_factory):
-    with LocalCluster(tmp_path_factory.mktemp("cluster"), "--server-url", server.url) as cluster:
-        yield cluster
+def cluster(server_cluster):
+    return server_cluster
 
 
 def run_step(client, items, is_streaming=False, **arguments):

@@ -21,8 +21,9 @@ def server():
 
 @pytest.fixture(scope="module")
 def client(server, tmp_path_factory):
+    arguments = ("--server-url", server.url, "--server-kind=vllm")
     with (
-        LocalCluster(tmp_path_factory.mktemp("cluster"), "--server-url", server.url) as cluster,
+        LocalCluster(tmp_path_factory.mktemp("cluster"), *arguments) as cluster,
         anthropic.Anthropic(base_url=cluster.url, api_key="unused", max_retries=0) as client,
     ):
         yield client

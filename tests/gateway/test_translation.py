@@ -7,8 +7,7 @@ import anthropic
 import openai
 import pytest
 
-from plas.deploy.local import LocalCluster
-from tests.gateway.model_server import CONTEXT_TOKENS, MODEL, build_tool_deltas, run_model_server
+from tests.gateway.model_server import CONTEXT_TOKENS, MODEL, build_tool_deltas
 from tests.http.background import TIMEOUT_S
 
 SCHEMA = {"type": "object", "properties": {"reasoning": {"type": "string"}, "answer": {}}}
@@ -27,15 +26,8 @@ ADAPTER_FIELDS = ("model", "stream", "stream_options", "cache_salt", "session_id
 
 
 @pytest.fixture(scope="module")
-def server():
-    with run_model_server() as server:
-        yield server
-
-
-@pytest.fixture(scope="module")
-def cluster(server, tmp_path_factory):
-    with LocalCluster(tmp_path_factory.mktemp("cluster"), "--server-url", server.url) as cluster:
-        yield cluster
+def cluster(server_cluster):
+    return server_cluster
 
 
 def call_chat(url, is_streaming, on_delta, **arguments):

@@ -8,8 +8,10 @@ from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.server_info import ServerInfo
 from plas.protocol.calls import PromptPart
 from plas.protocol.engines import CountPrompt, Dispatch, PromptCounted
-from plas.protocol.segments import find_context_overflow
+from plas.protocol.segments import BYTES_PER_TOKEN, find_context_overflow
+from plas.protocol.settings import Limits
 
+DEFAULT_LIMIT_TOKENS = Limits().context_tokens
 TIMEOUT_S = 20.0
 MISSING_ROUTE_STATUSES = (404, 405, 501)
 
@@ -49,7 +51,8 @@ class TokenCounter:
         """Request the truncation of the prompt, or return an error if it exceeds the limit.
 
         The server enforces its own context length. If the limit is below that, a prompt whose
-        estimate has reached it is counted first.
+        estimate has reached it is counted first. Without a count, the estimate decides only if the
+        operator has lowered the limit.
         """
         is_server_limit = 0 < (self._info.context_tokens or 0) <= self._limit_tokens
         if dispatch.sampling.truncates_prompt:
@@ -63,12 +66,17 @@ class TokenCounter:
             token_count = await self._count_tokens(conversation, tenant_salt)
         except ServerError:
             return None  # The completion request meets the same error, and handles it.
+        if token_count is None and self._limit_tokens < DEFAULT_LIMIT_TOKENS:
+            text_tokens = sum(map(len, conversation.messages)) // BYTES_PER_TOKEN
+            token_count = max(text_tokens, self._limit_tokens)
         return find_context_overflow(token_count or 0, self._limit_tokens)
 
     async def _count_tokens(
         self, conversation: Conversation, tenant_salt: str | None
     ) -> int | None:
         """Return None if the server has no route for this. Raises `ServerError`."""
+        if self._info.kind == "generic":
+            return None
         request, client = Request(conversation, None, is_streamed=False), self._client
         body = encode_request(request, self._info, tenant_salt)
         try:
@@ -81,7 +89,7 @@ class TokenCounter:
         except msgspec.DecodeError:
             return None
         except ServerError as error:
-            # Only vLLM is known to accept messages, so another server can reject just their format.
+            # Some versions of SGLang accept only text, and reject the format of the request.
             is_unsupported = self._info.kind != "vllm" and error.is_invalid_request()
             if is_unsupported or error.status in MISSING_ROUTE_STATUSES:
                 return None

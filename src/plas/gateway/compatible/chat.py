@@ -15,7 +15,8 @@ from plas.gateway.compatible.history import (
 )
 from plas.gateway.compatible.models import DEFAULT_MODEL, ModelName
 from plas.gateway.compatible.rendering import Renderer
-from plas.gateway.compatible.submission import CompletionRequest, submit_request
+from plas.gateway.compatible.requests import CompletionRequest
+from plas.gateway.compatible.submission import submit_request
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.native_bodies import Timing, build_timing

@@ -7,9 +7,9 @@ that a submission translates are read, which are normally those of the last turn
 import asyncio
 from itertools import islice
 
+from plas.gateway.compatible.requests import MissingInputError
 from plas.gateway.compatible.responses_chain import ResponseId, decode_item_id
 from plas.gateway.compatible.responses_request import InputItem, append_item
-from plas.gateway.compatible.submission import MissingInputError
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange, HttpError

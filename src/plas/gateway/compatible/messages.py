@@ -14,7 +14,8 @@ from plas.gateway.compatible.messages_request import (
     translate_request,
 )
 from plas.gateway.compatible.rendering import Renderer
-from plas.gateway.compatible.submission import CompletionRequest, submit_request
+from plas.gateway.compatible.requests import CompletionRequest
+from plas.gateway.compatible.submission import submit_request
 from plas.gateway.compatible.turns import Conversation
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error

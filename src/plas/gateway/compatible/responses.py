@@ -8,6 +8,7 @@ import msgspec
 from plas.gateway.compatible.extensions import BodyDecoder
 from plas.gateway.compatible.history import detect_separator, restore_history
 from plas.gateway.compatible.item_references import ItemReferences
+from plas.gateway.compatible.requests import CompletionRequest
 from plas.gateway.compatible.responses_chain import ResponseId, continue_response, describe_preamble
 from plas.gateway.compatible.responses_rendering import ResponseRenderer
 from plas.gateway.compatible.responses_request import (
@@ -17,7 +18,7 @@ from plas.gateway.compatible.responses_request import (
     collect_tools,
     translate_request,
 )
-from plas.gateway.compatible.submission import CompletionRequest, submit_request
+from plas.gateway.compatible.submission import submit_request
 from plas.gateway.compatible.turns import Conversation
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange

@@ -9,7 +9,7 @@ import msgspec
 from xxhash import xxh3_64_hexdigest
 
 from plas.gateway.compatible.content import append_reasoning
-from plas.gateway.compatible.submission import Parent
+from plas.gateway.compatible.requests import Parent
 from plas.gateway.hashing import KeyedHash
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.identifiers import DERIVED_ID_PREFIX, is_valid_id

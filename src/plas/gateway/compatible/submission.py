@@ -1,10 +1,10 @@
 """Submits the call of a request of a compatible API, in the form that its shard can accept."""
 
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable
 from functools import partial
 from hashlib import sha256
 from math import inf
-from typing import Any, Protocol
+from typing import Any
 
 import msgspec
 
@@ -24,9 +24,15 @@ from plas.gateway.compatible.programs import (
     find_session,
 )
 from plas.gateway.compatible.rendering import Renderer
+from plas.gateway.compatible.requests import (
+    CompletionRequest,
+    MissingInputError,
+    Parent,
+    RequestDecoder,
+)
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
-from plas.gateway.hashing import KEY_BYTES, KEY_ID_BYTES, EncodedMessage
+from plas.gateway.hashing import KEY_BYTES, KEY_ID_BYTES
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import (
     CALL_ID_HEADERS,
@@ -37,7 +43,7 @@ from plas.gateway.identifiers import (
 )
 from plas.gateway.model_routes import ROUTE_ERROR_CODES
 from plas.gateway.pending import Resubmitter
-from plas.gateway.prompts import CallInput, PromptEncoder
+from plas.gateway.prompts import CallInput
 from plas.gateway.tool_call_ids import decode_program_tag, find_program_tag
 from plas.protocol import calls
 from plas.protocol.call_keys import compute_call_digest, get_root
@@ -55,45 +61,6 @@ _SUCCESSOR_CAUSES = (
 _PROMPT_FIELDS = ("parent", "base_key", "prompt_key", "segments", "content", "sampling")
 """The fields of a `Submit` that depend on the form of its prompt."""
 _HASH_FIELDS = ("body_hash", "body_mac")
-
-
-class Parent(msgspec.Struct, gc=False):
-    """The stored call that a request continues."""
-
-    program_id: str
-    call_id: str
-    is_inferred: bool
-    model_index: int
-    new_instructions: str
-    """If not empty, the request replaces the start of the parent's prompt with this."""
-    copy_prompt: Callable[[list[calls.PromptPart]], CallInput]
-    """Given the parent's prompt and output, returns the request's call without a parent."""
-
-
-class CompletionRequest(msgspec.Struct, gc=False):
-    model: str
-    call: CallInput
-    renderer: Renderer
-    is_streaming: bool
-    translate_outline: Callable[[], Sequence[EncodedMessage]] | None = None
-    """Returns the opening and the last messages of the prompt, if `call` omits some of those."""
-    prompt_cache_key: str | None = None
-    parent: Parent | None = None
-
-
-class MissingInputError(Exception):
-    """A decoder raises this if the request refers to stored data, which `load_input` reads."""
-
-    def __init__(self, load_input: Callable[[], Awaitable[None]]) -> None:
-        super().__init__()
-        self.load_input = load_input
-
-
-class RequestDecoder(Protocol):
-    def __call__(
-        self, prompts: PromptEncoder, data: bytes, history: memoryview | None, is_whole: bool, /
-    ) -> CompletionRequest:
-        """`history` was cut from `data`. Unless `is_whole`, the call can omit repeated messages."""
 
 
 def submit_request(
