@@ -63,6 +63,10 @@ _LONG_PROGRAM_TENANT = Scenario(
 SCENARIOS: dict[str, Scenario] = {
     "swing": Scenario("demand swings threefold in each period"),
     "steady": Scenario("the programs of swing at a constant rate", (Stream(rate=STEADY_RATE),)),
+    "one-tenant": Scenario(
+        "swing with all programs in one tenant",
+        (Stream(ProgramDistribution(tenants=Population("tenant", 1))),),
+    ),
     "flash-crowd": Scenario(
         "a steady rate, and once per period a 60 s crowd on one cold 40,000-token prefix",
         (Stream(load_share=0.9, rate=STEADY_RATE), _FLASH_CROWD),
@@ -85,6 +89,20 @@ SCENARIOS: dict[str, Scenario] = {
                     delay_s=Mixture(
                         LogNormal(0.6, 1.2, 0.02, 900), LogNormal(240, 0.5, 120, 900), 0.05
                     )
+                )
+            ),
+        ),
+        drain_s=14_400.0,
+    ),
+    "human-pauses": Scenario(
+        "programs of about 10 calls, in which 20% of the delays last about two minutes",
+        (
+            Stream(
+                ProgramDistribution(
+                    call_count=LogNormal(10, 1.1, 2, 200),
+                    delay_s=Mixture(
+                        LogNormal(1, 1.2, 0.02, 900), LogNormal(120, 0.9, 10, 900), 0.2
+                    ),
                 )
             ),
         ),
