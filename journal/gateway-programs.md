@@ -18,8 +18,8 @@ finds the same program. Evidence overrides that ID:
 | Session header | The root itself; once that has ended, the shard's alias of the session |
 | A plain assistant message | The shard's alias of the last input's and the output's segments |
 
-Aliases are soft state, since losing one only starts a program. A call with a client's ID must be
-found for ever, so the shard stores a redirect when an alias moves such a call.
+Aliases are soft state, since losing one only starts a program. A call must be found again without
+its alias, which [the call index](call-index.md) does.
 
 ## Options
 
