@@ -15,6 +15,7 @@ from plas.scheduler.core.shard import Shard
 from plas.scheduler.core.validation import validate_state
 from plas.scheduler.log.records import CommitRecord, ProgramRecord
 from plas.scheduler.server.leases import LeaseTable
+from plas.scheduler.server.pipeline import LOOKUP_TIMEOUT_S
 from plas.store.interface import CommitStatus, Layout, ProgramStatus, SchedulerRow
 from tests.fault_simulation.network import Node
 from tests.store.memory_store import MemoryStore
@@ -133,11 +134,23 @@ class SchedulerNode(Node):
             self.shard.handle_disconnect(self.cluster.peers.index(source))
 
     def flush(self):
+        if (pending := self.shard.take_lookup()) is not None:
+            self.send_lookup(self.shard, pending)
         ready = self.shard.take_ready(self.read_clock(), self.max_in_flight)
         if ready.batch is not None:
             self.send_batch(self.shard, ready.batch)
         for peer, message in ready.messages:
             self.network.send(self, self.cluster.peers[peer], message)
+
+    def send_lookup(self, shard, pending):
+        def apply_result(are_absent):
+            if self.shard is shard and pending in shard._lookups.in_flight:
+                shard.complete_lookup(pending, are_absent, self.read_clock())
+                self.flush()
+
+        store = self.cluster.store
+        store.call(self, apply_result, store.database.are_keys_absent, pending.lookup)
+        self.call_later(LOOKUP_TIMEOUT_S, apply_result, False)
 
     def send_batch(self, shard, batch):
         """Repeat `batch` until its outcome is known, and apply the outcomes in order."""

@@ -32,6 +32,11 @@ class InterruptedStore:
             raise StoreUnavailableError("the previous batch is not committed yet")
         return outcomes
 
+    async def are_keys_absent(self, lookup):
+        if not self.is_available:
+            raise StoreUnavailableError("injected outage")
+        return self.database.are_keys_absent(lookup)
+
 
 class RecordingConnection:
     def __init__(self):
@@ -41,6 +46,9 @@ class RecordingConnection:
     def send(self, message):
         if isinstance(message, calls.Reply):
             self.error_codes[message.request_id] = getattr(message, "code", None)
+
+    def flush(self):
+        pass
 
 
 def build_submit(request_id):
@@ -167,6 +175,6 @@ def test_reload_reaches_the_shard_and_its_policy(store):
     asyncio.run(reload_config())
 
 
-@pytest.mark.parametrize(("messages_per_s", "expected_s"), [(100, 0), (600, 0.003), (9000, 0.006)])
+@pytest.mark.parametrize(("messages_per_s", "expected_s"), [(100, 0), (600, 0.0015), (9000, 0.003)])
 def test_commit_interval_grows_with_the_load(messages_per_s, expected_s):
     assert choose_commit_interval_s(messages_per_s) == expected_s

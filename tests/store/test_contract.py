@@ -18,6 +18,7 @@ from plas.store.interface import (
     Batch,
     CommitStatus,
     Layout,
+    Lookup,
     Outcome,
     ProgramStatus,
     ReadExpired,
@@ -95,6 +96,17 @@ async def test_reads_see_the_writes_of_their_batch(store: Store) -> None:
         ReadResult(values=[b"b3", b"b2"]),
         ReadResult(values=[b"", large_content]),
     ]
+
+
+async def test_lookup_finds_keys_absent_only_in_a_snapshot_with_its_commit(store: Store) -> None:
+    key, call_key, other_call_key = 't\x1f{"é\\', bytes(range(16)), bytes(16)
+    assert await store.are_keys_absent(Lookup(0, 0, [key], [call_key]))
+    assert not await store.are_keys_absent(Lookup(0, 1, [key], [call_key]))
+    await store.commit([build_batch(1, programs=[(key, LIVE, b"")], call_keys=[(key, call_key)])])
+    assert await store.are_keys_absent(Lookup(0, 1, ["other"], [other_call_key]))
+    assert await store.are_keys_absent(Lookup(1, 0, [key], [call_key]))
+    assert not await store.are_keys_absent(Lookup(0, 0, ["other", key]))
+    assert not await store.are_keys_absent(Lookup(0, 0, ["other"], [other_call_key, call_key]))
 
 
 async def test_reads_of_large_programs_end_at_the_byte_limit(store: Store) -> None:

@@ -146,6 +146,15 @@ class Outcome(Row):
     """The results of the batch's first reads. The caller repeats the others."""
 
 
+class Lookup(Row):
+    """Keys of one shard's `programs` and `call_index`."""
+
+    shard: int
+    commit_number: int
+    program_keys: list[str] = []
+    call_keys: list[bytes] = []
+
+
 class SchedulerRow(Row):
     name: str
     incarnation: int
@@ -198,7 +207,7 @@ class PendingMigration(Row):
 
 
 class Store(Protocol):
-    """Every method returns only after its write is durable, or raises `StoreUnavailableError`.
+    """A method returns only after its write is durable, or raises `StoreUnavailableError`.
 
     Any method can also raise `StorePermanentError`.
     A client that is paused or cut off in mid-operation holds no lock. Methods can run concurrently,
@@ -218,6 +227,12 @@ class Store(Protocol):
         reports `COMMITTED`, and it still performs its reads.
 
         Calls with consecutive batches can overlap, so a batch's reads can see a later batch.
+        """
+
+    async def are_keys_absent(self, lookup: Lookup) -> bool:
+        """Return whether a snapshot that includes `lookup.commit_number` has none of the keys.
+
+        This writes nothing, so it waits for no disk or standby, and proves no ownership.
         """
 
     async def send_heartbeat(self, scheduler: SchedulerRow) -> Membership:

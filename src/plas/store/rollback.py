@@ -36,6 +36,7 @@ class RollbackDetector:
         self._last_commit_end.set()
         self.read_pending_migration = store.read_pending_migration
         self.open = store.open
+        self.are_keys_absent = store.are_keys_absent
         self.remove_scheduler = store.remove_scheduler
         self.exchange_slot_map = store.exchange_slot_map
         self.set_stop_reason = store.set_stop_reason

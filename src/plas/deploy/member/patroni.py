@@ -41,8 +41,10 @@ _TUNING_PARAMETERS: dict[str, str | int] = {
     "wal_receiver_status_interval": "1s",
     "wal_receiver_timeout": "5s",
     "wal_sender_timeout": "15s",
-    "autovacuum_naptime": "10s",
-    "autovacuum_vacuum_cost_limit": 2000,
+    # The first vacuum after the start of a checkpoint logs each new page of `results` whole, and
+    # commits wait behind those pages in the replication stream. Small, slow vacuums bound the wait.
+    "autovacuum_naptime": "1s",
+    "autovacuum_vacuum_cost_limit": 100,
     "tcp_keepalives_idle": 10,
     "tcp_keepalives_interval": 5,
     "tcp_keepalives_count": 3,

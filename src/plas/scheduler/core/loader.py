@@ -10,6 +10,7 @@ from plas.protocol.calls import ProgramRequest, Submit, Unsubscribe
 from plas.protocol.routing import build_program_key, split_program_key
 from plas.scheduler.core.call_index import CallIndex, decode_entries, list_call_keys
 from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.lookups import Lookups
 from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.reads import PendingRead
 from plas.scheduler.core.state import Program
@@ -34,6 +35,7 @@ class ProgramLoader:
         *,
         has_store: bool,
         commits: CommitQueue,
+        lookups: Lookups,
         programs: Programs,
         call_index: CallIndex,
         waiters: Waiters,
@@ -44,6 +46,7 @@ class ProgramLoader:
         """The requests that wait for a read from the store, by the key that they name."""
         self._has_store = has_store
         self._commits = commits
+        self._lookups = lookups
         self._programs = programs
         self._call_index = call_index
         self._waiters = waiters
@@ -85,7 +88,20 @@ class ProgramLoader:
         call_keys = [call_key for keys in lookups for call_key in keys]
         on_result = partial(self._finish_load, key, set(call_keys))
         read = PendingRead(*split_program_key(key), ReadProgram(key, call_keys), on_result)
-        self._commits.reads.add(read)
+        request, is_live = requests[0][1], key in self._programs.live
+        if type(request) is Submit and (
+            is_live or not (request.parent or request.base_key or request.depends_on)
+        ):
+            on_absent = partial(self._finish_lookup, key, set(call_keys), is_live)
+            self._lookups.add_read(read, [] if is_live else [key], call_keys, on_absent)
+        else:  # The request expects a stored program.
+            self._commits.reads.add(read)
+
+    def _finish_lookup(self, key: str, read_keys: set[bytes], was_live: bool, now: float) -> None:
+        if was_live and key not in self._programs.live:  # Its row has not been looked up.
+            self._start_load(key, self.loading.pop(key))
+        else:
+            self._finish_load(key, read_keys, ReadResult(), now)
 
     def _finish_load(self, key: str, read_keys: set[bytes], result: ReadResult, now: float) -> None:
         requests = self.loading.pop(key)

@@ -37,6 +37,7 @@ from plas.scheduler.core.history import decode_summary
 from plas.scheduler.core.hosts import EPOCH_SHIFT, HostLinks
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.loader import ProgramLoader
+from plas.scheduler.core.lookups import Lookups, PendingLookup
 from plas.scheduler.core.programs import Programs, restore_dormant_program, restore_program
 from plas.scheduler.core.reads import PendingRead
 from plas.scheduler.core.reports import ReportHandler
@@ -68,7 +69,8 @@ class Shard:
     The driver passes events in, and calls `tick` once per heartbeat interval. After events it calls
     `take_ready`, sends the messages, commits the batch, and calls `complete_batch` for each batch
     in order. It repeats a commit of unknown outcome, and discards the shard if a commit is fenced
-    or a method raises an exception.
+    or a method raises an exception. Before `take_ready` it can call `take_lookup`, which saves new
+    programs a commit.
 
     Without an `acquisition` there is no store: idle programs stay in memory, and `take_ready`
     completes each commit itself. The simulator runs that way.
@@ -172,9 +174,11 @@ class Shard:
             statistics=statistics,
             abandoned=abandoned,
         )
+        self._lookups = Lookups(index, commits)
         self._loader = ProgramLoader(
             has_store=has_store,
             commits=commits,
+            lookups=self._lookups,
             programs=programs,
             call_index=call_index,
             waiters=waiters,
@@ -280,9 +284,18 @@ class Shard:
     def has_uncommitted_change(self, key: str) -> bool:
         return self._commits.has_uncommitted_change(key)
 
+    def take_lookup(self) -> PendingLookup | None:
+        """Return keys for `Store.are_keys_absent`. The driver must call `complete_lookup`."""
+        return self._lookups.start_lookup(self.commit_number)
+
+    def complete_lookup(self, pending: PendingLookup, are_absent: bool, now: float) -> None:
+        """`are_absent` is false if the store has not answered."""
+        self._lookups.complete_lookup(pending, are_absent, now)
+
     def take_ready(self, now: float, max_in_flight: int = 1) -> Ready:
         """Return the output. With `max_in_flight` commits in flight, it has only messages."""
         batch = None
+        self._lookups.queue_remaining_reads()
         if len(self._commits.in_flight) < max_in_flight:
             self._schedule(now)
             if self._log is not None:
@@ -307,6 +320,7 @@ class Shard:
         transaction = self._commits.in_flight.popleft()
         self.commit_number += 1
         self.counters.commits += 1
+        self._lookups.observe_commit(transaction)
         self.statistics.record_commit_end(now)
         if self._commits.in_flight:
             self.statistics.commit_started_at = self._commits.in_flight[0].started_at

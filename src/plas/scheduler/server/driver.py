@@ -196,6 +196,7 @@ class SchedulerServer:
             for connection, messages in inbox:
                 self._handle_messages(connection, messages)
             for shard in self.shards.values():
+                self._pipeline.start_lookup(shard)
                 self._send_output(shard)
 
     def _handle_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
@@ -291,7 +292,7 @@ class SchedulerServer:
                         self._start_commit()
                 await asyncio.sleep(deadline - time.monotonic())
         finally:
-            self._pipeline.cancel_commits()
+            self._pipeline.cancel_tasks()
 
     def _start_commit(self) -> None:
         batches = {
@@ -306,6 +307,12 @@ class SchedulerServer:
         with self._stop_on_error():
             for shard, outcome in self._pipeline.take_outcomes():
                 self._apply_outcome(shard, outcome, now)
+            for shard, pending, are_absent in self._pipeline.take_lookup_results():
+                if self.shards.get(shard.index) is shard:
+                    shard.complete_lookup(pending, are_absent, now)
+        # The next batch can take milliseconds to build, in which the event loop would send nothing.
+        for connection in self._peers:
+            connection.flush()
         self._has_events.set()
 
     def _apply_outcome(self, shard: Shard, outcome: Outcome, now: float) -> None:

@@ -4,19 +4,23 @@ import asyncio
 import logging
 from collections import deque
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 
+from plas.scheduler.core.lookups import PendingLookup
 from plas.scheduler.core.shard import Shard
-from plas.store.interface import Batch, Outcome, Store, StoreUnavailableError
+from plas.store.interface import Batch, Lookup, Outcome, Store, StoreUnavailableError
 
 # A commit spends most of its time waiting for the network, the disk and the standbys, in which the
 # store can already execute the next ones.
 MAX_COMMITS_IN_FLIGHT = 6
 # Each commit has a fixed cost in CPU and disk flushes, so a busy scheduler spaces its commits.
-# journal/commit-pipeline.md has the measurements.
-MAX_COMMIT_INTERVAL_S = 0.006
+# journal/commit-path.md has the measurements.
+MAX_COMMIT_INTERVAL_S = 0.003
 BUSY_MESSAGES_PER_S = 1200
 IDLE_MESSAGES_PER_S = 200
 RETRY_INTERVAL_S = 0.05
+MAX_LOOKUPS_IN_FLIGHT = 4
+LOOKUP_TIMEOUT_S = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -29,17 +33,21 @@ def choose_commit_interval_s(messages_per_s: float) -> float:
 
 
 class CommitPipeline:
-    """Starts commits in order, repeats each until its outcome is known, and ends them in order."""
+    """Starts commits in order, repeats each until its outcome is known, and ends them in order.
 
-    def __init__(self, store: Store, on_commit_end: Callable[[], None]) -> None:
+    Lookups run beside the commits, and end in any order. `on_task_end` follows the end of either.
+    """
+
+    def __init__(self, store: Store, on_task_end: Callable[[], None]) -> None:
         self.backlog_bytes = 0
         """The size of the accepted requests whose commit has not ended. The server adds to it."""
         self._in_flight_bytes = 0
         self._repeated_count = 0
         self._store = store
-        self._on_commit_end = on_commit_end
+        self._on_task_end = on_task_end
         self._commits: deque[tuple[list[Shard], asyncio.Task[list[Outcome]], int]] = deque()
         """The shards, the task and the part of `backlog_bytes` of each commit in flight."""
+        self._lookups: dict[asyncio.Task[bool], tuple[Shard, PendingLookup]] = {}
 
     def has_capacity(self) -> bool:
         """A new commit would overtake a repeated one and be repeated too, so none starts."""
@@ -48,11 +56,21 @@ class CommitPipeline:
     def start_commit(self, batches: dict[Shard, Batch]) -> None:
         if batches:
             task = asyncio.create_task(self._commit_until_known(list(batches.values())))
-            task.add_done_callback(self._handle_commit_end)
+            task.add_done_callback(self._handle_task_end)
             self._commits.append((list(batches), task, self.backlog_bytes - self._in_flight_bytes))
             self._in_flight_bytes = self.backlog_bytes
-        else:
+        elif not self._lookups:
             self.backlog_bytes = self._in_flight_bytes
+
+    def start_lookup(self, shard: Shard) -> None:
+        if len(self._lookups) < MAX_LOOKUPS_IN_FLIGHT and (pending := shard.take_lookup()):
+            task = asyncio.create_task(self._look_up_keys(pending.lookup))
+            task.add_done_callback(self._handle_task_end)
+            self._lookups[task] = shard, pending
+
+    def take_lookup_results(self) -> Iterator[tuple[Shard, PendingLookup, bool]]:
+        for task in [task for task in self._lookups if task.done()]:
+            yield *self._lookups.pop(task), task.result()
 
     def take_outcomes(self) -> Iterator[tuple[Shard, Outcome]]:
         """Yield the outcomes of the oldest commits that have ended, or raise a commit's error."""
@@ -62,14 +80,23 @@ class CommitPipeline:
             self._in_flight_bytes -= size_bytes
             yield from zip(shards, task.result(), strict=True)
 
-    def cancel_commits(self) -> None:
-        for _, task, _ in self._commits:
-            task.cancel()
+    def cancel_tasks(self) -> None:
+        for _, commit_task, _ in self._commits:
+            commit_task.cancel()
+        for lookup_task in self._lookups:
+            lookup_task.cancel()
         self._commits.clear()
+        self._lookups.clear()
 
-    def _handle_commit_end(self, task: asyncio.Task[list[Outcome]]) -> None:
+    def _handle_task_end(self, task: asyncio.Task[object]) -> None:
         if not task.cancelled():
-            self._on_commit_end()
+            self._on_task_end()
+
+    async def _look_up_keys(self, lookup: Lookup) -> bool:
+        with suppress(StoreUnavailableError, TimeoutError):
+            async with asyncio.timeout(LOOKUP_TIMEOUT_S):
+                return await self._store.are_keys_absent(lookup)
+        return False
 
     async def _commit_until_known(self, batches: list[Batch]) -> list[Outcome]:
         failure_count = 0

@@ -19,6 +19,7 @@ from plas.store.interface import (
     Batch,
     CommitStatus,
     Layout,
+    Lookup,
     Membership,
     Outcome,
     PendingMigration,
@@ -49,6 +50,14 @@ SELECT pg_database_size(current_database()), count(*),
         THEN count(*) FILTER (WHERE sync_state IN ('sync', 'quorum')) END,
     max(pg_current_wal_flush_lsn() - flush_lsn)::bigint
 FROM pg_stat_replication WHERE application_name <> 'pg_basebackup'
+"""
+# OFFSET keeps one index probe per key in the plan.
+_ABSENT_KEYS_QUERY = """
+SELECT EXISTS (SELECT FROM shards WHERE shard = $1 AND commit_number >= $2)
+    AND NOT EXISTS (SELECT FROM unnest($3::text[]) AS item, LATERAL (
+        SELECT FROM programs WHERE shard = $1 AND key = item COLLATE "C" OFFSET 0) AS found)
+    AND NOT EXISTS (SELECT FROM unnest($4::bytea[]) AS item, LATERAL (
+        SELECT FROM call_index WHERE shard = $1 AND call_key = item OFFSET 0) AS found)
 """
 _OTHER_FLEET_QUERY = """
 SELECT array_agg(pid) FROM pg_stat_activity
@@ -128,6 +137,11 @@ class PostgresStore:
                     result.values = list(map(decompress_value, result.values))
         return [outcomes[batch.shard] for batch in batches]
 
+    async def are_keys_absent(self, lookup: Lookup) -> bool:
+        async with self._use_schema() as connection:
+            arguments = msgspec.structs.astuple(lookup)
+            return bool(await connection.fetchval(_ABSENT_KEYS_QUERY, *arguments))
+
     async def send_heartbeat(self, scheduler: SchedulerRow) -> Membership:
         async with self._use_schema() as connection:
             row = msgspec.json.encode(msgspec.structs.asdict(scheduler)).decode()
@@ -200,7 +214,7 @@ class PostgresStore:
         async with self._pool.use_connection() as connection:
             try:
                 yield connection
-            except asyncpg.UndefinedFunctionError as error:
+            except (asyncpg.UndefinedFunctionError, asyncpg.UndefinedTableError) as error:
                 # The server is back with an empty disk or an older schema. With the current
                 # schema, the repeated operation reveals the rollback.
                 if self._layout is None:

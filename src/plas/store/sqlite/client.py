@@ -12,6 +12,7 @@ from plas.store.interface import (
     Acquisition,
     Batch,
     Layout,
+    Lookup,
     Membership,
     Outcome,
     PendingMigration,
@@ -24,6 +25,7 @@ from plas.store.sqlite.messages import (
     ExchangeSlotMap,
     Failure,
     FromStore,
+    LookUpKeys,
     Open,
     Operation,
     RaiseEpoch,
@@ -60,6 +62,9 @@ class SqliteClient:
 
     async def commit(self, batches: list[Batch]) -> list[Outcome]:
         return (await self._call(Commit(batches))).outcomes
+
+    async def are_keys_absent(self, lookup: Lookup) -> bool:
+        return (await self._call(LookUpKeys(lookup))).are_keys_absent
 
     async def send_heartbeat(self, scheduler: SchedulerRow) -> Membership:
         membership = (await self._call(SendHeartbeat(scheduler))).membership

@@ -20,6 +20,7 @@ from plas.store.interface import (
     Batch,
     CommitStatus,
     Layout,
+    Lookup,
     Membership,
     Outcome,
     PendingMigration,
@@ -162,6 +163,19 @@ class SqliteDatabase:
                     self._check_epoch(batch.shard, batch.epoch)
                     outcome.reads = list(self._perform_reads(batch))
         return outcomes
+
+    def are_keys_absent(self, lookup: Lookup) -> bool:
+        shard = lookup.shard
+
+        def has_row(source: str, value: int | str | bytes) -> bool:
+            query = f"SELECT 1 FROM {source} ? AND shard = ?"
+            return bool(self._execute(query, (value, shard)).fetchall())
+
+        with self.transaction():
+            return has_row("shards WHERE commit_number >=", lookup.commit_number) and not (
+                any(has_row("programs WHERE key =", key) for key in lookup.program_keys)
+                or any(has_row("call_index WHERE call_key =", key) for key in lookup.call_keys)
+            )
 
     def send_heartbeat(self, scheduler: SchedulerRow) -> Membership:
         with self.transaction():

@@ -9,6 +9,7 @@ from plas.store.interface import (
     Acquisition,
     Batch,
     Layout,
+    Lookup,
     Membership,
     Outcome,
     PendingMigration,
@@ -26,6 +27,10 @@ class Open(Message):
 
 class Commit(Message):
     batches: list[Batch]
+
+
+class LookUpKeys(Message):
+    lookup: Lookup
 
 
 class SendHeartbeat(Message):
@@ -75,6 +80,7 @@ Operation = (
     | ExchangeSlotMap
     | SetStopReason
     | ReadStatus
+    | LookUpKeys
 )
 
 
@@ -95,6 +101,7 @@ class Success(Message):
     slot_map: bytes = b""
     status: StoreStatus | None = None
     pending_migration: PendingMigration | None = None
+    are_keys_absent: bool = False
 
 
 class Failure(Message):

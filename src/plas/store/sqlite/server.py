@@ -5,6 +5,7 @@ import logging
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, asynccontextmanager, closing
+from functools import partial
 from pathlib import Path
 from queue import SimpleQueue
 
@@ -13,6 +14,7 @@ from plas.protocol.wire import Ping
 from plas.store.interface import (
     SCHEMA_VERSION,
     Layout,
+    Lookup,
     ReadProgram,
     StorePermanentError,
     StoreUnavailableError,
@@ -22,6 +24,7 @@ from plas.store.sqlite.messages import (
     Commit,
     ExchangeSlotMap,
     Failure,
+    LookUpKeys,
     Open,
     RaiseEpoch,
     ReadLog,
@@ -61,6 +64,7 @@ class SqliteServer:
         readers: list[SqliteDatabase],
         write_executor: ThreadPoolExecutor,
         read_executor: ThreadPoolExecutor,
+        tasks: asyncio.TaskGroup,
     ) -> None:
         self._layout = layout
         self._writer = writer
@@ -72,6 +76,7 @@ class SqliteServer:
             self._idle_readers.put(reader)
         self._write_executor = write_executor
         self._read_executor = read_executor
+        self._tasks = tasks
         self._waiting: list[tuple[rpc.Connection, Request]] = []
         self._has_requests = asyncio.Event()
         self.connections: set[rpc.Connection] = set()
@@ -80,11 +85,14 @@ class SqliteServer:
         for message in messages:
             if isinstance(message, Ping):
                 connection.send(message)
+            elif isinstance(message.operation, LookUpKeys):  # It must not wait for a flush.
+                read = partial(_look_up_keys, message.request_id, message.operation.lookup)
+                self._tasks.create_task(self._send_read(connection, message.request_id, read))
             else:
                 self._waiting.append((connection, message))
                 self._has_requests.set()
 
-    async def run_group_commits(self, tasks: asyncio.TaskGroup) -> None:
+    async def run_group_commits(self) -> None:
         while True:
             await self._has_requests.wait()
             self._has_requests.clear()
@@ -98,7 +106,7 @@ class SqliteServer:
                 if isinstance(result, Success | Failure):
                     connection.send(result)
                 else:
-                    tasks.create_task(self._send_read(connection, request.request_id, result))
+                    self._tasks.create_task(self._send_read(connection, request.request_id, result))
 
     def _write_group(self, requests: list[Request]) -> list[WriteResult]:
         try:
@@ -173,6 +181,10 @@ class SqliteServer:
             self._idle_readers.put(reader)
 
 
+def _look_up_keys(request_id: int, lookup: Lookup, reader: SqliteDatabase) -> Success:
+    return Success(request_id, are_keys_absent=reader.are_keys_absent(lookup))
+
+
 def _needs_current_schema(request: Request) -> bool:
     return request.schema_version == SCHEMA_VERSION and not isinstance(
         request.operation, ReadPendingMigration | SetStopReason
@@ -200,7 +212,8 @@ async def serve_sqlite(
         readers = [stack.enter_context(closing(SqliteDatabase(path))) for _ in range(READER_COUNT)]
         write_executor = stack.enter_context(ThreadPoolExecutor(1))
         read_executor = stack.enter_context(ThreadPoolExecutor(READER_COUNT))
-        server = SqliteServer(layout, writer, readers, write_executor, read_executor)
+        tasks = asyncio.TaskGroup()
+        server = SqliteServer(layout, writer, readers, write_executor, read_executor, tasks)
         listener = await rpc.serve(
             address,
             credentials,
@@ -209,8 +222,8 @@ async def serve_sqlite(
             server.connections.discard,
             server.connections.add,
         )
-        async with asyncio.TaskGroup() as tasks:
-            group_commits = tasks.create_task(server.run_group_commits(tasks))
+        async with tasks:
+            group_commits = tasks.create_task(server.run_group_commits())
             try:
                 yield listener
             finally:

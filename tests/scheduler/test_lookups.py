@@ -1,0 +1,113 @@
+"""A lookup outside the commits saves a new program one commit, and never hides a stored one."""
+
+import random
+from collections import deque
+
+import pytest
+
+from plas.protocol import calls
+from plas.protocol.engines import Dispatch, Sampling
+from plas.protocol.routing import build_program_key
+from plas.protocol.segments import pack_segment
+from plas.scheduler.core import lookups
+from plas.scheduler.core.validation import validate_state
+from plas.store.interface import ProgramStatus
+from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
+from tests.scheduler.test_inferred_programs import STOCK_FIELDS
+
+SESSION_FIELDS = STOCK_FIELDS | {"alias": b"root", "is_session_alias": True}
+
+
+def send_submit(harness, request_id, program_id, call_id, **fields):
+    body = (call_id, 1, pack_segment(1, 100), b"text", Sampling(64))
+    request = calls.Submit(request_id, 0, "t", program_id, *body, **fields)
+    harness.shard.handle_request(GATEWAY_PEER, request, harness.now)
+
+
+def look_up_keys(harness):
+    pending = harness.shard.take_lookup()
+    return pending, harness.database.are_keys_absent(pending.lookup)
+
+
+def test_first_commit_of_a_new_program_admits_its_call(harness):
+    send_submit(harness, -1, "p", "c0")
+    harness.shard.complete_lookup(*look_up_keys(harness), harness.now)
+    batch = harness.take_batch()
+    assert (batch.prompts, batch.reads) == (b"text", [])
+    assert -1 not in harness.replies
+    assert not harness.host.take_commands(Dispatch)
+
+
+def test_stored_program_is_read_in_a_commit(harness):
+    harness.submit("c0")
+    harness.host.complete_next()
+    harness.send(calls.FinishProgram)
+    send_submit(harness, -1, "p", "c0")
+    harness.shard.complete_lookup(*look_up_keys(harness), harness.now)
+    harness.commit()
+    assert harness.replies[-1][0].call.text == "done"
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_lookup_is_discarded_if_a_resize_imports_its_program(harness, is_committed):
+    send_submit(harness, -1, "p", "c0")
+    result = look_up_keys(harness)
+    commits = harness.shard._commits
+    commits.get_moved_rows().programs[build_program_key("t", "p")] = ProgramStatus.DELETED, b""
+    harness.shard.handle_usage_request(GATEWAY_PEER, calls.GetUsage(-2, 0))
+    if is_committed:
+        harness.commit()
+    harness.shard.complete_lookup(*result, harness.now)
+    harness.commit()
+    assert harness.replies[-1][0].code == "program_deleted"
+
+
+def run_races(harness, seed):
+    """Return the admitted call IDs. Lookups read at any time, and complete in any order."""
+    rng, shard = random.Random(seed), harness.shard
+    batches, outcomes, started, answered, opened_ids = deque(), deque(), [], [], []
+    open_call = shard.lifecycle.open_call
+    shard.lifecycle.open_call = lambda call: (
+        opened_ids.append(call.record.call_id) or open_call(call)
+    )
+    for request_id in range(1000, 1800):
+        program_id = f"root~plas-{rng.randrange(request_id // 40 - 3, request_id // 40)}"
+        choice = rng.random()
+        if choice < 0.25:
+            number = rng.randrange(request_id // 12 - 4, request_id // 12)
+            fields = SESSION_FIELDS | {"wait": calls.Wait.NONE, "ends_program": number % 2 == 0}
+            send_submit(harness, request_id, program_id, f"c{number}", **fields)
+            started += filter(None, [shard.take_lookup()])
+        elif choice < 0.28:
+            request = rng.choice([calls.DeleteProgram, calls.FinishProgram])
+            shard.handle_request(GATEWAY_PEER, request(request_id, 0, "t", program_id), harness.now)
+        elif choice < 0.4:
+            for dispatch in harness.host.take_commands(Dispatch):
+                shard.handle_frame(harness.host.build_frame(build_finished(dispatch)), harness.now)
+        elif choice < 0.55:
+            batches += filter(None, [harness.take_batch(max_in_flight=4)])
+        elif choice < 0.7 and batches:
+            outcomes += harness.database.commit([batches.popleft()])
+        elif 0.7 <= choice < 0.85 and outcomes:
+            shard.complete_batch(outcomes.popleft().reads, harness.now)
+        elif 0.85 <= choice < 0.95 and started:
+            pending = started.pop(rng.randrange(len(started)))
+            answered.append((pending, harness.database.are_keys_absent(pending.lookup)))
+        elif choice >= 0.95 and answered:
+            shard.complete_lookup(*answered.pop(rng.randrange(len(answered))), harness.now)
+        validate_state(shard)
+    return opened_ids
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_call_runs_twice_with_delayed_lookups(harness, seed):
+    opened_ids = run_races(harness, seed)
+    assert len(opened_ids) == len(set(opened_ids)) > 10
+
+
+def test_races_catch_a_lookup_that_ignores_later_commits(build_harness, monkeypatch):
+    monkeypatch.setattr(lookups.Lookups, "observe_commit", lambda *_: None)
+    with pytest.raises(AssertionError):
+        for seed in range(20):
+            opened_ids = run_races(build_harness(), seed)
+            assert len(opened_ids) == len(set(opened_ids))
