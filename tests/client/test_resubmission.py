@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import random
 import socket
 from collections.abc import AsyncIterator, Callable
 
@@ -20,7 +21,7 @@ from plas.client import (
     UnavailableError,
 )
 from plas.client.connection import Connection, parse_endpoint
-from plas.protocol.multiplex import Request, Response, encode_frame
+from plas.protocol.multiplex import COMPRESSION_HEADER, Request, Response, encode_frame
 from plas.protocol.routing import locate_program
 
 CALL_REQUEST = CallRequest([{"role": "user", "content": "hello"}])
@@ -117,6 +118,29 @@ def test_status_503_is_resubmitted_with_the_same_request():
         assert call.status == "completed"
         assert len(gateway.requests) == 3
         assert len({(item.method, item.target, item.body) for item in gateway.requests}) == 1
+
+    asyncio.run(run_test())
+
+
+@pytest.mark.parametrize(
+    ("text", "is_compressed"),
+    [(random.Random(0).randbytes(1000).hex(), True), ("short", False), ("x" * 100_000, False)],
+    ids=["ordinary", "short", "repetitive"],
+)
+def test_call_is_compressed_only_for_a_gateway_that_accepts_it(text, is_compressed):
+    call_request = CallRequest([{"role": "user", "content": text}], parent="b")
+
+    async def run_test():
+        async with start_gateway(lambda _: None) as current, start_gateway() as released:
+            current.handshake = UPGRADE_RESPONSE[:-2] + COMPRESSION_HEADER + b"\r\n"
+            async with AsyncClient([current.url, released.url]) as client:
+                call = asyncio.create_task(client.run_call("p", "c", call_request))
+                await wait_until(lambda: current.requests)
+                current.is_paused = True
+                await call
+        assert (current.requests[0].compressed_span is not None) == is_compressed
+        [request] = released.requests
+        assert (request.body, request.compressed_span) == (msgspec.json.encode(call_request), None)
 
     asyncio.run(run_test())
 

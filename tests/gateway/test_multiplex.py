@@ -1,18 +1,31 @@
 """Many native requests on one upgraded connection."""
 
 import json
+import random
 import socket
 
 import msgspec
 import pytest
+import zstandard
 
+from plas.client import CallRequest
+from plas.client.compression import CallEncoder
 from plas.gateway.multiplex import MAX_UNSENT_BYTES
 from plas.protocol import calls
-from plas.protocol.multiplex import Request, Response, encode_frame
+from plas.protocol.chat import decompress_content
+from plas.protocol.multiplex import (
+    COMPRESSION_HEADER,
+    CompressedSpan,
+    Request,
+    Response,
+    encode_frame,
+)
 from tests.http.background import TIMEOUT_S, wait_until
 
 UPGRADE = b"GET /v1/multiplex HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: plas-multiplex\r\n\r\n"
 CALL = "/v1/programs/p/calls/c?wait_s=60"
+TEXT = random.Random(0).randbytes(1000).hex()
+FRAME = zstandard.compress(TEXT.encode())
 
 
 @pytest.fixture
@@ -22,8 +35,7 @@ def channel(scripted):
     with channel:
         send_bytes(channel, UPGRADE)
         assert channel.readline().startswith(b"HTTP/1.1 101")
-        while channel.readline().strip():
-            pass
+        assert COMPRESSION_HEADER in list(iter(channel.readline, b"\r\n"))
         yield channel
 
 
@@ -53,6 +65,38 @@ def test_responses_come_in_any_order_with_their_retry_delay(scripted, channel):
 def test_empty_frame_is_answered(channel):
     send_bytes(channel, encode_frame([]))
     assert read_frame(channel) == []
+
+
+@pytest.mark.parametrize("tools", [None, [{"type": "function", "function": {"name": "f"}}]])
+def test_compressed_call_equals_the_plain_one(scripted, channel, tools):
+    request = CallRequest([{"role": "user", "content": TEXT}], max_tokens=5, tools=tools)
+    body, span = CallEncoder().encode_call(request)
+    plain_request = Request(2, "PUT", CALL, "", msgspec.json.encode(request))
+    send_bytes(channel, encode_frame([Request(1, "PUT", CALL, "", body, span), plain_request]))
+    compressed, plain = (scripted.owner.receive(calls.Submit) for _ in range(2))
+    assert (compressed.content == span.frame) == (tools is None)
+    assert decompress_content(compressed.content) == decompress_content(plain.content)
+    assert (compressed.body_mac, compressed.segments) == (plain.body_mac, plain.segments)
+
+
+@pytest.mark.parametrize(
+    ("body_bytes", "frame", "status"),
+    [
+        (0, b"", 400),
+        (0, FRAME[:-1], 400),
+        (0, FRAME + b"x", 400),
+        (0, zstandard.compress(bytes(1 << 20)), 400),
+        (0, zstandard.ZstdCompressor(write_content_size=False).compress(TEXT.encode()), 400),
+        ((32 << 20) - 1, FRAME, 413),
+    ],
+    ids=["empty", "truncated", "extended", "ratio", "undeclared", "limit"],
+)
+def test_invalid_compressed_span_is_refused(channel, body_bytes, frame, status):
+    request = Request(1, "PUT", CALL, "", bytes(body_bytes), CompressedSpan(0, frame))
+    send_bytes(channel, encode_frame([request]))
+    (response,) = read_frame(channel)
+    assert response.status == status
+    assert status == 413 or b"zstd frame" in response.body
 
 
 def test_invalid_requests_fail_alone(channel):

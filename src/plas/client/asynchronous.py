@@ -9,15 +9,16 @@ from urllib.parse import quote
 
 import msgspec
 
+from plas.client.compression import CallEncoder
 from plas.client.connection import parse_endpoint
 from plas.client.errors import ApiError
 from plas.client.models import Call, CallRequest, ClusterInfo, Program, ResultPage
 from plas.client.router import Router
+from plas.protocol.multiplex import CompressedSpan
 
 DEFAULT_URL = "http://127.0.0.1:8000"
 POLL_WAIT_S = 30.0
 
-_encode_json = msgspec.json.Encoder().encode
 _decode_call = msgspec.json.Decoder(Call).decode
 _decode_program = msgspec.json.Decoder(Program).decode
 
@@ -54,6 +55,7 @@ class AsyncClient:
         if api_key and not api_key.isprintable():
             raise ValueError("api_key contains a control character")
         self._router = Router(endpoints, api_key, tls_context, retry_timeout_s)
+        self._encoder = CallEncoder()
         self._tenant = tenant or ""
         self._model_query = "" if model is None else f"model={_quote_id(model)}"
 
@@ -84,7 +86,8 @@ class AsyncClient:
     ) -> Call:
         """Return the call once it is final, or once it is admitted and `wait_s` has passed."""
         path = f"/calls/{_quote_id(call_id)}?wait_s={wait_s:g}"
-        return _decode_call(await self._request("PUT", program_id, path, _encode_json(request)))
+        body, span = self._encoder.encode_call(request)
+        return _decode_call(await self._request("PUT", program_id, path, body, span))
 
     async def run_call(self, program_id: str, call_id: str, request: CallRequest) -> Call:
         """Submit a call and return it once it is final."""
@@ -129,7 +132,14 @@ class AsyncClient:
     async def get_cluster(self) -> ClusterInfo:
         return await self._router.get_cluster()
 
-    async def _request(self, method: str, program_id: str, path: str, body: bytes = b"") -> bytes:
+    async def _request(
+        self,
+        method: str,
+        program_id: str,
+        path: str,
+        body: bytes = b"",
+        span: CompressedSpan | None = None,
+    ) -> bytes:
         router = self._router
         if not router.cell_channels:
             await router.discover_cells()
@@ -137,4 +147,4 @@ class AsyncClient:
         if self._model_query:
             target += ("&" if "?" in path else "?") + self._model_query
         channel = router.select_channel(self._tenant, program_id)
-        return await router.request(channel, method, target, self._tenant, body)
+        return await router.request(channel, method, target, self._tenant, body, span)

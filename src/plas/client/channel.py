@@ -11,7 +11,7 @@ import ssl
 
 from plas.client.connection import Connection, Endpoint
 from plas.client.errors import ApiError, PlasError, UnavailableError
-from plas.protocol.multiplex import Request, Response
+from plas.protocol.multiplex import CompressedSpan, Request, Response
 
 # A paused gateway is replaced after 0.4 to 0.6 s plus one round trip. Silence is counted in ticks,
 # so that a stall of the client's own event loop is not mistaken for it.
@@ -46,8 +46,10 @@ class Channel:
         self._outage_ticks = 0
         self._timer: asyncio.TimerHandle | None = None
 
-    def send(self, method: str, target: str, tenant: str, body: bytes) -> asyncio.Future[Response]:
-        request = Request(next(self._request_ids), method, target, tenant, body)
+    def send(
+        self, method: str, target: str, tenant: str, body: bytes, span: CompressedSpan | None = None
+    ) -> asyncio.Future[Response]:
+        request = Request(next(self._request_ids), method, target, tenant, body, span)
         future: asyncio.Future[Response] = self._loop.create_future()
         self._pending[request.request_id] = (request, future)
         if self._connection is not None:
@@ -73,6 +75,8 @@ class Channel:
             self._loop.call_soon(self._flush)
         self._outbox.append(request)
         self._outbox_bytes += len(request.body)
+        if request.compressed_span is not None:
+            self._outbox_bytes += len(request.compressed_span.frame)
         if self._outbox_bytes > MAX_FRAME_BODY_BYTES:
             self._flush()
 

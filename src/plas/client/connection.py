@@ -8,8 +8,10 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from plas.client.compression import decompress_request
 from plas.client.errors import build_api_error
 from plas.protocol.multiplex import (
+    COMPRESSION_HEADER,
     MULTIPLEX_PATH,
     MULTIPLEX_PROTOCOL,
     Request,
@@ -57,6 +59,7 @@ class Connection(asyncio.Protocol):
         self._buffer = bytearray()
         self._upgraded: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._is_upgraded = False
+        self._accepts_compression = False
 
     async def open(self, api_key: str | None, tls_context: ssl.SSLContext | None) -> None:
         """Raise `OSError` if another attempt can succeed, and `ApiError` if it cannot."""
@@ -88,6 +91,8 @@ class Connection(asyncio.Protocol):
 
     def send(self, requests: list[Request]) -> None:
         if self.is_open:
+            if not self._accepts_compression:
+                requests = list(map(decompress_request, requests))
             self._transport.write(encode_frame(requests))
 
     def close(self) -> None:
@@ -124,6 +129,7 @@ class Connection(asyncio.Protocol):
         if status == 101:
             self._buffer[:] = body
             self._is_upgraded = True
+            self._accepts_compression = b"\r\n" + COMPRESSION_HEADER in head.lower() + separator
             self._upgraded.set_result(None)
         elif 300 <= status < 500:
             self._upgraded.set_exception(build_api_error(status, body))

@@ -11,6 +11,7 @@ from plas.client.channel import Channel
 from plas.client.connection import Endpoint, parse_endpoint
 from plas.client.errors import PlasError, UnavailableError, build_api_error
 from plas.client.models import ClusterInfo
+from plas.protocol.multiplex import CompressedSpan
 from plas.protocol.routing import locate_program
 
 MIN_RETRY_DELAY_S = 0.05
@@ -44,12 +45,18 @@ class Router:
             await channel.close()
 
     async def request(
-        self, channel: Channel, method: str, target: str, tenant: str, body: bytes
+        self,
+        channel: Channel,
+        method: str,
+        target: str,
+        tenant: str,
+        body: bytes,
+        span: CompressedSpan | None = None,
     ) -> bytes:
         """Return the body of a successful response, and resubmit while the outcome is unknown."""
         deadline = None
         while not self._is_closed:
-            response = await channel.send(method, target, tenant, body)
+            response = await channel.send(method, target, tenant, body, span)
             if response.status < 300:
                 return response.body
             error = build_api_error(response.status, response.body, response.retry_after_ms / 1000)

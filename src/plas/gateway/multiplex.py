@@ -5,15 +5,20 @@ import logging
 from typing import Annotated, NoReturn, cast
 
 import msgspec
+import zstandard
 
 from plas.gateway.context import Gateway
+from plas.gateway.errors import build_request_error
 from plas.gateway.http.connection import HttpConnection
 from plas.gateway.http.exchange import JSON, Exchange, HttpError, build_body_size_error, send_error
 from plas.gateway.http.router import Router
 from plas.gateway.http.socket_exchange import SocketExchange
 from plas.protocol.multiplex import (
+    COMPRESSION_HEADER,
+    MAX_COMPRESSION_RATIO,
     MAX_FRAME_MESSAGE_COUNT,
     MULTIPLEX_PROTOCOL,
+    CompressedSpan,
     Request,
     Response,
     encode_frame,
@@ -26,16 +31,19 @@ MAX_SMALL_BODY_BYTES = 1024
 """While a channel has `MAX_UNSENT_BYTES` of unread responses, a larger body is replaced by 503."""
 
 logger = logging.getLogger(__name__)
+_decompressor = zstandard.ZstdDecompressor()
 _decoder = msgspec.msgpack.Decoder(
     Annotated[list[Request], msgspec.Meta(max_length=MAX_FRAME_MESSAGE_COUNT)]
 )
 
 
 class MultiplexedExchange(Exchange):
-    __slots__ = ("channel", "message_id")
+    __slots__ = ("channel", "compressed_span", "message_id")
 
     channel: "Channel"
     message_id: int
+    compressed_span: tuple[bytes, bytes] | None
+    """A span of `body`, and the zstd frame in which it arrived. Only the handler can read it."""
 
     def respond(
         self, status: int, body: bytes, content_type: bytes = JSON, headers: bytes = b""
@@ -130,10 +138,17 @@ class Channel(asyncio.Protocol):
         exchange.channel = self
         exchange.message_id = request.request_id
         self._exchanges.add(exchange)
-        if len(request.body) > self._server.limits.body_bytes:
-            send_error(exchange, build_body_size_error(self._server.limits.body_bytes))
+        exchange.compressed_span, max_bytes = None, self._server.limits.body_bytes
+        try:
+            if len(request.body) > max_bytes:
+                raise build_body_size_error(max_bytes)
+            if request.compressed_span is not None:
+                _restore_body(exchange, request.compressed_span, max_bytes)
+        except HttpError as error:
+            send_error(exchange, error)
         else:
             self._router.dispatch(exchange)
+            exchange.compressed_span = None
 
     def _flush(self) -> None:
         responses, self._responses, self._response_bytes = self._responses, [], 0
@@ -144,9 +159,27 @@ class Channel(asyncio.Protocol):
         self._transport.abort()
 
 
+def _restore_body(exchange: MultiplexedExchange, span: CompressedSpan, max_bytes: int) -> None:
+    try:
+        size_bytes = zstandard.frame_content_size(span.frame)
+        if not len(span.frame) < size_bytes <= MAX_COMPRESSION_RATIO * len(span.frame):
+            raise build_request_error(
+                f"a zstd frame of {len(span.frame)} bytes declares {size_bytes} bytes; the ratio "
+                f"must be above 1 and at most {MAX_COMPRESSION_RATIO}"
+            )
+        if len(exchange.body) + size_bytes > max_bytes:
+            raise build_body_size_error(max_bytes)
+        content = _decompressor.decompress(span.frame, allow_extra_data=False)
+    except zstandard.ZstdError as error:
+        raise build_request_error(f"the zstd frame of the body is invalid: {error}") from error
+    exchange.body = span.restore_body(exchange.body, content)
+    exchange.compressed_span = content, span.frame
+
+
 def open_channel(gateway: Gateway, router: Router, exchange: Exchange) -> None:
     """Upgrade the connection to a channel for the routes of `router`."""
     gateway.authenticator.get_tenant(exchange)
     assert isinstance(exchange, SocketExchange)
     assert exchange.connection is not None
+    exchange.response_headers += COMPRESSION_HEADER
     exchange.upgrade(MULTIPLEX_PROTOCOL, Channel(router, exchange.headers, exchange.connection))

@@ -12,6 +12,7 @@ from plas.gateway.http.exchange import Exchange, HttpError, send_error
 from plas.gateway.http.router import Router
 from plas.gateway.identifiers import check_id
 from plas.gateway.model_routes import ROUTE_ERROR_CODES
+from plas.gateway.multiplex import MultiplexedExchange
 from plas.gateway.native_bodies import (
     CallRequest,
     ResultsResponse,
@@ -89,6 +90,8 @@ class NativeApi:
         tools = NO_TOOLS_MESSAGE if body.parent and body.tools == [] else encode_tools(body.tools)
         call = CallInput(encode_messages(body.messages), tools, body, body.parent, depends_on)
         call.decoded_messages, call.retains_prompt = body.messages, True
+        if isinstance(exchange, MultiplexedExchange):
+            call.compressed_span = exchange.compressed_span
         submit = self._gateway.prompts.build_submit(
             tenant, program_id, check_id(call_id, "call_id"), call, is_incremental=False
         )

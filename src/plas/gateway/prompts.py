@@ -74,6 +74,8 @@ class CallInput(msgspec.Struct, gc=False):
     merges_system_messages: bool = False
     last_output: ChatMessage | None = None
     """`build_submit` sets this to the last assistant message."""
+    compressed_span: tuple[bytes, bytes] | None = None
+    """A text and its zstd frame, which `build_submit` reuses if the text is the call's content."""
 
     def offers_tools(self) -> bool:
         return self.tools_message not in (None, NO_TOOLS_MESSAGE)
@@ -115,8 +117,11 @@ class PromptEncoder:
             encoded_messages.insert(0, call.tools_message)
         self._set_segments(submit, messages, is_opening)
         content = b"[%b]" % call.separator.join(encoded_messages)
-        is_short = len(content) < self._min_compressed_bytes
-        submit.content = content if is_short else self._compressor.compress(content)
+        if call.compressed_span is not None and call.compressed_span[0] == content:
+            content = call.compressed_span[1]
+        elif len(content) >= self._min_compressed_bytes:
+            content = self._compressor.compress(content)
+        submit.content = content
         return submit
 
     def _compute_keys(self, call: CallInput, start: int) -> PromptKeys:

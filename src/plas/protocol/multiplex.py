@@ -4,6 +4,8 @@ A client sends `GET /v1/multiplex` with `Connection: Upgrade`, `Upgrade: plas-mu
 `Authorization` header, and waits for status 101. From then on both sides send frames: a 4-byte
 big-endian length and a msgpack array of `Request`s or of `Response`s. Responses come in any order.
 The gateway answers an empty array with a frame at once, by which the client detects a dead peer.
+
+A request may have a `CompressedSpan` only if the response 101 has the line `COMPRESSION_HEADER`.
 """
 
 import msgspec
@@ -13,9 +15,23 @@ MULTIPLEX_PROTOCOL = "plas-multiplex"
 MAX_FRAME_MESSAGE_COUNT = 4096
 MAX_BATCH_BYTES = 1024 * 1024
 """Only a frame of one message is larger."""
+COMPRESSION_HEADER = b"plas-multiplex-encoding: zstd\r\n"
+MAX_COMPRESSION_RATIO = 32
+"""This bounds the work that a byte on the wire can cause."""
 
 
-class Request(msgspec.Struct, array_like=True, gc=False):
+class CompressedSpan(msgspec.Struct, array_like=True, gc=False):
+    """The part of a body that belongs before `Request.body[offset]`."""
+
+    offset: int
+    frame: bytes
+    """One zstd frame that declares its content size."""
+
+    def restore_body(self, body: bytes, content: bytes) -> bytes:
+        return b"".join((body[: self.offset], content, body[self.offset :]))
+
+
+class Request(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
     request_id: int
     """Unique on its connection."""
     method: str
@@ -24,6 +40,7 @@ class Request(msgspec.Struct, array_like=True, gc=False):
     tenant: str
     """The value of `X-Tenant-Id`, or empty."""
     body: bytes
+    compressed_span: CompressedSpan | None = None
 
 
 class Response(msgspec.Struct, array_like=True, gc=False):

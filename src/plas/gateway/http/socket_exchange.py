@@ -76,9 +76,8 @@ class SocketExchange(Exchange):
             raise HttpError(400, "upgrade_required", f"the header `Upgrade: {name}` is required")
         if (connection := self.connection) is not None:
             connection.server.response_counts[self.route, 101] += 1
-            connection.write(
-                STATUS_LINES[101] + f"Connection: Upgrade\r\nUpgrade: {name}\r\n\r\n".encode()
-            )
+            headers = f"Connection: Upgrade\r\nUpgrade: {name}\r\n".encode()
+            connection.write(STATUS_LINES[101] + headers + self.response_headers + b"\r\n")
             connection.switch_protocol(protocol)
 
     def get_max_wait_s(self) -> float:
