@@ -1,9 +1,24 @@
-"""Unpacks the data that make_fixtures.py and make_call_fixtures.py wrote."""
+"""Packs and unpacks the data of make_fixtures.py and make_call_fixtures.py."""
 
 import json
+import os
+import signal
 import subprocess
 import tarfile
 from pathlib import Path
+
+
+def pack_fixture(cluster, name, programs, postgres=None):
+    """Kill `cluster`, and archive its store with the description `programs`."""
+    for pid in [pid for _, pid in cluster.read_pids()] + [cluster.pid]:
+        os.kill(pid, signal.SIGKILL)
+    (cluster.data_dir / "programs.json").write_text(json.dumps(programs))
+    if postgres:
+        dump = ["pg_dump", "--no-owner", "--file", cluster.data_dir / "dump.sql", postgres.url]
+        subprocess.run(dump, check=True)
+    with tarfile.open(Path(__file__).with_name(f"{name}.tar.xz"), "w:xz") as archive:
+        for entry in ("identity.json", "programs.json", "dump.sql" if postgres else "store-0"):
+            archive.add(cluster.data_dir / entry, entry)
 
 
 def unpack_fixture(data_directory, postgres=None, prefix=""):

@@ -6,12 +6,7 @@ git worktree add /tmp/released 74a496b
 PYTHONPATH=/tmp/released/src:/tmp/released python tests/store/upgrade/make_call_fixtures.py 0.2.0
 """
 
-import json
-import os
-import signal
-import subprocess
 import sys
-import tarfile
 import tempfile
 import time
 from importlib import import_module
@@ -19,6 +14,7 @@ from pathlib import Path
 
 import httpx
 from conversations import KINDS, run_conversations
+from fixtures import pack_fixture
 
 from tests.store.postgres_server import PostgresServer
 
@@ -44,15 +40,7 @@ def write_fixture(directory, release, postgres=None):
         calls = run_conversations(client, ("finished", "deleted", "idle"), kinds)
         time.sleep(2 * IDLE_TIMEOUT_S)
         calls += run_conversations(client, ["live"], kinds)
-        for pid in [pid for _, pid in cluster.read_pids()] + [cluster.pid]:
-            os.kill(pid, signal.SIGKILL)
-    (cluster.data_dir / "programs.json").write_text(json.dumps(calls))
-    if postgres:
-        dump = ["pg_dump", "--no-owner", "--file", cluster.data_dir / "dump.sql", postgres.url]
-        subprocess.run(dump, check=True)
-    with tarfile.open(Path(__file__).with_name(f"{name}.tar.xz"), "w:xz") as archive:
-        for entry in ("identity.json", "programs.json", "dump.sql" if postgres else "store-0"):
-            archive.add(cluster.data_dir / entry, entry)
+        pack_fixture(cluster, name, calls, postgres)
 
 
 if __name__ == "__main__":

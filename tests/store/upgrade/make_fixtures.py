@@ -7,15 +7,12 @@ PYTHONPATH=/tmp/released/src:/tmp/released python tests/store/upgrade/make_fixtu
 """
 
 import json
-import os
-import signal
-import subprocess
-import tarfile
 import tempfile
 import time
 from pathlib import Path
 
 import httpx
+from fixtures import pack_fixture
 from plas.cluster.local import LocalCluster
 
 from tests.store.postgres_server import PostgresServer
@@ -123,15 +120,7 @@ def write_fixture(directory, name, postgres=None):
         for program in open_programs:
             call = client.get(f"/v1/programs/{program['id']}/calls/running").json()
             assert call["status"] == "running", call
-        for pid in [pid for _, pid in cluster.read_pids()] + [cluster.pid]:
-            os.kill(pid, signal.SIGKILL)
-    (cluster.data_dir / "programs.json").write_text(json.dumps(programs))
-    if postgres:
-        dump = ["pg_dump", "--no-owner", "--file", cluster.data_dir / "dump.sql", postgres.url]
-        subprocess.run(dump, check=True)
-    with tarfile.open(Path(__file__).with_name(f"{name}.tar.xz"), "w:xz") as archive:
-        for entry in ("identity.json", "programs.json", "dump.sql" if postgres else "store-0"):
-            archive.add(cluster.data_dir / entry, entry)
+        pack_fixture(cluster, name, programs, postgres)
 
 
 if __name__ == "__main__":
