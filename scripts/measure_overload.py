@@ -122,7 +122,9 @@ def main() -> None:
     parser.add_argument("test", choices=measurements)
     parser.add_argument("--loads", type=float, nargs="+", required=True)
     parser.add_argument("--seeds", type=int, nargs="+", default=[0])
-    parser.add_argument("--promotion-threshold-s", type=float, default=120.0)
+    parser.add_argument(
+        "--promotion-threshold-s", type=float, default=PolicySettings().promotion_threshold_s
+    )
     arguments = parser.parse_args()
     measure = measurements[arguments.test]
     with ProcessPoolExecutor(count_usable_cores()) as executor:
