@@ -20,6 +20,7 @@ import tomli_w
 
 from plas.bench.live.resources import measure_roles
 from plas.cli.bench import TIME_SCALE
+from plas.deploy.sizing import choose_fleet_size
 from plas.deploy.topology import split_evenly
 from plas.runtime.huge_pages import build_huge_page_environment
 from scripts.scale_out.fleet import derive_key
@@ -44,32 +45,39 @@ def parse_arguments() -> argparse.Namespace:
     for role in ("store", "scheduler", "gateway", "engine", "client"):
         parser.add_argument(f"--{role}-machines", nargs="+", required=True, metavar="HOST")
     for name, default in (
-        ("cells", 1),
-        ("schedulers", 8),
-        ("gateways", 6),
-        ("engine-hosts", 6),
         ("engines", 400),
-        ("workers", 6),
         ("programs", 40_000),
         ("rate", 20_000),
         ("duration-s", 300),
         ("seed", 1),
     ):
         parser.add_argument(f"--{name}", type=int, default=default, help="default: %(default)s")
+    for name in ("cells", "schedulers", "gateways", "engine-hosts"):
+        parser.add_argument(f"--{name}", type=int, help="default: by --rate")
     parser.add_argument("--start-at", type=float, required=True, metavar="UNIX_TIME")
     parser.add_argument("--directory", type=Path, required=True, help="a new directory")
     parser.add_argument("--config", default="", metavar="TOML", help="further configuration")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    size = choose_fleet_size(arguments.rate, arguments.cells)
+    arguments.cells = size.cell_count
+    arguments.schedulers = arguments.schedulers or size.scheduler_count
+    arguments.engine_hosts = arguments.engine_hosts or size.engine_host_count
+    arguments.workers = arguments.gateways = arguments.gateways or size.gateway_count
+    return arguments
 
 
 def list_addresses(arguments: argparse.Namespace, role: str) -> list[str]:
     """Return the address of each process of `role`. Process i is in cell i modulo --cells."""
     hosts, count = getattr(arguments, f"{role}_machines"), getattr(arguments, f"{role}s")
-    return [f"{hosts[index % len(hosts)]}:{FIRST_PORTS[role] + index}" for index in range(count)]
+    # The loss of a machine must not take all schedulers of a cell.
+    run_length = arguments.cells if role == "scheduler" else 1
+    return [
+        f"{hosts[index // run_length % len(hosts)]}:{FIRST_PORTS[role] + index}"
+        for index in range(count)
+    ]
 
 
 def describe_cell(arguments: argparse.Namespace, cell: int) -> dict:
-    """Each cell lists another machine's member first, which becomes the cell's first primary."""
     hosts = arguments.store_machines
     stride = len(hosts) // MEMBER_COUNT
     ports = {name: port + cell for name, port in FIRST_MEMBER_PORTS.items()}
@@ -163,6 +171,7 @@ def measure_servers(arguments: argparse.Namespace, commands: list[list]) -> dict
         time.sleep(arguments.duration_s)
         last = take_sample(pids)
         memory_bytes = sum(usage.memory_bytes for usage in measure_roles(pids).values())
+        free_gb = shutil.disk_usage(arguments.directory).free >> 30
         time.sleep(SHUTDOWN_DELAY_S)
     finally:
         for _, process in processes:
@@ -172,7 +181,7 @@ def measure_servers(arguments: argparse.Namespace, commands: list[list]) -> dict
         shutil.rmtree(arguments.directory / "store", ignore_errors=True)
     call_count = arguments.rate * arguments.duration_s
     per_call = {name: round((last[name] - first[name]) / call_count) for name in last}
-    return {"per_offered_call": per_call, "memory_mb": memory_bytes >> 20}
+    return {"per_offered_call": per_call, "memory_mb": memory_bytes >> 20, "free_disk_gb": free_gb}
 
 
 def measure_clients(arguments: argparse.Namespace) -> dict:
@@ -193,7 +202,11 @@ def measure_clients(arguments: argparse.Namespace) -> dict:
         sys.exit(log_path.read_text())
     report = json.loads(report_path.read_text())
     names = ("calls_per_s", "added_latency_ms", "mean_policy_queue_ms", "rejection_count", "roles")
-    return {name: report[name] for name in names}
+    interval_p99_ms = {
+        round(interval["end_s"]): round(interval["added_latency_p99_ms"] or 0)
+        for interval in report["intervals"]
+    }
+    return {name: report[name] for name in names} | {"interval_p99_ms": interval_p99_ms}
 
 
 def main() -> None:

@@ -126,6 +126,18 @@ def test_bench_reports_every_role(tmp_path):
     assert process.stdout.splitlines()[-1].startswith("cluster CPU")
 
 
+def test_bench_reports_both_apis(tmp_path):
+    process = run_command(
+        *("bench", "--rate", 100, "--warmup-s", 1, "--duration-s", 3, "--workers", 1),
+        *(*PROCESS_ARGUMENTS, "--api", "both", "--no-finish", "--data-dir", tmp_path / "data"),
+        *("--report", tmp_path / "report.json"),
+    )
+    assert process.returncode == 0, process.stderr
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert [api for api, result in report.items() if result["call_count"]] == ["native", "chat"]
+    assert {"API: native", "API: chat"} < set(process.stdout.splitlines())
+
+
 def test_demo_prints_a_report():
     process = run_command("demo", "--engines", 2, "--period-s", 90)
     assert process.returncode == 0, process.stderr

@@ -10,10 +10,12 @@ import math
 import os
 import tempfile
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
 from plas.bench.files import write_json_output
+from plas.bench.live.chat import STOCK_ID_HEADERS
 from plas.bench.live.target import Target, probe_target
 from plas.bench.live.throughput import Load, ThroughputResult, format_throughput, run_throughput
 from plas.cli.options import (
@@ -23,7 +25,6 @@ from plas.cli.options import (
     parse_positive_int,
     parse_url,
 )
-from plas.cli.replay import add_api_arguments, build_target
 from plas.deploy.local import LocalCluster
 from plas.runtime.config import ConfigError
 
@@ -31,6 +32,8 @@ LIVE_PROGRAMS_PER_ENGINE = 100
 DEFAULT_CALL_INTERVAL_S = 2
 TIME_SCALE = 40
 """Leaves the engines idle capacity at the default of 50 calls/s each."""
+
+APIS: tuple[Literal["native", "chat"], ...] = ("native", "chat")
 
 # Options that go to `plas up` unchanged.
 UP_OPTIONS = {"--gateways": 2, "--schedulers": 2, "--engine-hosts": 2}
@@ -66,7 +69,19 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "starting a local cluster; repeat it to spread the workers over gateways. "
         "The API key is $PLAS_API_KEY",
     )
-    add_api_arguments(parser)
+    parser.add_argument(
+        "--api",
+        choices=(*APIS, "both"),
+        default="native",
+        help="`both` measures one API after the other (default: %(default)s)",
+    )
+    parser.add_argument("--stream", action="store_true", help="stream the chat completions")
+    parser.add_argument(
+        "--no-finish",
+        action="store_true",
+        help="send chat completions as a stock client does: with X-Session-Id, but with no "
+        "program ID or call ID, and without finishing programs",
+    )
     parser.add_argument(
         "--data-dir",
         type=Path,
@@ -79,7 +94,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    target = build_target(arguments)
+    if arguments.api == "native" and (arguments.stream or arguments.no_finish):
+        option = "--stream" if arguments.stream else "--no-finish"
+        raise ConfigError(f"{option} requires --api chat or --api both")
     if arguments.data_dir and arguments.data_dir.exists():
         raise ConfigError(f"--data-dir {arguments.data_dir} exists; the benchmark needs a new one")
     program_count = arguments.programs or math.ceil(arguments.rate * DEFAULT_CALL_INTERVAL_S)
@@ -91,16 +108,29 @@ def run(arguments: argparse.Namespace) -> int:
         min(arguments.workers, program_count),
         arguments.seed,
     )
-    if arguments.url:
-        api_key = os.environ.get("PLAS_API_KEY")
-        target = probe_target(msgspec.structs.replace(target, urls=arguments.url, api_key=api_key))
-        result = run_throughput(None, target, load)
-    else:
-        result = _measure_local_cluster(arguments, target, load)
+    results = {}
+    for api in APIS if arguments.api == "both" else (arguments.api,):
+        result = results[api] = _measure_api(arguments, api, load)
+        heading = f"API: {api}\n" if arguments.api == "both" else ""
+        print(heading + format_throughput(result), flush=True)
     if arguments.report:
-        write_json_output(arguments.report, result)
-    print(format_throughput(result))
+        write_json_output(arguments.report, results.get(arguments.api, results))
     return 0
+
+
+def _measure_api(
+    arguments: argparse.Namespace, api: Literal["native", "chat"], load: Load
+) -> ThroughputResult:
+    target = Target([], api, is_streaming=arguments.stream and api == "chat")
+    if arguments.no_finish and api == "chat":
+        target = msgspec.structs.replace(
+            target, finishes_programs=False, id_headers=STOCK_ID_HEADERS
+        )
+    if not arguments.url:
+        return _measure_local_cluster(arguments, target, load)
+    api_key = os.environ.get("PLAS_API_KEY")
+    target = msgspec.structs.replace(target, urls=arguments.url, api_key=api_key)
+    return run_throughput(None, probe_target(target), load)
 
 
 def _measure_local_cluster(
@@ -120,9 +150,12 @@ def _measure_local_cluster(
         "--retention-s": arguments.retention_s,
         **{option: getattr(arguments, option[2:].replace("-", "_")) for option in UP_OPTIONS},
     }
+    data_dir = arguments.data_dir
+    if data_dir and arguments.api == "both":
+        data_dir /= target.api
     with tempfile.TemporaryDirectory(prefix="plas-bench-") as temporary_dir:
         up_arguments = [f"{option}={value}" for option, value in up_options.items() if value]
-        with LocalCluster(arguments.data_dir or temporary_dir, *up_arguments) as cluster:
+        with LocalCluster(data_dir or temporary_dir, *up_arguments) as cluster:
             urls = [f"http://{entry['address']}" for entry in cluster.read_processes("gateway")]
             target = probe_target(msgspec.structs.replace(target, urls=urls))
             return run_throughput(cluster, target, load)

@@ -36,6 +36,7 @@ from plas.deploy.launcher import run_cluster
 from plas.deploy.local_models import ModelOptions, assign_models, group_servers
 from plas.deploy.policies import check_policy_settings
 from plas.deploy.server_models import ServerModels
+from plas.deploy.sizing import FleetSize, choose_fleet_size
 from plas.deploy.topology import (
     DEFAULT_DATA_DIR,
     DEFAULT_PORT,
@@ -101,6 +102,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         ("--shards", "shards per cell at creation (default: by engines)"),
     ):
         add(option, type=parse_positive_int, metavar="N", help=f"number of {description}")
+    add(
+        "--call-rate",
+        type=parse_positive_float,
+        metavar="N",
+        help="peak calls per second, from which the five options above take their defaults",
+    )
     add(
         "--store",
         metavar="sqlite|postgres|URL",
@@ -213,13 +220,25 @@ def parse_store_kind(store: str | None) -> StoreKind | None:
     return "url"
 
 
+def choose_layout(arguments: argparse.Namespace) -> tuple[int, int]:
+    """Return the cells of a new cluster, and the shards of each. Every shard needs an engine."""
+    cell_count, shard_count = arguments.cells or 1, 1
+    if arguments.call_rate:
+        if not (arguments.cells or arguments.server_url):
+            cell_count = min(choose_fleet_size(arguments.call_rate).cell_count, arguments.engines)
+        scheduler_count = choose_fleet_size(arguments.call_rate, cell_count).scheduler_count
+        shard_count = min(arguments.schedulers or scheduler_count, arguments.engines) // cell_count
+    default_count = max(shard_count, choose_shard_count(arguments.engines // cell_count))
+    return cell_count, arguments.shards or default_count
+
+
 def resolve_identity(arguments: argparse.Namespace, data_dir: Path) -> Identity:
     """Return the stored identity, which the options must match, or else a new one."""
     store_kind = parse_store_kind(arguments.store)
-    cell_count = arguments.cells or 1
+    cell_count, shard_count = choose_layout(arguments)
     identity = read_identity(data_dir) or Identity(
         cell_count=cell_count,
-        shard_count=arguments.shards or choose_shard_count(arguments.engines // cell_count),
+        shard_count=shard_count,
         store_kind=store_kind or "sqlite",
         secret=secrets.token_hex(32),
         operator_key=secrets.token_hex(16),
@@ -307,6 +326,9 @@ def build_topology(
     if arguments.ledger:
         engine_arguments += ["--ledger-dir", str(data_dir / "ledger")]
     default_count = choose_process_count(engine_count, config.time_scale, cell_count)
+    defaults = FleetSize(cell_count, default_count, default_count, default_count)
+    if arguments.call_rate:
+        defaults = choose_fleet_size(arguments.call_rate, cell_count)
 
     def scale_count(count: int | None) -> int | None:
         """Keep an option's processes per cell when a resize has changed the number of cells."""
@@ -323,9 +345,10 @@ def build_topology(
         scheme="https" if config.tls else "http",
         store_url=arguments.store or "",
         engine_count=engine_count,
-        gateway_count=scale_count(arguments.gateways) or default_count,
-        scheduler_count=scale_count(arguments.schedulers) or min(default_count, total_shard_count),
-        engine_host_count=scale_count(arguments.engine_hosts) or default_count,
+        gateway_count=scale_count(arguments.gateways) or defaults.gateway_count,
+        scheduler_count=scale_count(arguments.schedulers)
+        or min(defaults.scheduler_count, total_shard_count),
+        engine_host_count=scale_count(arguments.engine_hosts) or defaults.engine_host_count,
         engine_arguments=engine_arguments,
         log_level=arguments.log_level,
         first_group_id=arguments.first_group_id,

@@ -78,7 +78,8 @@ class ThroughputWorker:
                 due_at += job.call_interval_s * uniform(0.5, 1.5)
                 due_at = max(due_at, now - job.call_interval_s)
                 await asyncio.sleep(due_at - now)
-            await session.finish()
+            if job.target.finishes_programs:
+                await session.finish()
 
     async def _run_call(self, session: Session, call: WorkloadCall) -> float:
         """Return the time at which the answer was checked."""

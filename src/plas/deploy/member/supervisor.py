@@ -22,6 +22,7 @@ from plas.deploy.member.peers import Peers
 from plas.deploy.member.processes import MemberError, run_process
 from plas.deploy.member.stalls import StallDetector, read_activity
 from plas.runtime.config import ConfigError
+from plas.store.postgres.replication import choose_first_primary
 
 RESTART_DELAY_S = 0.5
 DRAIN_TIMEOUT_S = 30.0
@@ -136,9 +137,9 @@ class MemberSupervisor:
             if sum(peer.database.state == "empty" for peer in peers) == len(self._context.peers):
                 if local.system_id:
                     return  # A base backup that an operator has restored.
-                if local.state == "empty" and self._context.member.name == min(
-                    self._context.members
-                ):
+                context = self._context
+                first_primary = choose_first_primary(context.members.values(), context.cell)
+                if local.state == "empty" and context.member.name == first_primary:
                     logger.info("all members are empty; creating the database")
                     await self._database.create()
             await asyncio.sleep(TICK_S)

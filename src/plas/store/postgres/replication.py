@@ -1,6 +1,7 @@
 """What schedulers and members must agree on about the replicated store."""
 
 import hmac
+from collections.abc import Iterable
 from urllib.parse import urlencode
 
 from plas.runtime.config import ClusterConfig, ConfigError, StoreMemberSettings
@@ -38,6 +39,11 @@ def get_members(config: ClusterConfig, cell: int) -> list[StoreMemberSettings]:
     if not config.secret:
         raise ConfigError("the replicated store requires `secret`, from which its passwords derive")
     return settings.store_members
+
+
+def choose_first_primary(members: Iterable[StoreMemberSettings], cell: int) -> str:
+    """Return the member that creates the database. Cells that share hosts take them in turn."""
+    return sorted((member.host, member.name) for member in members)[cell % MEMBER_COUNT][1]
 
 
 def derive_credential(config: ClusterConfig, cell: int, purpose: str) -> str:
