@@ -1,5 +1,6 @@
 """No fault changes the model of a cell, and cells never choose different models."""
 
+import shutil
 import signal
 import subprocess
 import time
@@ -7,15 +8,17 @@ from contextlib import suppress
 
 import httpx
 
-from plas.protocol.settings import HOST_TIMEOUT_S
+from plas.protocol.settings import HEARTBEAT_INTERVAL_S, HOST_TIMEOUT_S
 from plas.runtime.ports import PortReservations
 from tests.engine.helpers import TIMEOUT_S, wait_until
+from tests.models.fleet import ALIASES, REPOINTED_ALIASES
 from tests.operations.helpers import PLAS, signal_process
 
 
-def start_process(fleet, *arguments):
-    process = fleet.enter_context(subprocess.Popen([*PLAS, *map(str, arguments)]))
+def start_process(fleet, *arguments, **options):
+    process = fleet.enter_context(subprocess.Popen([*PLAS, *map(str, arguments)], **options))
     fleet.callback(process.kill)
+    return process
 
 
 def test_pause_of_the_only_host_keeps_the_model(fleet):
@@ -30,6 +33,20 @@ def test_pause_of_the_only_host_keeps_the_model(fleet):
         signal_process(fleet.cluster, "engine", signal.SIGCONT)
     wait_until(lambda: fleet.send_chat("large").status_code == 200)
     assert fleet.get_answering_model("large") == "large"
+
+
+def test_scheduler_that_restarts_with_a_stale_file_keeps_the_aliases(fleet, tmp_path):
+    fleet.start(ALIASES)
+    stale_path = shutil.copy(fleet.cluster.config_path, tmp_path / "stale.toml")
+    assert fleet.reload(REPOINTED_ALIASES).returncode == 0
+    port = fleet.enter_context(PortReservations()).allocate_port("127.0.0.1")
+    arguments = ("scheduler", "--config", stale_path, "--listen", f"127.0.0.1:{port}")
+    process = start_process(fleet, *arguments, stderr=subprocess.PIPE, text=True)
+    wait_until(lambda: "serves on" in process.stderr.readline())
+    time.sleep(4 * HEARTBEAT_INTERVAL_S)
+    assert fleet.get_answering_model("agent") == "small"
+    process.send_signal(signal.SIGHUP)
+    wait_until(lambda: fleet.send_chat("agent").json().get("model") == "large")
 
 
 def test_second_cell_cannot_choose_another_model(fleet, tmp_path):

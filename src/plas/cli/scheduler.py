@@ -103,7 +103,8 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     address = resolve_advertised_address(arguments.advertise or arguments.listen)
     name = arguments.name or address
     store = create_store(config, arguments.cell)
-    server = SchedulerServer(config, name, store, create_policy, arguments.cell)
+    modified_at = arguments.config.stat().st_mtime
+    server = SchedulerServer(config, name, store, create_policy, arguments.cell, modified_at)
     reload_on_hangup(
         config, lambda: load_node_config(arguments.config, arguments.cell), server.apply_config
     )

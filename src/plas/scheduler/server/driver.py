@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import secrets
 import time
 from collections.abc import Iterator
@@ -66,6 +67,7 @@ class SchedulerServer:
         store: Store,
         create_policy: PolicyFactory,
         cell: int = 0,
+        config_modified_at: float = math.inf,
     ) -> None:
         self.shards: dict[int, Shard] = {}
         self.scheduler_addresses: list[str] = []
@@ -83,7 +85,7 @@ class SchedulerServer:
         self._connections: dict[int, rpc.Connection] = {}
         self._roles: dict[rpc.Connection, PeerRole] = {}
         self.slot_maps = StoredSlotMap(store, cell, config, self._apply_slot_map)
-        self._model_publisher = ModelPublisher(cell, config)
+        self._model_publisher = ModelPublisher(cell, config, config_modified_at)
         self._peer_ids = count()
         self._has_events = asyncio.Event()
         self._pipeline = CommitPipeline(store, self._apply_outcomes)
@@ -122,7 +124,7 @@ class SchedulerServer:
 
     def apply_config(self, config: ClusterConfig) -> None:
         """Use the models, limits, tenants' settings and retention of a reloaded `config`."""
-        self._config = self._model_publisher.pending_config = config
+        self._config, self._model_publisher = config, ModelPublisher(self._cell, config)
         self._configure_shards()
 
     def _configure_shards(self) -> None:

@@ -1,7 +1,11 @@
 """Publishes the models of the configuration, which is the only way in which they change."""
 
 import logging
+import math
+import time
 from collections.abc import Collection
+
+from msgspec.structs import replace
 
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ClusterConfig, ConfigError
@@ -12,17 +16,22 @@ logger = logging.getLogger(__name__)
 
 
 class ModelPublisher:
-    """Applies each loaded configuration once, so that schedulers whose files differ settle."""
+    """Applies one loaded configuration at most once, so that schedulers whose files differ settle.
 
-    def __init__(self, cell: int, config: ClusterConfig) -> None:
-        self.pending_config: ClusterConfig | None = config
+    `modified_at` is the Unix time of the file's last change, or infinite if the operator has asked
+    for a reload. A restart with a file that a later one has superseded then changes no model.
+    """
+
+    def __init__(self, cell: int, config: ClusterConfig, modified_at: float = math.inf) -> None:
+        self._pending_config: ClusterConfig | None = config
+        self._modified_at = modified_at
         self._cell = cell
 
     def propose_slot_map(self, slot_map: SlotMap, shards: Collection[Shard]) -> SlotMap | None:
-        """Return the successor of `slot_map` that applies `pending_config`, if one is due."""
-        config, current_table = self.pending_config, slot_map.model_table
+        """Return the successor of `slot_map` that applies the configuration, if one is due."""
+        config, current_table = self._pending_config, slot_map.model_table
         if config is None or slot_map.get_deciding_cell() != self._cell:
-            self.pending_config = None
+            self._pending_config = None
             return None
         if not (current_table.version or shards):
             return None  # A shard can have stored the name of the first model.
@@ -36,9 +45,16 @@ class ModelPublisher:
         except ConfigError as error:
             logger.error("keeping the previous models: %s", error)
             table = current_table
+        is_rollback = table.models in current_table.former_models and table is not current_table
+        if is_rollback and self._modified_at < current_table.published_at:
+            logger.warning(
+                "keeping the fleet's models, which are newer than the configuration file; update "
+                "the file, or send SIGHUP to apply it"
+            )
+            table = current_table
         if table is current_table:
-            self.pending_config = None
+            self._pending_config = None
             return None
         if slot_map.resize is not None and len(table.models) > len(current_table.models):
             return None
-        return apply_model_table(slot_map, table, config)
+        return apply_model_table(slot_map, replace(table, published_at=time.time()), config)
