@@ -123,6 +123,24 @@ def test_previous_response_continues_across_models(fleet):
     assert fleet.count_requests() == {"large": 2, "small": 2}
 
 
+@pytest.mark.parametrize("instructions", [None, "Be brief."])
+def test_resubmitted_response_outlives_its_parents_text_under_a_moved_alias(fleet, instructions):
+    def create_response(**fields):
+        body = {"model": "agent", "input": "task", "max_output_tokens": 20} | fields
+        headers = {"X-Call-Id": f"call-{len(fields)}"}
+        return fleet.http.post("/v1/responses", json=body, headers=headers)
+
+    fleet.start(ALIASES)
+    fields = {"previous_response_id": create_response().json()["id"], "instructions": instructions}
+    response = create_response(**fields).raise_for_status()
+    fleet.client.finish_program(response.headers["X-Program-Id"])
+    assert fleet.reload(REPOINTED_ALIASES).returncode == 0
+    assert create_response(**fields).json()["output"] == response.json()["output"]
+    fleet.client.delete_program(response.headers["X-Program-Id"])
+    assert create_response(**fields).status_code == 410
+    assert fleet.count_requests() == {"large": 2, "small": 0}
+
+
 @pytest.mark.parametrize("stopped_name", ["large", "small"])
 def test_outage_of_one_model_delays_no_other(fleet, stopped_name):
     fleet.start(ALIASES)

@@ -48,7 +48,7 @@ from plas.gateway.tool_call_ids import decode_program_tag, find_program_tag
 from plas.protocol import calls
 from plas.protocol.call_keys import compute_call_digest, get_root
 from plas.protocol.calls import Submit, Wait
-from plas.protocol.models import RouteStep
+from plas.protocol.models import RouteMode, RouteStep
 
 FULL_PROGRAM_RETRY_AFTER_S = 1.0
 
@@ -223,11 +223,15 @@ class _Submission(msgspec.Struct):
         elif parent.model_index == self.renderer.model_index:
             self._send_submit()
             return
-        submit_copy = partial(self._submit_copy, parent, submit)
+        # A result can outlive the text of its parent, which only an admission therefore reads.
+        if submit.route_step is not None and submit.route_step.mode == RouteMode.JOIN:
+            send = partial(self._send_instead, submit)
+        else:
+            send = partial(self._submit_copy, parent, submit)
         if self.has_generated_id:
-            submit_copy()
-        else:  # The result can outlive the text of the parent.
-            self._look_up_call(parent.program_id, submit_copy)
+            send()
+        else:
+            self._look_up_call(parent.program_id, send)
 
     def _mark_inferred(self, call: CallInput) -> None:
         submit, session = self.submit, self.session
