@@ -2,6 +2,7 @@
 
 import os
 import signal
+from contextlib import contextmanager
 
 import pytest
 
@@ -141,24 +142,40 @@ def test_resubmitted_response_outlives_its_parents_text_under_a_moved_alias(flee
     assert fleet.count_requests() == {"large": 2, "small": 0}
 
 
-@pytest.mark.parametrize("stopped_name", ["large", "small"])
-def test_outage_of_one_model_delays_no_other(fleet, stopped_name):
-    fleet.start(ALIASES)
-    [name] = fleet.servers.keys() - {stopped_name}
-    alias = {"large": "claude-sonnet-9", "small": "claude-haiku-9"}[name]
+@contextmanager
+def pause_cells(fleet, model_name):
     models = fleet.http.get("/v1/cluster").json()["models"]
-    [cells] = [model["cells"] for model in models if model["name"] == stopped_name]
+    [cells] = [model["cells"] for model in models if model["name"] == model_name]
     processes = fleet.cluster.read_processes()
     pids = [p["pid"] for p in processes if p["cell"] in cells and p["role"] != "gateway"]
     try:
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def test_calls_that_the_former_model_cannot_have_do_not_wait_for_it(fleet):
+    fleet.start(ALIASES)
+    assert fleet.reload(REPOINTED_ALIASES).returncode == 0
+    with pause_cells(fleet, "large"):
+        assert fleet.get_answering_model("agent") == "small"
+    assert fleet.reload(f"{REPOINTED_ALIASES}[models.large]\nretired = true").returncode == 0
+    with pause_cells(fleet, "large"):
+        assert fleet.get_answering_model("agent", headers={"X-Session-Id": "session"}) == "small"
+
+
+@pytest.mark.parametrize("stopped_name", ["large", "small"])
+def test_outage_of_one_model_delays_no_other(fleet, stopped_name):
+    fleet.start(ALIASES)
+    [name] = fleet.servers.keys() - {stopped_name}
+    alias = {"large": "claude-sonnet-9", "small": "claude-haiku-9"}[name]
+    with pause_cells(fleet, stopped_name):
         assert fleet.get_answering_model(alias, headers={"X-Call-Id": "key"}) == name
         assert fleet.client.run_call("p", "c0", build_call(alias)).model == name
         assert fleet.client.get_call("p", "c0").model == name
         assert fleet.http.post(f"/v1/programs/p/finish?model={alias}").status_code == 200
         assert fleet.list_models() == ["large", "small"]
-    finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
     wait_until(lambda: fleet.send_chat(stopped_name).status_code == 200)

@@ -4,7 +4,7 @@ from functools import lru_cache
 
 from plas.gateway.http.exchange import HttpError
 from plas.protocol.calls import ErrorCode
-from plas.protocol.models import ModelTable, RouteStep, find_model
+from plas.protocol.models import ModelTable, RouteMode, RouteStep, find_model
 
 MAX_CACHED_ROUTE_COUNT = 1024
 ROUTE_ERROR_CODES: tuple[ErrorCode, ...] = ("other_model", "other_model_table")
@@ -18,11 +18,15 @@ class ModelRoutes:
         self._needs_routes = table.needs_routes()
         self._get_route = lru_cache(MAX_CACHED_ROUTE_COUNT)(table.build_route)
 
-    def select_first_step(self, requested_name: str) -> RouteStep | None:
+    def select_first_step(
+        self, requested_name: str, min_mode: RouteMode = RouteMode.JOIN
+    ) -> RouteStep | None:
+        """Skip the steps below `min_mode`, which the caller knows to have no effect."""
         if not self._needs_routes:
             return None
-        if route := self._get_route(requested_name):
-            return route[0]
+        for step in self._get_route(requested_name):
+            if step.mode >= min_mode:
+                return step
         raise self.build_unknown_model_error(requested_name)
 
     def select_next_step(

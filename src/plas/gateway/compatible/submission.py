@@ -160,7 +160,8 @@ class _Submission(msgspec.Struct):
         self.submit, self.renderer = submit, request.renderer
         self.parent, self.model = parent, request.model
         routes = self.gateway.owners.model_routes
-        submit.route_step = step = self.route_step or routes.select_first_step(request.model)
+        step = self.route_step or routes.select_first_step(self.model, self._get_min_mode(request))
+        submit.route_step = step
         self.renderer.model_index = step.model_index if step else 0
         if program_id is None:
             self.call_digest = compute_call_digest(self.call_id, request.prompt_cache_key)
@@ -175,6 +176,14 @@ class _Submission(msgspec.Struct):
             self._submit_to_inferred_program(request)
         else:
             self._send_submit()
+
+    def _get_min_mode(self, request: CompletionRequest) -> RouteMode:
+        """Return the mode below which no model can have the call, or a program that it extends."""
+        if not self.has_generated_id or self.is_retry:
+            return RouteMode.JOIN
+        if self.explicit_program_id or self.session or request.parent or request.call.last_output:
+            return RouteMode.CONTINUE
+        return RouteMode.CREATE
 
     def _submit_to_inferred_program(self, request: CompletionRequest) -> None:
         submit, session = self.submit, self.session
