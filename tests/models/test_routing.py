@@ -2,6 +2,7 @@
 
 import os
 import signal
+import threading
 from contextlib import contextmanager
 
 import pytest
@@ -58,6 +59,20 @@ def test_program_that_uses_two_models(fleet):
     client.delete_program("p")
     for path in ("", "/calls/c0", "/calls/c2", "/results?model=small"):
         assert fleet.http.get(f"/v1/programs/p{path}").status_code == 410
+
+
+def test_read_of_a_call_id_that_two_models_have_needs_the_model(fleet, monkeypatch):
+    fleet.start()
+    fleet.client.run_call("p", "c0", build_call("small"))
+    fleet.servers["large"].token_limit = 0
+    fleet.client.submit_call("p", "c0", request := build_call("large"))
+    with pytest.raises(ApiError, match="model_required"):
+        fleet.client.wait_for_call("p", "c0")
+    monkeypatch.setattr("plas.client.asynchronous.POLL_WAIT_S", 0.05)
+    threading.Timer(0.5, setattr, (fleet.servers["large"], "token_limit", None)).start()
+    assert fleet.client.run_call("p", "c0", request).model == "large"
+    with pytest.raises(ApiError, match="model_required"):
+        fleet.client.get_call("p", "c0")
 
 
 def test_repointed_alias_cancels_no_call_and_runs_none_twice(fleet):

@@ -92,7 +92,10 @@ class AsyncClient:
     async def run_call(self, program_id: str, call_id: str, request: CallRequest) -> Call:
         """Submit a call and return it once it is final."""
         call = await self.submit_call(program_id, call_id, request, POLL_WAIT_S)
-        return call if call.is_final else await self.wait_for_call(program_id, call_id)
+        if call.is_final:
+            return call
+        client = self.with_model(request.model) if request.model else self
+        return await client.wait_for_call(program_id, call_id)
 
     async def get_call(self, program_id: str, call_id: str, wait_s: float = 0.0) -> Call:
         path = f"/calls/{_quote_id(call_id)}?wait_s={wait_s:g}"

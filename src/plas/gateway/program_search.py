@@ -1,5 +1,6 @@
 """Sends a request for a program to several models, any of which can have a program of that ID."""
 
+import asyncio
 from copy import copy
 
 from plas.gateway.http.exchange import HttpError
@@ -7,16 +8,24 @@ from plas.gateway.owners import Owners
 from plas.gateway.pending import Operation
 from plas.protocol import calls
 
+CALL_SEARCH_TIMEOUT_S = 0.25
+"""How long a call that one model has found waits for the others, whose cells can be down."""
+
 _SUMMED_FIELDS = ("call_count", "prefill_tokens", "decode_tokens", "service_us", "rejection_count")
 
 
 class _Branch(Operation):
-    __slots__ = ("_search",)
+    __slots__ = ("_search", "has_call")
 
     def __init__(self, search: "ProgramSearch") -> None:
         self._search = search
+        self.has_call = False
+
+    def handle_progress(self, reply: calls.Admitted | calls.TextDelta) -> None:
+        self.has_call = True
 
     def handle_reply(self, reply: calls.AnyReply) -> None:
+        self.has_call = isinstance(reply, calls.CallState)
         self._search.add_outcome(reply)
 
     def handle_error(self, error: HttpError) -> None:
@@ -26,8 +35,8 @@ class _Branch(Operation):
 class ProgramSearch:
     """Passes one combined outcome to `receiver`, which is not started itself.
 
-    The first model that has a call answers for it. Other requests wait for every model, so that a
-    deletion is complete, and a total is not too low.
+    A request for a call waits only briefly once a model has answered with it. Other requests wait
+    for every model, so that a deletion is complete, and a total is not too low.
     """
 
     def __init__(self, owners: Owners, receiver: Operation) -> None:
@@ -36,6 +45,7 @@ class ProgramSearch:
         self._branches: list[_Branch] = []
         self._replies: list[calls.AnyReply] = []
         self._errors: list[HttpError] = []
+        self._timer: asyncio.TimerHandle | None = None
 
     def start(self, request: calls.Request, model_indexes: list[int], wait_s: float) -> None:
         try:
@@ -49,39 +59,43 @@ class ProgramSearch:
             raise
 
     def cancel(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
         for branch in self._branches:
             self._owners.cancel(branch)
 
     def add_outcome(self, outcome: calls.AnyReply | HttpError) -> None:
-        if isinstance(outcome, calls.CallState):
-            self.cancel()
-            self._receiver.handle_reply(outcome)
-            return
         if isinstance(outcome, HttpError):
             self._errors.append(outcome)
         else:
             self._replies.append(outcome)
         if len(self._replies) + len(self._errors) == len(self._branches):
             self._send_combined_outcome()
+        elif isinstance(outcome, calls.CallState) and self._timer is None:
+            loop = asyncio.get_running_loop()
+            self._timer = loop.call_later(CALL_SEARCH_TIMEOUT_S, self._send_combined_outcome)
 
     def _send_combined_outcome(self) -> None:
+        self.cancel()
         states = [reply for reply in self._replies if isinstance(reply, calls.ProgramState)]
-        if not self._replies or any(error.status > 410 for error in self._errors):
+        call_count = sum(branch.has_call for branch in self._branches)
+        has_outage = any(error.status > 410 for error in self._errors)
+        if not self._replies or (has_outage and not call_count):
             self._receiver.handle_error(select_error(self._errors))
         elif states:
             self._receiver.handle_reply(_combine_states(states))
-        elif len(self._replies) == 1:
+        elif max(len(self._replies), call_count) == 1:
             self._receiver.handle_reply(self._replies[0])
         else:
             message = (
-                f"the program has calls in {len(self._replies)} models, each with its own sequence "
+                "several models match the request, each with its own call IDs and sequence "
                 "numbers; name one model in the query parameter `model`"
             )
             self._receiver.handle_error(HttpError(400, "model_required", message))
 
 
 def select_error(errors: list[HttpError]) -> HttpError:
-    """An outage or a deletion says more than 404, whose message is longer if it says more."""
+    """Prefer an outage to 410, and 410 to 404. Of equal statuses, prefer the longer message."""
     return max(errors, key=lambda error: (error.status, len(error.message)))
 
 
