@@ -19,6 +19,7 @@ from plas.deploy.local import LocalCluster
 from plas.protocol.calls import DeleteProgram
 from plas.protocol.slots import CellEntry, Resize, build_initial_map
 from plas.runtime.config import ConfigError
+from plas.scheduler.log.redaction import LogRedactor
 from plas.store.interface import Batch
 from tests.engine.helpers import wait_until
 from tests.operations.helpers import run_plas
@@ -142,6 +143,26 @@ def test_backup_erases_exactly_the_deleted_prompts_of_a_shared_commit(tmp_path, 
     assert any(texts["a"][-1].encode() in batch.prompts for batch in batches)
     expected = [text for key, items in texts.items() if key not in deleted_ids for text in items]
     assert find_texts(back_up_harness(harness, tmp_path), all_texts) == expected
+
+
+def test_redaction_keeps_the_prompt_of_a_program_that_is_evicted_in_its_commit(monkeypatch):
+    """PostgreSQL copies an evicted program's prompts from the log only later."""
+    harness = Harness()
+    for harness.program_id in ("deleted", "evicted"):
+        harness.submit("c0", retains_prompt=True)
+        harness.complete_all(outcome="failed")
+    batches = harness.record_batches()
+    with monkeypatch.context() as patch:
+        patch.setattr(harness, "commit", lambda: None)
+        harness.submit("c1", depends_on=("c0",), content=b"KEPT")  # Cancelled at once.
+        harness.program_id = "deleted"
+        harness.submit("c1", content=b"ERASED")
+        harness.send(DeleteProgram)
+        harness.shard.programs.evict_idle(0, harness.now)
+    harness.commit()
+    batch, redactor = batches[0], LogRedactor({"cell": 0}, lambda _, key: key.endswith("deleted"))
+    assert (batch.prompts, len(batch.archived_prompts)) == (b"KEPTERASED", 2)
+    assert redactor.redact_record(0, batch.number, batch.record, 10)[1] == [(4, 6)]
 
 
 def test_backup_has_no_text_of_a_partly_trimmed_commit(tmp_path):

@@ -144,7 +144,9 @@ class LogWriter:
             if not program.is_live:
                 self._live_keys.pop(key, None)
                 _write_dormant_program(batch, program)
-                entries.append(Entry(key, None, False, []))
+                # The summaries locate this commit's prompts, which a backup must keep.
+                summaries = [] if program.is_finished else transaction.summaries.get(key) or []
+                entries.append(Entry(key, None, False, summaries))
             elif key in self._live_keys:
                 summaries = transaction.summaries.get(key) or []
                 entries.append(_build_change_entry(program, summaries, checkpoint_before))
