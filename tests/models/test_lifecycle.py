@@ -2,7 +2,9 @@
 
 import json
 
+from plas.bench.workload import write_workload
 from plas.client import CallRequest, Simulation
+from tests.bench.test_live_stock_client import PROGRAM
 from tests.engine.helpers import wait_until
 from tests.models.fleet import ALIASES, build_messages
 from tests.operations.helpers import run_plas
@@ -104,6 +106,14 @@ def test_models_keep_their_programs_through_a_resize_and_a_restore(fleet, tmp_pa
     resize_cluster(fleet.data_dir, "--cells", 1, "--shards", 2, "--engines", 2)
     check_calls()
     assert {fleet.send_chat("small").json()["model"] for _ in range(8)} == {"small"}
+
+
+def test_native_replay_names_its_model(fleet, tmp_path):
+    path = tmp_path / "workload.jsonl"
+    write_workload(path, [PROGRAM])
+    fleet.start(SIMULATED_MODELS, names=[], options=["--engines=2"])
+    run_plas("replay", path, "--url", fleet.cluster.url, "--model=small").check_returncode()
+    assert fleet.count_calls_by_model() == {"small": 1}
 
 
 def test_reload_adds_retires_and_restores_simulated_models(fleet):

@@ -74,7 +74,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="with --api chat --no-finish, omit X-Session-Id too, as the OpenAI SDK does",
     )
-    parser.add_argument("--model", default=defaults.model, help="model name for --api chat")
+    parser.add_argument(
+        "--model", help="model name of the calls (default: none, or `simulated` with --api chat)"
+    )
     parser.add_argument("--api-key", metavar="KEY", help="default: $PLAS_API_KEY")
     parser.add_argument(
         "--time-scale",

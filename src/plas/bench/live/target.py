@@ -16,6 +16,7 @@ from plas.bench.workload import WorkloadProgram
 from plas.client import AsyncClient, ClusterInfo
 from plas.client.asynchronous import POLL_WAIT_S
 from plas.client.errors import build_api_error
+from plas.protocol.engines import SIMULATED_MODEL
 from plas.runtime.config import ConfigError
 
 PROBE_TIMEOUT_S = 15.0
@@ -27,7 +28,7 @@ class Target(msgspec.Struct, frozen=True):
     urls: list[str]
     api: Literal["native", "chat"] = "native"
     is_streaming: bool = False
-    model: str = "simulated"
+    model: str | None = None
     api_key: str | None = None
     retry_timeout_s: float = 120.0
     cluster: ClusterInfo | None = None
@@ -71,7 +72,7 @@ class Driver:
         first_index = worker_index % len(target.urls)
         urls = target.urls[first_index:] + target.urls[:first_index]
         self._client = AsyncClient(
-            urls, api_key=target.api_key, retry_timeout_s=target.retry_timeout_s
+            urls, api_key=target.api_key, model=target.model, retry_timeout_s=target.retry_timeout_s
         )
         self._get_tenant_client = functools.cache(self._client.with_tenant)
         self._transport = None
@@ -98,7 +99,7 @@ class Driver:
             self._history,
             client if target.cluster else None,
             self._transport,
-            target.model,
+            target.model or SIMULATED_MODEL,
             target.is_streaming,
             target.id_headers,
         )
