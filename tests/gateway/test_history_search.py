@@ -87,6 +87,13 @@ def test_key_of_a_skipped_history_is_the_key_of_the_parsed_prompt(scripted, enco
     assert json.loads(decompress_content(second.content)) == [ASSISTANT, USER]
 
 
+def test_field_inside_a_wrongly_guessed_history_is_applied(scripted):
+    body = {"messages": [FIRST_MESSAGE], "stream": True, "examples": [USER, ASSISTANT, USER]}
+    _, guess = submit(scripted, json.dumps(body).encode())
+    scripted.owner.send_error(guess, "base_unknown")
+    assert scripted.owner.receive(calls.Submit).wait == calls.Wait.STREAM
+
+
 def test_history_ends_before_the_last_assistant_message():
     data = json.dumps({"messages": [USER, ASSISTANT, USER, ASSISTANT, USER], "n": 1}).encode()
     history, remaining_data = cut_history(data, HISTORY_SEARCH)

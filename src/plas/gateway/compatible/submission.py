@@ -150,11 +150,11 @@ class _Submission(msgspec.Struct):
         except HttpError as error:
             raise request.renderer.translate_error(error) from None
 
-    def start(self, request: CompletionRequest, data: bytes) -> None:
+    def start(self, request: CompletionRequest, data: bytes, is_whole: bool = False) -> None:
         """`data` is the body, or the part of it that the key of the prompt does not cover."""
         prompts, parent, program_id = self.gateway.prompts, request.parent, self.explicit_program_id
         submit = prompts.build_submit(
-            self.tenant, program_id or "", self.call_id, request.call, parent is None
+            self.tenant, program_id or "", self.call_id, request.call, not (parent or is_whole)
         )
         submit.wait = _STREAM if request.is_streaming else _ADMISSION_AND_FINAL
         self.submit, self.renderer = submit, request.renderer
@@ -306,8 +306,13 @@ class _Submission(msgspec.Struct):
         self._send_submit()
 
     def _submit_whole_prompt(self) -> None:
-        request = self.decode(self.gateway.prompts, self.body, None, True)
-        self._send_with_call(self.submit, request.call, _PROMPT_FIELDS + _HASH_FIELDS)
+        decode_whole = partial(self.decode, self.gateway.prompts, self.body, None, True)
+        whole = self._build_whole_submit(decode_whole().call)
+        if whole.prompt_key == self.submit.prompt_key:
+            self._send_with_fields(self.submit, whole, _PROMPT_FIELDS + _HASH_FIELDS)
+        else:  # The guessed history has covered other fields of the body, such as `stream`.
+            self.route_step = None
+            self.start(decode_whole(), self.body, is_whole=True)
 
     def _submit_copy(self, parent: Parent, submit: Submit) -> None:
         """Read the text of the parent, and send `submit` with the whole prompt.
@@ -315,8 +320,8 @@ class _Submission(msgspec.Struct):
         The call keeps its hashes, so a resubmission matches it without reading that text again.
         """
         operation = _ParentRead(self.gateway, self.exchange, self.renderer)
-        operation.on_reply = lambda prompt: self._send_with_call(
-            submit, parent.copy_prompt(prompt.parts), _PROMPT_FIELDS
+        operation.on_reply = lambda prompt: self._send_with_fields(
+            submit, self._build_whole_submit(parent.copy_prompt(prompt.parts)), _PROMPT_FIELDS
         )
         read = calls.GetPrompt(0, 0, self.tenant, parent.program_id, parent.call_id)
         if not 0 <= parent.model_index < len(self.gateway.owners.slot_map.model_table.models):
@@ -324,8 +329,10 @@ class _Submission(msgspec.Struct):
             raise HttpError(400, "previous_response_not_found", "its model is not in the fleet")
         self._start_operation(operation, read, parent.model_index, None)
 
-    def _send_with_call(self, submit: Submit, call: CallInput, fields: tuple[str, ...]) -> None:
-        whole = self.gateway.prompts.build_submit(self.tenant, "", self.call_id, call, False)
+    def _build_whole_submit(self, call: CallInput) -> Submit:
+        return self.gateway.prompts.build_submit(self.tenant, "", self.call_id, call, False)
+
+    def _send_with_fields(self, submit: Submit, whole: Submit, fields: tuple[str, ...]) -> None:
         self._send_instead(submit, **{name: getattr(whole, name) for name in fields})
 
 
