@@ -80,12 +80,15 @@ def list_addresses(arguments: argparse.Namespace, role: str) -> list[str]:
 def describe_cell(arguments: argparse.Namespace, cell: int) -> dict:
     hosts = arguments.store_machines
     stride = len(hosts) // MEMBER_COUNT
-    ports = {name: port + cell for name, port in FIRST_MEMBER_PORTS.items()}
     return {
         "store": "postgres",
         "schedulers": list_addresses(arguments, "scheduler")[cell :: arguments.cells],
         "store_members": [
-            {"name": f"db{index}", "host": hosts[(cell + index * stride) % len(hosts)], **ports}
+            {"name": f"db{index}", "host": hosts[(cell + index * stride) % len(hosts)]}
+            | {
+                name: port + cell * MEMBER_COUNT + index
+                for name, port in FIRST_MEMBER_PORTS.items()
+            }
             for index in range(MEMBER_COUNT)
         ],
     }
