@@ -19,7 +19,7 @@ would take over five minutes each.
 | One shard of 15 or 16 engines, for 180 and 192; two samples each | 2.93 and 3.03; 2.44 twice, in 86 to 93 s |
 | One shard of 8 to 10 engines for each of 28 sizes | 176 misses and 184 meets a target of 3; the estimate is 185. 1,014 s of CPU time in all |
 | Stopping a shard whose slow programs exceed 1% of the fleet's short ones | Samples that miss end after 30 to 40 s, and overloaded ones never drain their backlog. Every sample above had it |
-| All of the workload on 175 engines in six shards | 3.09, in 214 s on six cores and 1,131 s of CPU time |
+| All of the workload on 175 engines in six shards | 3.09, in 214 s on six cores and 1,131 s of CPU time. 180 engines gave 2.75, in 936 s of CPU time |
 | Splitting the hour into slices | Not built: long programs carry load for half an hour, so a slice would be optimistic |
 
 Smaller shards need a few percent more engines, so the estimate errs high, and the search tries five sizes from 9% below it
