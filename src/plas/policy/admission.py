@@ -51,7 +51,7 @@ class Admission:
         """Return whether `tenant` has a large backlog, while other tenants start most programs."""
         return (
             self._compute_queue_load(tenant.load.backlog_us) > MIN_QUEUE_LOAD
-            and tenant.load.admitted_count < self._tenants.total.admitted_count / 2
+            and tenant.admitted_count < self._tenants.admitted_count / 2
         )
 
     def update(self) -> None:

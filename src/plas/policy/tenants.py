@@ -19,6 +19,7 @@ RECENT_S = 60.0
 USAGE_S = 600.0
 """The time constant of the service that weights divide."""
 MAX_SAVED_TENANTS = 64
+"""A shard's next owner gets the measurements of this many tenants."""
 DOMINANCE_GAIN = 40.0
 """How steeply the service scale falls for a tenant that dominates an overloaded foreground."""
 
@@ -30,8 +31,6 @@ class TenantLoad(msgspec.Struct, gc=False, array_like=True):
     """The prefill work that waiting calls need to make progress, in the shard or in an engine."""
     growth_us: float = 0.0
     """The change of `backlog_us`, decaying over `RECENT_S`."""
-    admitted_count: float = 0.0
-    """The number of new programs, decaying over `RECENT_S`."""
     pending_us: float = 0.0
     """The expected service of new programs less the service given, decaying over `RECENT_S`."""
     foreground_us: float = 0.0
@@ -44,7 +43,6 @@ class TenantLoad(msgspec.Struct, gc=False, array_like=True):
         return TenantLoad(
             self.backlog_us + factor * other.backlog_us,
             self.growth_us + factor * other.growth_us,
-            self.admitted_count + factor * other.admitted_count,
             self.pending_us + factor * other.pending_us,
             self.foreground_us + factor * other.foreground_us,
             self.rejected_us + factor * other.rejected_us,
@@ -55,6 +53,7 @@ class SavedTenant(msgspec.Struct, array_like=True):
     load: TenantLoad
     usage_us: float
     usage_count: float
+    admitted_count: float
 
 
 class Tenant(msgspec.Struct, gc=False, eq=False):
@@ -64,6 +63,8 @@ class Tenant(msgspec.Struct, gc=False, eq=False):
     """The number of its programs in the shard's memory."""
     active_count: int = 0
     """The number of its programs with an open call."""
+    admitted_count: float = 0.0
+    """The number of its new programs, decaying over `RECENT_S`."""
     usage_us: float = 0.0
     usage_count: float = 0.0
     """Its service and the number of its new programs, each decaying over `USAGE_S`."""
@@ -95,6 +96,8 @@ class Tenants:
         """The sum of all loads at the last `update`, and of the programs admitted since."""
         self.heaviest_load = TenantLoad()
         """The part of `total` that belongs to the tenant with the highest weighted usage."""
+        self.admitted_count = 0.0
+        """The sum of the tenants' `admitted_count` at the last `update`."""
         self._heaviest: Tenant | None = None
         self._max_usage = 0.0
         self._program_service_us = 0.0
@@ -114,12 +117,17 @@ class Tenants:
     def save_state(self) -> dict[str, SavedTenant]:
         """Return the measurements of the `MAX_SAVED_TENANTS` tenants with the most usage."""
         items = heapq.nlargest(MAX_SAVED_TENANTS, self.by_name.items(), lambda i: i[1].usage_us)
-        return {name: SavedTenant(t.load, t.usage_us, t.usage_count) for name, t in items}
+        return {
+            name: SavedTenant(
+                tenant.load, tenant.usage_us, tenant.usage_count, tenant.admitted_count
+            )
+            for name, tenant in items
+        }
 
     def restore_state(self, saved: dict[str, SavedTenant]) -> None:
         for name, state in saved.items():
             tenant = self.ensure_tenant(name)
-            tenant.load = state.load
+            tenant.load, tenant.admitted_count = state.load, state.admitted_count
             tenant.usage_us, tenant.usage_count = state.usage_us, state.usage_count
 
     def add_tokens(self, tenant: Tenant, token_count: int, now: float) -> None:
@@ -140,7 +148,7 @@ class Tenants:
         if is_retry:
             tenant.load.rejected_us = max(tenant.load.rejected_us - service_us, 0.0)
         tenant.usage_count += 1
-        tenant.load.admitted_count += 1
+        tenant.admitted_count += 1
         tenant.load.pending_us += service_us
         self.total.pending_us += service_us
         if tenant is self._heaviest:
@@ -172,10 +180,10 @@ class Tenants:
             backlog_us = tenant.waiting_us + token_us * tenant.bound_tokens
             load.growth_us = recent_decay * load.growth_us + backlog_us - load.backlog_us
             load.backlog_us = backlog_us
-            load.admitted_count *= recent_decay
             load.pending_us *= recent_decay
             load.foreground_us *= recent_decay
             load.rejected_us *= history_decay
+            tenant.admitted_count *= recent_decay
             tenant.usage_us *= usage_decay
             tenant.usage_count *= usage_decay
             tenant.measured_waiting_us = tenant.waiting_us
@@ -184,6 +192,7 @@ class Tenants:
                 self.total = self.total.add(load)
             else:
                 del self.by_name[name]
+        self.admitted_count = sum(tenant.admitted_count for tenant in tenants)
         self._heaviest = heaviest = max(tenants, key=Tenant.compute_weighted_usage, default=None)
         self._max_usage = heaviest.compute_weighted_usage() if heaviest else 0.0
         self.heaviest_load = copy(heaviest.load) if heaviest else TenantLoad()
@@ -212,5 +221,5 @@ class Tenants:
 
         Programs of the last `RECENT_S` do not count, because they have hardly been served.
         """
-        program_count = tenant.usage_count - tenant.load.admitted_count + 1
+        program_count = tenant.usage_count - tenant.admitted_count + 1
         return (tenant.usage_us + self._program_service_us) / program_count
