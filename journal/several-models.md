@@ -46,7 +46,16 @@ the present one. A name that never moved has one step, and touches no other mode
   that is added to a released fleet would depend on that model's cell for good. The price: a call ID that
   named the new model before it existed, and that the first model answered, is not found again.
 
-The routes never shrink, because without retention a call ID never expires.
+The routes never shrink, because without retention a call ID never expires. A call without an ID skips
+the steps that only look for its ID, and one that starts a conversation goes straight to the present model.
+Letting the other steps expire for such calls was rejected: it needs a time for each earlier table, or
+the next change of any alias returns a long session to its former model.
+
+## A stale file
+
+A scheduler cannot tell from a file's content whether it is stale or a deliberate rollback. Never applying
+a former table at a start would ignore "stop, revert the file, start". A start therefore ignores a former
+table only if the file is also older than the table's publication. SIGHUP always applies the file.
 
 ## Measurements
 
@@ -60,11 +69,16 @@ These ran on one busy 32-core machine, with `plas up` on SQLite.
 | 51 repoints among three mock models and 8 kills of gateways and schedulers in 40 s; each of 4,080 calls sent twice at once | 4,080 billed, none sent to a server twice, no program changed its model |
 | The interleaving test without the version check | 75 of 300 seeds fail |
 | Claude Code 2.1.361 with a Haiku subagent, on two scripted mock servers | Each model got its calls. A session that was repointed midway kept its model, and the next one got the new model |
+| One-token calls to one model, alone and while another gets 200 prompts of 20,000 tokens a second and rejects 94% | Median 18 and 17 ms, maximum 32 and 30 ms; 50 and 250 calls, none rejected |
 | Deleting a tenant with 6,000 programs in two models | 1.6 s; 1.7 s on PostgreSQL |
 
 ## What went wrong
 
 - Naming a model cancelled open calls as a change of model. Stores of 0.1.0 have calls and no model,
   which the upgrade test caught.
+- A read without `?model=` took the first model's answer, although two models can have one call ID. It now
+  waits up to 0.25 s for the others, and gets 400 if two have the call.
+- The lookup of a Responses call in another model first read its parent's text, which a finished program
+  no longer has. A resubmission after a repoint then got 400.
 - `plas up` cannot group servers before it knows which model an older directory has stored. It starts
   such a directory as one model, reads the name from the running cluster, and then adds the others.
