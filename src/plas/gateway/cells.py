@@ -73,7 +73,7 @@ class CellLinks:
             for queue in link.queues.values():
                 yield from queue.operations
 
-    def list_stranded_operations(self) -> list[Operation]:
+    def list_operations_of_removed_shards(self) -> list[Operation]:
         """Return the operations that wait for a shard which the slot map no longer has."""
         return [
             operation
@@ -132,7 +132,7 @@ class CellLinks:
                 self.use_link(cell)
 
     async def _relay_model_table(self) -> None:
-        """Fetch each new table from the deciding cell, and from there carry it to the others.
+        """Fetch each new table from the deciding cell, and forward it to the other cells.
 
         Cells have no connections to each other. A link exchanges the slot map when it opens.
         """

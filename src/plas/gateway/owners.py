@@ -201,7 +201,7 @@ class Owners:
 
     def _apply_slot_map(self) -> None:
         self.model_routes = ModelRoutes(self.slot_map.model_table)
-        for operation in self.cells.list_stranded_operations():
+        for operation in self.cells.list_operations_of_removed_shards():
             if isinstance(operation.request, Request):
                 self._reroute(operation)
             else:

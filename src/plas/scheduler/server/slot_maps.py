@@ -39,7 +39,7 @@ def replace_addresses(
 
 
 def has_missed_resize(stored: SlotMap, offered: SlotMap, cell: int) -> bool:
-    """Return whether a resize that `stored` knows nothing of has moved slots into `cell`.
+    """Return whether a resize that is absent from `stored` has moved slots into `cell`.
 
     A resize ends only after every shard has stored one of its maps. Such a store is therefore
     older than the rest of the fleet, and lacks the programs that were moved into it.
