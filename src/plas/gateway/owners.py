@@ -27,6 +27,8 @@ UNAVAILABLE_RETRY_AFTER_S = 0.5
 REDIRECT_DELAY_S = 0.02
 """The pause before a resend while this gateway and a shard have different slot maps."""
 CLOCK_RESOLUTION_S = 0.002
+MAX_VOLATILE_BUFFER_SHARE = 0.25
+"""Half of the share of `buffered_bytes` that one cell or one tenant can use."""
 
 
 class Owners:
@@ -61,6 +63,10 @@ class Owners:
             request.tenant, request.program_id, model_index
         )
         return cell
+
+    def can_keep_bodies(self) -> bool:
+        """Return whether a further call may be volatile, without denying buffers to any request."""
+        return self.buffered_bytes < self.settings.buffered_bytes * MAX_VOLATILE_BUFFER_SHARE
 
     def start(
         self,
@@ -286,6 +292,8 @@ class Owners:
                 operation.handle_progress(reply)
             elif type(reply) is calls.Admitted:
                 self._confirm_call(operation, reply)
+            elif type(reply) is calls.PromptNeeded:
+                self._supply_prompt(operation)
             elif type(reply) is calls.Error:
                 self._receive_error(operation, reply)
             elif type(reply) is Redirect or type(reply) is MoveNeeded:
@@ -311,8 +319,17 @@ class Owners:
                 reply.call_id,
                 request.wait,
             )
-            self._release_buffer(operation)
+            operation.resubmit = None
+            if not reply.is_volatile:
+                self._release_buffer(operation)
         operation.handle_progress(reply)
+
+    def _supply_prompt(self, operation: Operation) -> None:
+        request, connection = operation.request, operation.connection
+        assert isinstance(request, Request) and connection is not None
+        if (content := operation.encode_whole_prompt()) is not None:
+            route = (request.request_id, request.shard, request.tenant, request.program_id)
+            connection.send(calls.SupplyPrompt(*route, content))
 
     def _receive_error(self, operation: Operation, error: calls.Error) -> None:
         del self._operations_by_id[error.request_id]

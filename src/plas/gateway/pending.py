@@ -55,6 +55,10 @@ class Operation(ABC):
     def has_started_response(self) -> bool:
         return False
 
+    def encode_whole_prompt(self) -> bytes | None:
+        """Return a `SupplyPrompt.content`, or None if the request does not have the prompt."""
+        return None
+
     def handle_progress(self, reply: calls.Admitted | calls.TextDelta) -> None:  # noqa: B027
         """Receive a reply that is not the last."""
 

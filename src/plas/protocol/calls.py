@@ -27,6 +27,9 @@ from plas.protocol.usage import UsageRecord
 PromptKey = int | bytes
 """An opaque key of a whole prompt. 0 means none."""
 
+PROMPT_LOST_CAUSE = "no gateway holds the call's prompt any more"
+"""The `Call.error` of a call that is cancelled because a `PromptNeeded` had no answer."""
+
 CallStatus = Literal["waiting", "running", "completed", "cancelled", "failed"]
 ErrorCode = Literal[
     "not_owner",  # The scheduler does not own the shard. The gateway resends to the next owner.
@@ -120,6 +123,11 @@ class Submit(Request):
     """Admit nothing. If the call is unknown, the reply is the error `call_not_found`."""
     route_step: RouteStep | None = None
     """None if the fleet's only model accepts any name."""
+    is_volatile: bool = False
+    """`content` is not stored, and the gateway keeps the body to answer a `PromptNeeded`.
+
+    This requires a `retry_key`, and excludes `parent` and `retains_prompt`.
+    """
 
 
 class GetCall(Request):
@@ -154,6 +162,13 @@ class DeleteProgram(Request):
 
 class Unsubscribe(Request):
     """Drop the waiting request `request_id`. The call continues. There is no reply."""
+
+
+class SupplyPrompt(Request):
+    """Answer the `PromptNeeded` of the waiting request `request_id`. There is no reply."""
+
+    content: bytes
+    """`Submit.content` of the whole prompt."""
 
 
 class GetPrompt(Request):
@@ -264,6 +279,12 @@ class Admitted(Reply):
     model: str = ""
     program_id: str = ""
     """The call's program. It can be empty if it is the request's."""
+    is_volatile: bool = False
+    """That of the call's first `Submit`."""
+
+
+class PromptNeeded(Reply):
+    """A server needs the text of the volatile call for which the request waits."""
 
 
 class TextDelta(Reply):
@@ -378,12 +399,14 @@ ProgramRequest = (
     | FinishProgram
     | DeleteProgram
     | Unsubscribe
+    | SupplyPrompt
     | GetPrompt
     | CountTokens
 )
 AnyReply = (
     CallState
     | Admitted
+    | PromptNeeded
     | TextDelta
     | Results
     | ProgramState

@@ -12,6 +12,7 @@ from functools import partial
 from plas.gateway.compatible.rendering import Renderer
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import FETCH_TIMEOUT_S, Exchange, HttpError
+from plas.gateway.owners import UNAVAILABLE_RETRY_AFTER_S
 from plas.gateway.pending import Operation
 from plas.protocol import calls
 from plas.protocol.calls import Admitted, Call
@@ -28,9 +29,28 @@ _NO_RETRY = b"x-should-retry: false\r\n"
 
 
 class Completion(Operation):
-    __slots__ = ("_admitted", "_exchange", "_gateway", "_id_headers", "_renderer", "_silence_slot")
+    __slots__ = (
+        "_admitted",
+        "_encode_prompt",
+        "_exchange",
+        "_gateway",
+        "_has_generated_id",
+        "_id_headers",
+        "_renderer",
+        "_silence_slot",
+    )
 
-    def __init__(self, gateway: Gateway, exchange: Exchange, renderer: Renderer) -> None:
+    def __init__(
+        self,
+        gateway: Gateway,
+        exchange: Exchange,
+        renderer: Renderer,
+        encode_prompt: Callable[[], bytes] | None = None,
+        has_generated_id: bool = False,
+    ) -> None:
+        """`encode_prompt` holds the request's body, and is kept only if the call is volatile."""
+        self._encode_prompt = encode_prompt
+        self._has_generated_id = has_generated_id
         self._gateway = gateway
         self._exchange = exchange
         self._renderer = renderer
@@ -46,12 +66,17 @@ class Completion(Operation):
             self._identify_call(reply.program_id, call.call_id)
         if call.status == "completed":
             self._deliver_result(call)
+        elif call.error == calls.PROMPT_LOST_CAUSE and self._has_generated_id:
+            message = f"call {call.call_id!r} was cancelled during an outage; repeat the request"
+            self.handle_error(HttpError(503, "call_cancelled", message, UNAVAILABLE_RETRY_AFTER_S))
         else:
             self.handle_error(_build_call_error(call))
 
     def handle_progress(self, reply: Admitted | calls.TextDelta) -> None:
         if self._admitted is None and isinstance(reply, Admitted):
             self._admitted = reply
+            if not reply.is_volatile:
+                self._encode_prompt = None
             self._identify_call(reply.program_id, reply.call_id)
             if (timeout_s := self._choose_start_timeout_s()) is not None:
                 self._set_timer(self._exchange.started_at + timeout_s - time.monotonic())
@@ -65,6 +90,9 @@ class Completion(Operation):
             error = self._renderer.translate_error(error)
         error.headers += self._id_headers
         self._gateway.send_error(self._exchange, error)
+
+    def encode_whole_prompt(self) -> bytes | None:
+        return self._encode_prompt() if self._encode_prompt else None
 
     def has_started_response(self) -> bool:
         return self._exchange.status != 0

@@ -33,6 +33,8 @@ class CompletionRequest(msgspec.Struct, gc=False):
     """Returns the opening and the last messages of the prompt, if `call` omits some of those."""
     prompt_cache_key: str | None = None
     parent: Parent | None = None
+    requires_stored_text: bool = False
+    """Whether the prompt is stored even if the client has not named the call."""
 
 
 class MissingInputError(Exception):

@@ -77,4 +77,5 @@ def _decode_request(
         conversation.translate_outline,
         body.prompt_cache_key,
         parent,
+        requires_stored_text=True,
     )

@@ -43,7 +43,7 @@ from plas.gateway.identifiers import (
 )
 from plas.gateway.model_routes import ROUTE_ERROR_CODES
 from plas.gateway.pending import Resubmitter
-from plas.gateway.prompts import CallInput
+from plas.gateway.prompts import CallInput, PromptEncoder
 from plas.gateway.tool_call_ids import decode_program_tag, find_program_tag
 from plas.protocol import calls
 from plas.protocol.call_keys import compute_call_digest, get_root
@@ -170,6 +170,8 @@ class _Submission(msgspec.Struct):
             scope = f"{self.tenant}\n{program_id or (self.session and self.session.root)}".encode()
             submit.retry_key = prompts.hash.compute_digest(data, submit.body_mac + scope)
             submit.is_retry, submit.is_first_send = self.is_retry, True
+            if not request.requires_stored_text:
+                submit.is_volatile = self.gateway.owners.can_keep_bodies()
         if parent is not None:
             self._submit_to_parent(parent, request.call)
         elif program_id is None:
@@ -252,7 +254,10 @@ class _Submission(msgspec.Struct):
 
     def _send_submit(self) -> None:
         operation_type = StreamedCompletion if self.submit.wait is _STREAM else Completion
-        operation = operation_type(self.gateway, self.exchange, self.renderer)
+        encode_prompt = partial(_encode_whole_prompt, self.gateway.prompts, self.decode, self.body)
+        operation = operation_type(
+            self.gateway, self.exchange, self.renderer, encode_prompt, self.has_generated_id
+        )
         sampling, exchange = self.submit.sampling, self.exchange
         sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
         sampling.is_streamed = self.submit.wait is _STREAM
@@ -334,6 +339,10 @@ class _Submission(msgspec.Struct):
 
     def _send_with_fields(self, submit: Submit, whole: Submit, fields: tuple[str, ...]) -> None:
         self._send_instead(submit, **{name: getattr(whole, name) for name in fields})
+
+
+def _encode_whole_prompt(prompts: PromptEncoder, decode: RequestDecoder, body: bytes) -> bytes:
+    return prompts.build_submit("", "", "", decode(prompts, body, None, True).call, False).content
 
 
 def _reject_call_of_full_program() -> None:

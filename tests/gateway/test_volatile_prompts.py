@@ -1,0 +1,86 @@
+"""The gateway's side of a call whose prompt is not stored."""
+
+import json
+from contextlib import ExitStack
+
+import pytest
+
+from plas.protocol import calls
+from plas.protocol.chat import decompress_content
+from plas.runtime.config import GatewaySettings
+from tests.gateway.scripted import ScriptedCluster
+from tests.http.background import wait_until
+
+CHAT_PATH = "/v1/chat/completions"
+MESSAGES = [
+    {"role": role, "content": f"text {index} " * 1000}
+    for index, role in enumerate(["user", "assistant"] * 3 + ["user"])
+]
+BODY = {"model": "m", "max_tokens": 8, "messages": MESSAGES}
+BODY_BYTES = len(json.dumps(BODY))
+
+
+@pytest.fixture
+def fleet():
+    with ExitStack() as stack:
+        yield ScriptedCluster(stack, gateway=GatewaySettings(buffered_bytes=6 * BODY_BYTES))
+
+
+def admit_call(scheduler, request, is_volatile=True):
+    scheduler.send(calls.Admitted(request.request_id, request.call_id, 10, is_volatile=is_volatile))
+
+
+@pytest.mark.parametrize(
+    ("path", "body", "headers", "is_volatile"),
+    [
+        (CHAT_PATH, BODY, {}, True),
+        ("/v1/messages", BODY, {"X-Program-Id": "p"}, True),
+        (CHAT_PATH, BODY, {"X-Call-Id": "c"}, False),
+        ("/v1/messages", BODY, {"Idempotency-Key": "c"}, False),
+        ("/v1/responses", {"model": "m", "input": "text"}, {}, False),
+        ("/v1/responses", {"model": "m", "input": "text", "store": False}, {}, False),
+    ],
+)
+def test_only_chat_and_messages_calls_without_id_are_volatile(
+    fleet, path, body, headers, is_volatile
+):
+    fleet.send("POST", path, body, headers)
+    assert fleet.owner.receive(calls.Submit).is_volatile == is_volatile
+
+
+@pytest.mark.parametrize("path", [CHAT_PATH, "/v1/messages"])
+def test_gateway_supplies_the_whole_prompt_to_the_next_owner(fleet, path):
+    response = fleet.send("POST", path, BODY)
+    submit = fleet.owner.receive(calls.Submit)
+    assert submit.base_key
+    admit_call(fleet.owner, submit)
+    fleet.owner.send(calls.PromptNeeded(submit.request_id))
+    first_supply = fleet.owner.receive(calls.SupplyPrompt)
+    fleet.fail_over()
+    admit_call(fleet.standby, request := fleet.standby.receive(calls.GetCall))
+    fleet.standby.send(calls.PromptNeeded(request.request_id))
+    supply = fleet.standby.receive(calls.SupplyPrompt)
+    assert (supply.request_id, supply.content) == (request.request_id, first_supply.content)
+    assert json.loads(decompress_content(supply.content)) == MESSAGES
+    assert fleet.gateway.owners.buffered_bytes == BODY_BYTES
+    fleet.standby.send_call(request, text="done")
+    assert response.read_json()[0] == 200
+    wait_until(lambda: fleet.gateway.owners.buffered_bytes == 0)
+
+
+@pytest.mark.parametrize(("headers", "status"), [({}, 503), ({"X-Call-Id": "c"}, 422)])
+def test_lost_prompt_is_retryable_unless_the_client_named_the_call(fleet, headers, status):
+    response = fleet.send("POST", CHAT_PATH, BODY, headers)
+    submit = fleet.owner.receive(calls.Submit)
+    fleet.owner.send_call(submit, "cancelled", error=calls.PROMPT_LOST_CAUSE)
+    assert response.read_error() == (status, "call_cancelled")
+
+
+def test_calls_become_durable_instead_of_filling_the_buffer(fleet):
+    flags = []
+    for _ in range(10):
+        fleet.send("POST", CHAT_PATH, BODY)
+        flags.append((submit := fleet.owner.receive(calls.Submit)).is_volatile)
+        admit_call(fleet.owner, submit, submit.is_volatile)
+        wait_until(lambda: fleet.gateway.owners.buffered_bytes == sum(flags) * BODY_BYTES)
+    assert flags == [True] * 2 + [False] * 8
