@@ -84,3 +84,28 @@ def test_call_id_with_other_instructions_is_rejected(start_cluster):
         request = run_conversations(client, ["live"], ["new_instructions"])[-1]["request"]
         request["content"] = request["content"].replace("step 2", "other")
         assert client.request(**request).json()["error"]["code"] == "call_id_reused"
+
+
+def test_generated_id_finds_a_call_that_joined_a_program_of_another_opening(start_cluster):
+    def send_chat(instructions, history, headers=None):
+        body = {
+            "messages": [{"role": "system", "content": instructions}, *history],
+            "max_tokens": 9,
+        }
+        return client.post("/v1/chat/completions", json=body, headers=headers).raise_for_status()
+
+    cluster = start_cluster("--engines", 2, "--shards", 1, "--time-scale", 20)
+    with connect(cluster) as client:
+        conversations = []
+        for index in range(6):
+            history = [{"role": "user", "content": f"task {index}"}]
+            first = send_chat("old", history)
+            history += [first.json()["choices"][0]["message"], {"role": "user", "content": "next"}]
+            second = send_chat("new", history)
+            assert second.headers["X-Program-Id"] == first.headers["X-Program-Id"]
+            conversations.append((history, second))
+        resize_cluster(cluster.data_dir, "--shards", 2)
+        for history, second in conversations:
+            response = send_chat("new", history, {"X-Call-Id": second.headers["X-Call-Id"]})
+            assert response.json()["choices"] == second.json()["choices"]
+        assert count_calls(client) == 12

@@ -15,6 +15,9 @@ CALL_ID_HEADERS = (b"x-call-id", b"idempotency-key")
 
 # Surrogates stand for bytes that are not UTF-8.
 _find_invalid_character = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]").search
+_BOUND_CALL_ID = re.compile(
+    f"{GENERATED_CALL_ID_PREFIX}[0-9a-f]{{20}}-({DERIVED_ID_PREFIX}[0-9a-f]{{16}})"
+)
 
 
 def is_valid_id(value: str) -> bool:
@@ -50,3 +53,13 @@ def is_sdk_retry(headers: dict[bytes, bytes]) -> bool:
 
 def generate_call_id() -> str:
     return GENERATED_CALL_ID_PREFIX + os.urandom(10).hex()
+
+
+def bind_call_id(call_id: str, root: str) -> str:
+    """Return a form of the generated `call_id` from which `find_bound_root` recovers `root`."""
+    bound_id = f"{call_id.partition(DERIVED_ID_PREFIX)[0].rstrip('-')}-{root}"
+    return bound_id if find_bound_root(bound_id) else call_id
+
+
+def find_bound_root(call_id: str) -> str | None:
+    return match[1] if (match := _BOUND_CALL_ID.fullmatch(call_id)) else None

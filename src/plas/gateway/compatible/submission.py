@@ -37,6 +37,8 @@ from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import (
     CALL_ID_HEADERS,
     PROGRAM_ID_HEADERS,
+    bind_call_id,
+    find_bound_root,
     find_header_id,
     generate_call_id,
     is_sdk_retry,
@@ -115,6 +117,7 @@ class _Submission(msgspec.Struct):
     # `start` sets these.
     model: str = ""
     parent: Parent | None = None
+    prompt_cache_key: str | None = None
     call_digest: bytes = b""
     after_lookup: Callable[[], None] | None = None
     """Submits the call if a `Submit.is_lookup` does not find it."""
@@ -164,6 +167,7 @@ class _Submission(msgspec.Struct):
         submit.route_step = step
         self.renderer.model_index = step.model_index if step else 0
         if program_id is None:
+            self.prompt_cache_key = request.prompt_cache_key
             self.call_digest = compute_call_digest(self.call_id, request.prompt_cache_key)
             submit.call_digest = b"" if request.prompt_cache_key is None else self.call_digest
         if self.has_generated_id:
@@ -200,13 +204,14 @@ class _Submission(msgspec.Struct):
                 if request.translate_outline
                 else expose_opening(request.call.messages)
             )
-            root, stop = derive_root(self.tenant, messages), request.call.parameters.stop
+            root = find_bound_root(self.call_id) or derive_root(self.tenant, messages)
+            stop = request.call.parameters.stop
             submit.program_id = build_successor_id(root, self.call_digest)
             submit.alias = build_reply_alias(messages, stop) if submit.base_key else b""
-        if self.has_generated_id:
+        if self.has_generated_id or tag:
             self._send_submit()
             return
-        # Store schema 6 can have the call under another root, and so in another shard's index.
+        # Store schema 6, which had no tags, can have the call under a root of another shard.
         root = find_schema_6_program(self.headers, request.prompt_cache_key)
         if root in ("", get_root(submit.program_id)):
             self._send_submit()
@@ -289,7 +294,7 @@ class _Submission(msgspec.Struct):
         if code == "call_not_found":
             return self.after_lookup
         if code == "other_program":
-            return partial(self._resubmit, program_id=error.program_id)
+            return partial(self._continue_program, error.program_id)
         successor_id = build_successor_id(submit.program_id, self.call_digest)
         if not submit.is_inferred or submit.program_id == successor_id:
             return None
@@ -301,6 +306,12 @@ class _Submission(msgspec.Struct):
         if parent is not None and submit.parent is not None:
             return partial(self._submit_copy, parent, successor)
         return partial(self._send_instead, successor)
+
+    def _continue_program(self, program_id: str) -> None:
+        """Submit the call under another root, and name that root in its ID for a resubmission."""
+        self.call_id = call_id = bind_call_id(self.call_id, get_root(program_id))
+        self.call_digest = digest = compute_call_digest(call_id, self.prompt_cache_key)
+        self._resubmit(program_id=program_id, call_id=call_id, call_digest=digest)
 
     def _resubmit(self, **changes: Any) -> None:
         self._send_instead(self.submit, **changes)
