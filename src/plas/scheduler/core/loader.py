@@ -83,6 +83,8 @@ class ProgramLoader:
             self._programs.forget_if_unused(program)
 
     def _start_load(self, key: str, requests: list[QueuedRequest]) -> None:
+        if not requests:  # Their peers have disconnected during the previous read.
+            return
         self.loading[key] = requests
         lookups = islice((keys for _, _, keys in requests if keys), MAX_LOOKUPS_PER_READ)
         call_keys = [call_key for keys in lookups for call_key in keys]
