@@ -164,3 +164,18 @@ def test_prompt_is_read_when_its_reads_complete_out_of_order(harness):
     harness.commit()
     [part] = harness.replies[-1][0].parts
     assert (part.content, part.output.text) == (b"text", "done")
+
+
+def test_stale_read_is_not_repeated_for_a_disconnected_peer(harness):
+    submit(harness, FIRST, "c0", ends_program=True)
+    shard, body = harness.shard, ("c1", 1, pack_segment(1, 100), b"text", Sampling(64))
+    request = calls.Submit(-1, 0, "t", FIRST, *body, **STOCK_FIELDS)
+    shard.handle_request(peer := 99, request, harness.now)
+    [outcome] = harness.database.commit([harness.take_batch()])
+    [dispatch] = harness.host.take_commands(Dispatch)
+    shard.handle_frame(harness.host.build_frame(build_finished(dispatch)), harness.now)
+    shard.handle_disconnect(peer)
+    shard.complete_batch(outcome.reads, harness.now)
+    harness.commit()
+    assert harness.get_call("c0").status == "completed"
+    assert shard.counters.calls_admitted == 1
