@@ -63,7 +63,9 @@ class CommitPipeline:
             self.backlog_bytes = self._in_flight_bytes
 
     def start_lookup(self, shard: Shard) -> None:
-        if len(self._lookups) < MAX_LOOKUPS_IN_FLIGHT and (pending := shard.take_lookup()):
+        """If commits end within their interval, a lookup is no faster and only costs CPU."""
+        has_capacity = len(self._lookups) < MAX_LOOKUPS_IN_FLIGHT
+        if self._commits and has_capacity and (pending := shard.take_lookup()):
             task = asyncio.create_task(self._look_up_keys(pending.lookup))
             task.add_done_callback(self._handle_task_end)
             self._lookups[task] = shard, pending
