@@ -8,6 +8,7 @@ busy gateway with no responsive alternative keeps its requests.
 import asyncio
 import itertools
 import ssl
+from collections.abc import Collection
 
 from plas.client.connection import Connection, Endpoint
 from plas.client.errors import ApiError, PlasError, UnavailableError
@@ -18,6 +19,8 @@ from plas.protocol.multiplex import CompressedSpan, Request, Response
 TICK_INTERVAL_S = 0.1
 PING_AFTER_TICKS = 2
 FAILOVER_AFTER_TICKS = 5
+MAX_PINGS_PER_S = 100
+"""Of all channels of a client. With many cells, the ticks before a ping are longer."""
 MAX_FRAME_BODY_BYTES = 256 * 1024
 """A frame is sent once its bodies pass this size, so that the gateway can start on it."""
 
@@ -30,6 +33,8 @@ class Channel:
         tls_context: ssl.SSLContext | None,
         retry_timeout_s: float,
     ) -> None:
+        self.cell_count = 1
+        """The number of channels that share `MAX_PINGS_PER_S`."""
         self._endpoints = endpoints
         self._api_key = api_key
         self._tls_context = tls_context
@@ -57,6 +62,14 @@ class Channel:
         if self._timer is None:
             self._tick()
         return future
+
+    def prefer_endpoints(self, endpoints: Collection[Endpoint]) -> None:
+        """If the connection is to none of `endpoints`, replace it with one to any that answers."""
+        if self._connection is not None and self._connection.endpoint not in endpoints:
+            for endpoint in set(endpoints) - self._attempts.keys():
+                self._attempts[endpoint] = self._loop.create_task(
+                    self._connect(endpoint, replaced=self._connection)
+                )
 
     async def close(self) -> None:
         self._fail_pending(PlasError("the client is closed"))
@@ -103,12 +116,14 @@ class Channel:
             self._timer = None
             self._outage_ticks = 0
             return
-        self._timer = self._loop.call_later(TICK_INTERVAL_S, self._tick)
-        connection = self._connection
+        connection, interval_s = self._connection, TICK_INTERVAL_S
         if connection is not None:
             connection.silent_ticks += 1
             if connection.silent_ticks == PING_AFTER_TICKS:
                 connection.send([])
+            elif connection.silent_ticks < PING_AFTER_TICKS:
+                interval_s = max(interval_s, self.cell_count / MAX_PINGS_PER_S - interval_s)
+        self._timer = self._loop.call_later(interval_s, self._tick)
         if self._is_healthy():
             self._outage_ticks = 0
             return
@@ -134,18 +149,20 @@ class Channel:
                 self._attempts[endpoint] = self._loop.create_task(self._connect(endpoint))
                 return
 
-    async def _connect(self, endpoint: Endpoint) -> None:
+    async def _connect(self, endpoint: Endpoint, replaced: Connection | None = None) -> None:
         connection = Connection(endpoint, self._resolve_responses, self._handle_close)
         try:
             await connection.open(self._api_key, self._tls_context)
         except ApiError as error:
-            self._fail_pending(error)
+            if replaced is None:
+                self._fail_pending(error)
         except ssl.SSLCertVerificationError as error:
-            self._fail_pending(PlasError(f"cannot verify {endpoint.url}: {error}"))
+            if replaced is None:
+                self._fail_pending(PlasError(f"cannot verify {endpoint.url}: {error}"))
         except OSError as error:
             self._last_error = f"{endpoint.url}: {error!r}"
         else:
-            if self._is_healthy() or not connection.is_open:
+            if (self._is_healthy() and self._connection is not replaced) or not connection.is_open:
                 connection.close()
             else:
                 self._adopt(connection)
@@ -165,3 +182,6 @@ class Channel:
         if connection is self._connection:
             self._connection = None
             self._last_error = f"{connection.endpoint.url} closed the connection"
+            if self._timer is not None and self._timer.when() > self._loop.time() + TICK_INTERVAL_S:
+                self._timer.cancel()
+                self._timer = self._loop.call_later(TICK_INTERVAL_S, self._tick)

@@ -38,6 +38,8 @@ class Router:
         self._discovery: asyncio.Task[None] | None = None
         self._discovered_at = 0.0
         self._is_closed = False
+        self._seed = random.getrandbits(64)
+        """Every discovery orders a cell's gateways alike, and so reuses the cell's channel."""
 
     async def close(self) -> None:
         self._is_closed = True
@@ -109,9 +111,12 @@ class Router:
         for cell in self._cluster.cells:
             endpoints = [parse_endpoint(url) for url in cell.gateways]
             endpoints = [item for item in endpoints if item.uses_tls or not requires_tls]
-            random.shuffle(endpoints)
+            random.Random(self._seed).shuffle(endpoints)
             # Any gateway forwards, so the given ones serve a cell whose own are unreachable.
-            self.cell_channels.append(self._get_channel(endpoints + self._endpoints))
+            channel = self._get_channel(endpoints + self._endpoints)
+            channel.cell_count = len(self._cluster.cells)
+            channel.prefer_endpoints(endpoints)
+            self.cell_channels.append(channel)
 
     def _get_channel(self, endpoints: list[Endpoint]) -> Channel:
         key = tuple(dict.fromkeys(endpoints))
