@@ -56,6 +56,7 @@ def _split_job(job: ReplayJob, worker_count: int) -> list[ReplayJob]:
             share_count=job.share_count * worker_count,
             worker_index=job.share_index * worker_count + index,
             history_path=Path(f"{path}.{index}") if path and index else path,
+            records_proved_bounds=job.records_proved_bounds and not index,
         )
         for index in range(worker_count)
     ]

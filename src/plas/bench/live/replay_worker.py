@@ -34,6 +34,8 @@ class ReplayJob(msgspec.Struct, frozen=True):
     stop_s: float | None
     history_path: Path | None
     retries_rejections: bool = True
+    records_proved_bounds: bool = True
+    """Each sample queries every shard. Without samples, the checker enforces `progress_bound_s`."""
 
 
 class ReplayUpdate(msgspec.Struct):
@@ -164,6 +166,7 @@ async def run_replay_job(job: ReplayJob, link: WorkerLink[ReplayUpdate]) -> None
                     cluster.promotion_threshold_s,
                 )
             )
+        if history and job.target.cluster and job.records_proved_bounds:
             recorder = record_proved_bounds(job.target.urls, job.target.api_key, history)
             stack.callback(asyncio.create_task(recorder).cancel)
         workload = read_workload(job.workload_path)
