@@ -14,6 +14,8 @@ from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.progress import report_progress
 
 REQUEST_TIMEOUT_S = 10.0
+MAX_REQUESTS_IN_FLIGHT = 1024
+"""With more, a sweep of hundreds of shards would queue in this process beyond the timeout."""
 
 T = TypeVar("T")
 
@@ -23,16 +25,21 @@ class FleetConnection:
 
     def __init__(self, owners: Owners) -> None:
         self._owners = owners
+        self._semaphore = asyncio.Semaphore(MAX_REQUESTS_IN_FLIGHT)
 
     def get_slot_map(self) -> SlotMap:
         return self._owners.slot_map
 
     def offer_slot_map(self, cell: int, slot_map: SlotMap) -> None:
-        self._owners.cells.use_link(cell).directory.send_slot_map(slot_map)
+        directory = self._owners.cells.use_link(cell).directory
+        directory.send_slot_map(slot_map)
+        if slot_map.version > self._owners.slot_map.version:
+            directory.exchange_slot_map()  # Schedulers do not announce each step to other cells.
 
     async def fetch(self, cell: int, request: ShardRequest) -> AnyReply:
         try:
-            return await self._owners.fetch(cell, request, REQUEST_TIMEOUT_S)
+            async with self._semaphore:
+                return await self._owners.fetch(cell, request, REQUEST_TIMEOUT_S)
         except HttpError as error:
             await asyncio.sleep(UNAVAILABLE_RETRY_AFTER_S)
             message = f"shard {request.shard} of cell {cell} does not answer"

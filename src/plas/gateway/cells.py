@@ -11,7 +11,7 @@ from plas.protocol.engines import CommandFrame
 from plas.protocol.slots import SlotMapCache
 from plas.protocol.wire import PeerRole
 from plas.runtime.config import ClusterConfig, ConfigError
-from plas.runtime.directory import Directory
+from plas.runtime.directory import Directory, MapRequest
 from plas.runtime.models import is_config_applied
 
 # Heartbeats between all gateways and all cells would grow with the square of the fleet.
@@ -38,6 +38,13 @@ class CellLink:
             queue = self.queues[shard] = ShardQueue(owner, self.cell, self.usage)
         return queue
 
+    def has_unconfirmed_requests(self) -> bool:
+        return any(
+            operation.unconfirmed_since is not None
+            for queue in self.queues.values()
+            for operation in queue.operations
+        )
+
 
 class CellLinks:
     def __init__(
@@ -54,6 +61,7 @@ class CellLinks:
         """The first remaining cell, once a resize has removed the configured one."""
         self._own_role = own_role
         self._slot_maps = slot_maps
+        self._map_request = MapRequest()
         self._has_joined = own_cell in slot_maps.current.cells
         self._on_message = on_message
         self._on_owner_change = on_owner_change
@@ -114,10 +122,17 @@ class CellLinks:
             self._on_owner_change(link.get_queue(shard))
 
         role = self._own_role if cell == self.own_cell else "remote"
-        link = CellLink(
+        link: CellLink = CellLink(
             cell,
             Directory(
-                self.config, cell, role, self._slot_maps, self._on_message, report_owner_change
+                self.config,
+                cell,
+                role,
+                self._slot_maps,
+                self._on_message,
+                report_owner_change,
+                lambda: link.has_unconfirmed_requests(),
+                self._map_request,
             ),
         )
         return link
@@ -143,7 +158,7 @@ class CellLinks:
             if table.version != relayed_version:
                 relayed_version = table.version
                 for link in self._links.values():
-                    link.directory.send_slot_map(slot_map)
+                    link.directory.exchange_slot_map()
                 for cell in slot_map.cells if self.own_cell == deciding_cell else ():
                     self.use_link(cell)
             if self.config is not applied_config:

@@ -30,6 +30,8 @@ class Ping(Message):
     map_version: int = 0
     """The scheduler answers with its `SlotMap` if that is later."""
     host: HostSummary | None = None
+    interval_s: float = 0.0
+    """The longest time until the next ping, if that exceeds `HEARTBEAT_INTERVAL_S`."""
 
 
 class Announcement(Message):

@@ -1,6 +1,7 @@
 """Connections from a gateway or an engine host to the owners of one cell's shards."""
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import Callable
 
@@ -9,6 +10,7 @@ import msgspec
 from plas.protocol import rpc
 from plas.protocol.calls import AnyReply
 from plas.protocol.engines import CommandFrame
+from plas.protocol.moves import Redirect
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMap, SlotMapCache
 from plas.protocol.wire import Announcement, FromScheduler, HostSummary, PeerRole, Ping
@@ -18,7 +20,10 @@ from plas.runtime.security import build_credentials
 # Counted in ticks, so that a pause of this process does not look like a failure of the peer.
 MAX_SILENT_TICKS = 16
 REMOTE_PING_TICKS = 8
-"""Each gateway can be connected to every cell, so it pings other cells this much less often."""
+"""A connection to another cell is checked once per this many ticks."""
+PINGED_CELLS_PER_CHECK = 25
+"""A gateway can be connected to every cell. In a larger fleet, a cell is pinged at every check only
+while it owes a reply, so the pings per gateway and per scheduler do not grow with the fleet."""
 RECONNECT_INTERVAL_S = 0.1
 
 
@@ -27,6 +32,12 @@ class Owner(msgspec.Struct):
     epoch: int = 0
     engine_count: int = 0
     draining_count: int = 0
+
+
+class MapRequest(msgspec.Struct):
+    """The latest version of the slot map for which any directory of a process has asked."""
+
+    version: int = 0
 
 
 class Directory:
@@ -46,6 +57,8 @@ class Directory:
         slot_maps: SlotMapCache,
         on_message: Callable[[AnyReply | CommandFrame], None],
         on_owner_change: Callable[[int], None],
+        has_unconfirmed_requests: Callable[[], bool] = lambda: False,
+        map_request: MapRequest | None = None,
     ) -> None:
         self.role = role
         self._config = config
@@ -61,6 +74,9 @@ class Directory:
         self._host_summary: HostSummary | None = None
         self._on_message = on_message
         self._on_owner_change = on_owner_change
+        self._has_unconfirmed_requests = has_unconfirmed_requests
+        self._map_request = map_request or MapRequest()
+        self._checks_until_ping = 0
 
     @property
     def owners(self) -> list[Owner]:
@@ -84,6 +100,13 @@ class Directory:
         for connection in filter(None, self._connections.values()):
             connection.send(slot_map)
 
+    def exchange_slot_map(self) -> None:
+        """Ping each scheduler that has answered its last ping. The later map then follows."""
+        for connection in filter(None, self._connections.values()):
+            if not connection.silent_ticks:
+                connection.silent_ticks = 1
+                connection.send(self._build_ping())
+
     def set_host_summary(self, summary: HostSummary) -> None:
         """Send `summary` to every scheduler, now and with each later ping."""
         self._host_summary = summary
@@ -94,6 +117,7 @@ class Directory:
         """Run until cancelled. Raises `ConfigError` if the first scheduler rejects this node."""
         try:
             async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._check_connections())
                 while True:
                     self._needs_connections.clear()
                     for address in sorted(self._list_addresses() - self._connections.keys()):
@@ -105,7 +129,36 @@ class Directory:
             raise errors.exceptions[0] from None
 
     def _build_ping(self) -> Ping:
-        return Ping(self.role, self._slot_maps.current.version, self._host_summary)
+        tick_count = self._count_ticks_per_check() * self._count_checks_per_ping()
+        version = self._slot_maps.current.version
+        return Ping(self.role, version, self._host_summary, tick_count * HEARTBEAT_INTERVAL_S)
+
+    def _count_ticks_per_check(self) -> int:
+        return REMOTE_PING_TICKS if self.role == "remote" else 1
+
+    def _count_checks_per_ping(self) -> int:
+        cell_count = len(self._slot_maps.current.cells) if self.role == "remote" else 1
+        return math.ceil(cell_count / PINGED_CELLS_PER_CHECK)
+
+    async def _check_connections(self) -> None:
+        """Send the pings that are due, and close the connections that have not answered theirs."""
+        loop = asyncio.get_running_loop()
+        while True:
+            tick_count = self._count_ticks_per_check()
+            interval_s = tick_count * HEARTBEAT_INTERVAL_S
+            # All directories of a process wake together, at the multiples of `interval_s`.
+            await asyncio.sleep(1.5 * interval_s - (loop.time() + interval_s / 2) % interval_s)
+            check_count = self._count_checks_per_ping()
+            self._checks_until_ping = min(self._checks_until_ping, check_count) - 1
+            is_due = self._checks_until_ping <= 0 or self._has_unconfirmed_requests()
+            if is_due:
+                self._checks_until_ping = check_count
+            for connection in filter(None, self._connections.values()):
+                if connection.silent_ticks >= MAX_SILENT_TICKS:
+                    connection.close()
+                elif is_due or connection.silent_ticks:
+                    connection.send(self._build_ping())
+                    connection.silent_ticks += tick_count
 
     def _list_addresses(self) -> set[str]:
         addresses = set(self._announced_addresses)
@@ -121,18 +174,17 @@ class Directory:
                 address, self._credentials, FromScheduler, self._receive, self._forget_connection
             )
             self._has_connected = True
-            while connection.is_open and connection.silent_ticks < MAX_SILENT_TICKS:
-                tick_count = REMOTE_PING_TICKS if self.role == "remote" else 1
-                connection.send(self._build_ping())
-                connection.silent_ticks += tick_count
-                await asyncio.wait([connection.closed], timeout=tick_count * HEARTBEAT_INTERVAL_S)
+            connection.send(self._build_ping())
+            await asyncio.wait([connection.closed])
         except rpc.HandshakeError as error:
             if not self._has_connected:
                 raise ConfigError(f"scheduler {address} does not match: {error}") from error
             await asyncio.sleep(1.0)
         except OSError:
             if self.role == "remote":
-                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+                is_urgent = self._has_unconfirmed_requests()
+                tick_count = 1 if is_urgent else self._count_checks_per_ping()
+                await asyncio.sleep(tick_count * HEARTBEAT_INTERVAL_S)
         finally:
             self._needs_connections.set()
             if (open_connection := self._connections.pop(address)) is not None:
@@ -145,7 +197,15 @@ class Directory:
             elif type(message) is SlotMap:
                 self._slot_maps.update(message)
             else:
+                if type(message) is Redirect:
+                    self._request_slot_map(connection, message.map_version)
                 self._on_message(message)  # type: ignore[arg-type]
+
+    def _request_slot_map(self, connection: rpc.Connection, version: int) -> None:
+        """Ask only the first scheduler that has `version`. If it fails, a periodic ping asks."""
+        if version > max(self._slot_maps.current.version, self._map_request.version):
+            self._map_request.version = version
+            connection.send(self._build_ping())
 
     def _apply_announcement(self, connection: rpc.Connection, announcement: Announcement) -> None:
         if announcement.scheduler_addresses != self._announced_addresses:
@@ -154,8 +214,7 @@ class Directory:
         self._announced_map_version = announcement.map_version
         if announcement.map_version < self._slot_maps.current.version:
             connection.send(self._slot_maps.current)
-        elif not self.has_current_map():
-            connection.send(self._build_ping())
+        self._request_slot_map(connection, announcement.map_version)
         for shard, epoch, engine_count in announcement.shards:
             owner = self._owners[shard]
             # One scheduler can be connected under two addresses, so an equal epoch keeps the first.

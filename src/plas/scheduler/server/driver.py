@@ -53,10 +53,12 @@ MAX_BACKLOG_BYTES = 128 << 20
 REQUEST_OVERHEAD_BYTES = 1024
 RESPONSIVE_SILENT_TICKS = 4
 MAX_SILENT_TICKS = 24
+MAX_SILENT_PING_INTERVALS = 3
 EXPIRY_INTERVAL_TICKS = 8
 STORE_STATUS_INTERVAL_S = 1.0
 
 logger = logging.getLogger(__name__)
+_NO_PING = Ping()
 
 
 class SchedulerServer:
@@ -83,7 +85,10 @@ class SchedulerServer:
         self._create_policy = create_policy
         self._peers: dict[rpc.Connection, int] = {}
         self._connections: dict[int, rpc.Connection] = {}
-        self._roles: dict[rpc.Connection, PeerRole] = {}
+        self._pings: dict[rpc.Connection, Ping] = {}
+        """The last ping of each peer."""
+        self._unflushed_connections: set[rpc.Connection] = set()
+        self._announced_change: tuple[int, int] | None = None
         self.slot_maps = StoredSlotMap(store, cell, config, self._apply_slot_map)
         self._model_publisher = ModelPublisher(cell, config, config_modified_at)
         self._peer_ids = count()
@@ -160,7 +165,12 @@ class SchedulerServer:
         self._configure_shards()
         for index in self.shards.keys() - range(self.slot_maps.get_shard_count()):
             self.drop_shard(index)
-        self._announce()
+        # A resize has hundreds of steps, which each gateway learns from its own cell.
+        slot_map = self.slot_maps.current
+        first_version = slot_map.resize.resize_id if slot_map.resize else slot_map.version
+        change = first_version, slot_map.model_table.version
+        self._announce(includes_remote_peers=change != self._announced_change)
+        self._announced_change = change
 
     def accept_connection(self, connection: rpc.Connection) -> None:
         peer = self._peers[connection] = next(self._peer_ids)
@@ -171,15 +181,15 @@ class SchedulerServer:
         self._handle_inbox()
         peer = self._peers.pop(connection)
         del self._connections[peer]
-        self._roles.pop(connection, None)
+        self._pings.pop(connection, None)
         with self._stop_on_error():
             for shard in self.shards.values():
                 shard.handle_disconnect(peer)
 
     def count_responsive_peers(self, role: PeerRole) -> int:
         return sum(
-            value == role and connection.silent_ticks <= RESPONSIVE_SILENT_TICKS
-            for connection, value in self._roles.items()
+            ping.role == role and connection.silent_ticks <= RESPONSIVE_SILENT_TICKS
+            for connection, ping in self._pings.items()
         )
 
     def close_connections(self) -> None:
@@ -248,13 +258,17 @@ class SchedulerServer:
                 self._tick_shards(expires_programs=tick % EXPIRY_INTERVAL_TICKS == 0)
             for connection in list(self._peers):
                 connection.silent_ticks += 1
-                if connection.silent_ticks > MAX_SILENT_TICKS:
+                if connection.silent_ticks > MAX_SILENT_TICKS and self._is_ping_overdue(connection):
                     connection.close()
             self._commit_interval_s = choose_commit_interval_s(
                 (self._message_count - initial_message_count) / HEARTBEAT_INTERVAL_S
             )
             self._announce(includes_remote_peers=False)
             self._has_events.set()
+
+    def _is_ping_overdue(self, connection: rpc.Connection) -> bool:
+        timeout_s = MAX_SILENT_PING_INTERVALS * self._pings.get(connection, _NO_PING).interval_s
+        return connection.silent_ticks * HEARTBEAT_INTERVAL_S > timeout_s
 
     def _tick_shards(self, expires_programs: bool) -> None:
         now, retention_s = self.read_clock(), self._config.retention_s
@@ -313,8 +327,8 @@ class SchedulerServer:
                 if self.shards.get(shard.index) is shard:
                     shard.complete_lookup(pending, are_absent, now)
         # The next batch can take milliseconds to build, in which the event loop would send nothing.
-        for connection in self._peers:
-            connection.flush()
+        while self._unflushed_connections:
+            self._unflushed_connections.pop().flush()
         self._has_events.set()
 
     def _apply_outcome(self, shard: Shard, outcome: Outcome, now: float) -> None:
@@ -333,6 +347,7 @@ class SchedulerServer:
             connection = connections.get(peer)
             if connection is not None:
                 connection.send(message)
+                self._unflushed_connections.add(connection)
         return ready.batch
 
     def _build_stats(self, shard: Shard, request: GetStats, now: float) -> ShardStats:
@@ -363,11 +378,11 @@ class SchedulerServer:
     def _announce(self, includes_remote_peers: bool = True) -> None:
         announcement = self._build_announcement()
         for connection in self._peers:
-            if includes_remote_peers or self._roles.get(connection) != "remote":
+            if includes_remote_peers or self._pings.get(connection, _NO_PING).role != "remote":
                 connection.send(announcement)
 
     def _handle_ping(self, connection: rpc.Connection, ping: Ping) -> None:
-        self._roles[connection] = ping.role
+        self._pings[connection] = ping
         if ping.host is not None:
             self._roster.record_ping(ping.host, connection, time.monotonic())
         if ping.map_version < self.slot_maps.current.version:
