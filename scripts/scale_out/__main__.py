@@ -3,12 +3,13 @@
 import argparse
 import json
 import os
+import resource
 import sys
 from pathlib import Path
 
 from plas.deploy.data_directory import CONFIG_FILE, write_json
 from plas.deploy.launcher import encode_config
-from scripts.scale_out import check, load, server, summary
+from scripts.scale_out import check, load, records, server, summary
 from scripts.scale_out.fleet import Fleet, load_fleet
 
 
@@ -22,35 +23,28 @@ def build_parser() -> argparse.ArgumentParser:
     add("--servers", nargs="+", required=True, metavar="HOST")
     add("--clients", nargs="+", required=True, metavar="HOST")
     add("--cells", type=int, required=True, dest="cell_count")
-    add("--engines-per-server", type=int, default=200)
-    add("--processes-per-role", type=int, default=1)
-    add("--time-scale", type=float, default=1.0)
     add("--initial-cells", type=int, required=True, dest="initial_cell_count")
+    add("--engines-per-server", type=int, default=8)
+    add("--processes-per-role", type=int, default=1)
+    add("--time-scale", type=float, default=2.0)
+    add("--duration-s", type=float, default=600.0, help="of the arrivals, in model seconds")
+    add("--fault-s", type=float, default=440.0, help="no fault comes before this model time")
 
+    steps.add_parser("share", help="serve this machine's records (all machines)")
     add = steps.add_parser("serve", help="run this machine's roles (servers)").add_argument
     add("--store-directory", type=Path, required=True)
-    add("--ledger", action="store_true")
+    steps.add_parser("generate", help="write this client's workload (clients)")
+    steps.add_parser("wait", help="return once this machine's cell serves (clients)")
 
-    add = steps.add_parser("cut", help="take the load from a workload file (clients)").add_argument
-    add("workload", type=Path)
-    add("--start-s", type=float, default=0.0)
-    add("--end-s", type=float, required=True)
-
-    add = steps.add_parser("load", help="replay the load (clients)").add_argument
+    add = steps.add_parser("load", help="replay the workload (clients)").add_argument
     add("--start-at", type=float, required=True, metavar="UNIX_TIME")
-    add("--stop-s", type=float, required=True, help="on the workload's clock")
     add("--api", choices=load.APIS, required=True)
-    add("--history", action="store_true")
+    steps.add_parser("check", help="check this client's programs (clients)")
 
-    steps.add_parser("export", help="split the ledger by client (servers)")
-    steps.add_parser("share", help="serve what `export` wrote (servers)")
-
-    add = steps.add_parser("check", help="check this client's programs (clients)").add_argument
-    add("--outage", nargs="+", action="append", default=[], metavar="START END HOST")
-
-    add = steps.add_parser("summarize", help="combine copies of DIRECTORY/results").add_argument
-    add("results", type=Path, nargs="+")
-    add("--window", type=float, nargs=2, required=True, metavar="UNIX_TIME", help="for CPU time")
+    add = steps.add_parser("summarize", help="combine all machines' results (any)").add_argument
+    add("--start-at", type=float, required=True, metavar="UNIX_TIME")
+    add = steps.add_parser("simulate", help="print the slowdown of simulated cells").add_argument
+    add("--cells", type=int, default=32, dest="cell_count")
     return parser
 
 
@@ -63,34 +57,37 @@ def configure_machine(arguments: argparse.Namespace) -> None:
 
 def run_step(arguments: argparse.Namespace, fleet: Fleet, directory: Path) -> int:
     match arguments.step:
-        case "serve":
-            server.run_server(fleet, directory, arguments.store_directory, arguments.ledger)
-        case "cut":
-            load.cut_workload(
-                fleet, arguments.workload, directory, arguments.start_s, arguments.end_s
-            )
-        case "load":
-            timing = arguments.start_at, arguments.stop_s
-            load.run_load(fleet, directory, arguments.api, *timing, arguments.history)
-        case "export":
-            check.export_evidence(fleet, directory)
         case "share":
-            check.serve_evidence(fleet, directory)
+            records.serve_records(fleet, directory)
+        case "serve":
+            server.run_server(fleet, directory, arguments.store_directory)
+        case "generate":
+            load.write_client_workload(fleet, directory)
+        case "wait":
+            fleet.wait_for_cell()
+        case "load":
+            load.run_load(fleet, directory, arguments.api, arguments.start_at)
         case "check":
-            return check.check_client(fleet, directory, arguments.outage)
+            return check.check_client(fleet, directory)
+        case "summarize":
+            results = records.fetch_results(fleet)
+            write_json(directory / "all-results.json", results)
+            print(json.dumps(summary.summarize_results(fleet, results, arguments.start_at)))
+        case "simulate":
+            bins = load.simulate_cells(fleet, arguments.cell_count)
+            print(json.dumps(summary.summarize_slowdowns(bins)))
     return 0
 
 
 def main() -> int:
     arguments = build_parser().parse_args()
     os.umask(0o077)
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     if arguments.step == "configure":
         configure_machine(arguments)
-    elif arguments.step == "summarize":
-        print(json.dumps(summary.summarize_results(arguments.results, *arguments.window), indent=2))
-    else:
-        return run_step(arguments, load_fleet(arguments.directory), arguments.directory.absolute())
-    return 0
+        return 0
+    return run_step(arguments, load_fleet(arguments.directory), arguments.directory.absolute())
 
 
 if __name__ == "__main__":

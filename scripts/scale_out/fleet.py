@@ -2,11 +2,13 @@
 
 import hmac
 import os
+import time
 from pathlib import Path
 
 import httpx
 import msgspec
 
+from plas.deploy.status_client import create_status_client
 from plas.protocol.routing import choose_shard_count
 from plas.runtime.config import AuthSettings, CellSettings, ClusterConfig
 
@@ -36,6 +38,13 @@ class Fleet(msgspec.Struct):
     engines_per_server: int
     processes_per_role: int
     time_scale: float
+    duration_s: float
+    """Of the arrivals. Like `fault_s`, it is in model seconds."""
+    fault_s: float
+    """No machine is killed, and no cell is added, before this time of the load."""
+
+    def count_cell_engines(self) -> int:
+        return len(self.servers) // self.cell_count * self.engines_per_server
 
     def get_cell(self) -> int:
         if self.host in self.servers:
@@ -72,6 +81,18 @@ class Fleet(msgspec.Struct):
             return None
         return None if status["unavailable_shard_count"] else status
 
+    def wait_for_cell(self) -> None:
+        with create_status_client(derive_key("operator"), None) as client:
+            while not self.is_cell_serving(client):
+                time.sleep(0.5)
+
+    def is_cell_serving(self, client: httpx.Client) -> bool:
+        """Return whether this machine's cell has all its engines, or waits for `plas resize`."""
+        status = self.fetch_cell_status(client)
+        return status is not None and (
+            not status["shards"] or status["engine_count"] >= self.count_cell_engines()
+        )
+
     def build_config(self) -> ClusterConfig:
         cells = [
             CellSettings(
@@ -81,11 +102,11 @@ class Fleet(msgspec.Struct):
             )
             for cell in range(self.cell_count)
         ]
-        engines_per_cell = len(self.servers) // self.cell_count * self.engines_per_server
         return ClusterConfig(
             cells=cells,
-            shard_count=choose_shard_count(engines_per_cell),
+            shard_count=choose_shard_count(self.count_cell_engines()),
             secret=derive_key("cluster"),
+            fleet_id="scale-out",
             time_scale=self.time_scale,
             initial_cell_count=self.initial_cell_count,
             auth=AuthSettings(

@@ -7,8 +7,10 @@ from contextlib import suppress
 from pathlib import Path
 
 import httpx
+import msgspec
 import psutil
 
+from plas.bench.history import Outage
 from plas.deploy.data_directory import CONFIG_FILE, lock_cluster, read_process_list
 from plas.deploy.launcher import watch_for_stop
 from plas.deploy.status_client import create_status_client
@@ -21,13 +23,14 @@ from scripts.scale_out.fleet import (
     Fleet,
     derive_key,
 )
+from scripts.scale_out.records import OUTAGES_FILE
 
+SAMPLES_FILE = "samples.jsonl"
 SAMPLE_INTERVAL_S = 10
+POLL_INTERVAL_S = 0.25
 
 
-def list_processes(
-    fleet: Fleet, directory: Path, store_directory: Path, has_ledger: bool
-) -> list[ProcessSpec]:
+def list_processes(fleet: Fleet, directory: Path, store_directory: Path) -> list[ProcessSpec]:
     host, cell = fleet.host, fleet.get_cell()
     specs = []
 
@@ -48,7 +51,7 @@ def list_processes(
             f"--name={host}/{index}",
             f"--engines={engine_count}",
             f"--first-engine-index={first_engine_index}",
-            *([f"--ledger-dir={directory / 'ledger'}"] if has_ledger else []),
+            f"--ledger-dir={directory / 'ledger'}",
         )
         first_engine_index += engine_count
         if host in fleet.list_control_servers(cell):
@@ -68,7 +71,6 @@ def take_sample(fleet: Fleet, directory: Path, client: httpx.Client) -> dict:
             memory_bytes += process.memory_info().rss
     sample = {
         "time_s": round(time.time(), 2),
-        "is_added": fleet.get_cell() >= fleet.initial_cell_count,
         "cpu_s": cpu_s,
         "memory_mb": memory_bytes >> 20,
         "machine_cpu_percent": psutil.cpu_percent(),
@@ -83,20 +85,34 @@ def take_sample(fleet: Fleet, directory: Path, client: httpx.Client) -> dict:
     return sample
 
 
-def run_server(fleet: Fleet, directory: Path, store_directory: Path, has_ledger: bool) -> None:
-    should_stop = watch_for_stop(None)
+def record_outage(fleet: Fleet, directory: Path, started_at: float) -> None:
+    outage = Outage("machine killed", fleet.host, started_at, time.time(), (f"{fleet.host}/",))
+    with (directory / "results" / OUTAGES_FILE).open("ab") as file:
+        file.write(msgspec.json.encode(outage) + b"\n")
+
+
+def run_server(fleet: Fleet, directory: Path, store_directory: Path) -> None:
+    """A second start records an outage, from the last heartbeat until the cell serves again."""
+    should_stop, heartbeat_path = watch_for_stop(None), directory / "heartbeat"
+    killed_at = heartbeat_path.stat().st_mtime if heartbeat_path.exists() else None
     with (
         lock_cluster(directory) as lock_fd,
         create_status_client(derive_key("operator"), None) as client,
-        (directory / "results" / "samples.jsonl").open("a", buffering=1) as samples,
+        (directory / "results" / SAMPLES_FILE).open("a", buffering=1) as samples,
     ):
-        supervisor = Supervisor(directory, "", lock_fd)
+        supervisor, last_period = Supervisor(directory, "", lock_fd), None
         try:
-            supervisor.start_children(list_processes(fleet, directory, store_directory, has_ledger))
+            supervisor.start_children(list_processes(fleet, directory, store_directory))
             while not should_stop():
+                time.sleep(POLL_INTERVAL_S)
+                if killed_at is None:
+                    heartbeat_path.touch()
+                elif fleet.is_cell_serving(client):
+                    record_outage(fleet, directory, killed_at)
+                    killed_at = None
                 # All machines sample at the same multiples of the interval.
-                time.sleep(SAMPLE_INTERVAL_S - time.time() % SAMPLE_INTERVAL_S)
-                print(json.dumps(take_sample(fleet, directory, client)), file=samples)
-                supervisor.restart_dead_children()
+                if last_period != (last_period := time.time() // SAMPLE_INTERVAL_S):
+                    print(json.dumps(take_sample(fleet, directory, client)), file=samples)
+                    supervisor.restart_dead_children()
         finally:
             supervisor.stop_children()
