@@ -94,6 +94,9 @@ class Deployment:
             if name not in self.processes:
                 self._start_process(name)
 
+    def build_arguments(self, spec):
+        return spec.arguments
+
     def restart_process(self, name, delay_s=RESTART_DELAY_S):
         self.processes[name].kill()
         self.simulation.call_at(self.simulation.now + delay_s, self._start_process, name)
@@ -130,4 +133,4 @@ class Deployment:
         run, parser = COMMANDS[spec.role]
         process = self.processes[name] = Process(self.simulation, name)
         with patch("uvloop.run", process.start):
-            run(parser.parse_args(spec.arguments))
+            run(parser.parse_args(self.build_arguments(spec)))

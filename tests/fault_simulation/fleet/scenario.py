@@ -46,6 +46,8 @@ class Backup:
 
 
 class FleetScenario:
+    deployment_type, agent_type = Deployment, Agent
+
     def __init__(self, seed, policy="plas"):
         self.simulation = Simulation(seed)
         self.rng = rng = self.simulation.create_rng("scenario")
@@ -97,8 +99,12 @@ class FleetScenario:
     def _run_under_faults(self):
         simulation, rng, directory = self.simulation, self.rng, self.directory / "data"
         directory.mkdir()
-        self.deployment = Deployment(simulation, directory, self.identity, self.config, 10_000)
-        self.agents = [Agent(self.deployment, f"agent{i}") for i in range(rng.randint(20, 50))]
+        self.deployment = self.deployment_type(
+            simulation, directory, self.identity, self.config, 10_000
+        )
+        self.agents = [
+            self.agent_type(self.deployment, f"agent{i}") for i in range(rng.randint(20, 50))
+        ]
         clients = self._start_clients(agent.run(FAULT_DURATION_S * 0.7) for agent in self.agents)
         self._start_faults(FAULT_DURATION_S)
         simulation.call_at(rng.uniform(2, 15), self._continue_resizes)
@@ -203,7 +209,9 @@ class FleetScenario:
                 raise AssertionError(f"backup: the restore failed: {error}") from error
             config = replace(load_config(directory / CONFIG_FILE), retention_s=None)
             identity, first_port = read_identity(directory), 11_000 + 1000 * index
-            restored = Deployment(self.simulation, directory, identity, config, first_port)
+            restored = self.deployment_type(
+                self.simulation, directory, identity, config, first_port
+            )
             self._run_clients(
                 checks.check_restored_calls(
                     HttpClient(restored, history.tenant, self.simulation.create_rng(history.name)),

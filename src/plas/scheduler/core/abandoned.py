@@ -6,6 +6,7 @@ mark their retries, so any equal request counts as one. The exception is a call 
 seen output, because that client can have left in order to sample again.
 """
 
+import math
 from collections import OrderedDict
 from enum import Enum
 
@@ -67,6 +68,12 @@ class AbandonedCalls:
         """Forget the call, because a request receives its result or it will have none."""
         if self._by_call and (entry := self._by_call.get((tenant, program_id, call_id))):
             self._remove(entry)
+
+    def get_abandonment_time(self, call: OpenCall) -> float:
+        """Return infinity if `call` is not abandoned."""
+        program = call.program
+        entry = self._by_call.get((program.tenant, program.program_id, call.record.call_id))
+        return math.inf if entry is None else entry.abandoned_at
 
     def record_result(self, call: OpenCall, summary: CallSummary) -> None:
         """Keep a completed or failed call for its retry, which does not join a cancelled one."""

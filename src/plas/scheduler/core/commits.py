@@ -11,7 +11,7 @@ from plas.protocol.usage import UsageRecord
 from plas.scheduler.core.reads import PendingRead, ReadQueue
 from plas.scheduler.core.state import Program, Waiter
 from plas.scheduler.log.records import PACKED_LOCATION, CallRecord, CallSummary, PromptLocation
-from plas.store.interface import Batch, ProgramStatus, PromptReference, Read
+from plas.store.interface import MAX_READ_BYTES, Batch, ProgramStatus, PromptReference, Read
 
 MAX_SNAPSHOT_BYTES_PER_COMMIT = 8 << 20
 MAX_DEFERRED_REPLY_BYTES_PER_COMMIT = 1 << 20
@@ -66,6 +66,8 @@ class Transaction(msgspec.Struct):
     """The summaries of `results`, by program."""
     snapshot_bytes: int = 0
     """The size of the histories that `reserve_snapshot` has added to this commit."""
+    attached_bytes: int = 0
+    """The size of the prompts that `reserve_attachment` has added to this commit's commands."""
     reads: list[PendingRead] = []
     replies: list[tuple[int, AnyReply]] = []
     """Each reply with its peer."""
@@ -117,6 +119,13 @@ class CommitQueue:
         if snapshot_bytes > max(MAX_SNAPSHOT_BYTES_PER_COMMIT, program.history_bytes):
             return False
         self.transaction.snapshot_bytes = snapshot_bytes
+        return True
+
+    def reserve_attachment(self, size_bytes: int) -> bool:
+        """Reserve capacity for a cached prompt in the next commit's commands, or return false."""
+        if self.transaction.attached_bytes >= MAX_READ_BYTES:
+            return False
+        self.transaction.attached_bytes += size_bytes
         return True
 
     def reserve_scan(self, tenant: str, length: int) -> bool:

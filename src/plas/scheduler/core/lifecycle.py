@@ -269,7 +269,12 @@ class Lifecycle:
         program, record, output_segment = call.program, call.record, report.output_segment
         result = describe_completed_call(call, report, self._hosts.model, now)
         program.last_completed = CompletedCall(
-            record.call_id, record.prompt_key, call.prompt, call.prompt_tokens, output_segment
+            record.call_id,
+            record.prompt_key,
+            call.prompt,
+            call.prompt_tokens,
+            output_segment,
+            record.is_volatile,
         )
         cost_model = engine.spec.cost_model if engine else DEFAULT_COST_MODEL
         alone_s = report.service_us / 1e6 + cost_model.step_overhead_s * report.decode_tokens
@@ -317,6 +322,7 @@ class Lifecycle:
             record.prompt_location,
             body_mac=record.body_mac,
             digest=record.digest,
+            is_volatile=record.is_volatile,
         )
         call.phase = CallPhase.FINAL
         del program.open_calls[record.call_id]

@@ -55,6 +55,7 @@ class CompletedCall(msgspec.Struct, gc=False):
     prompt: bytes
     prompt_tokens: int
     output_segment: bytes
+    is_volatile: bool
 
 
 class Program(msgspec.Struct, gc=False, eq=False):

@@ -42,7 +42,12 @@ class Waiters:
             return
         if waiter.wait != Wait.FINAL:
             reply = Admitted(
-                request_id, record.call_id, call.prompt_tokens, self._hosts.model, waiter.program_id
+                request_id,
+                record.call_id,
+                call.prompt_tokens,
+                self._hosts.model,
+                waiter.program_id,
+                record.is_volatile,
             )
             commits.add_reply(waiter.peer, reply)
         waiter.target = call
@@ -114,6 +119,11 @@ class Waiters:
             waiters += self._take_call_waiters(call)
         for index, waiter in enumerate(waiters):
             self._reply(index, waiter, build_reply(waiter.request_id), None)
+
+    def find_call(self, peer: int, request_id: int) -> OpenCall | None:
+        """Return the call for which the request waits, if any."""
+        waiter = self._by_peer.get(peer, {}).get(request_id)
+        return waiter.target if waiter and isinstance(waiter.target, OpenCall) else None
 
     def unsubscribe(self, peer: int, request_id: int, now: float) -> Program | None:
         """Remove a waiting request and return its program, or None if the request is unknown."""

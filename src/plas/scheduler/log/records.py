@@ -54,6 +54,8 @@ class CallRecord(Record):
     """This field and the two before it are those of `Submit`."""
     digest: bytes | None = None
     """The end of its call key. Empty if its client named the program; None before schema 10."""
+    is_volatile: bool = False
+    """That of `Submit`. The length in `prompt_location` is then 0."""
 
     def measure_parameters(self) -> int:
         """Return the size in bytes of the fields whose size the client chooses."""
@@ -146,6 +148,7 @@ class CallSummary(Record):
     result_id: int = 0
     body_mac: bytes = b""
     digest: bytes | None = None
+    is_volatile: bool = False
 
 
 class Entry(Record, Generic[State]):

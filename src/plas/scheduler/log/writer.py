@@ -211,7 +211,7 @@ class LogWriter:
             if number >= end_number:
                 break
             del locations[: PACKED_LOCATION.size]
-            if number >= self._compaction.log_start:
+            if length and number >= self._compaction.log_start:
                 index = program.call_count - len(locations) // PACKED_LOCATION.size
                 self._archived_prompts.append((program.key, index, number, offset, length))
                 archived_bytes += PROMPT_OVERHEAD_BYTES + length

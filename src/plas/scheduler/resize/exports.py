@@ -150,9 +150,8 @@ class Exporter:
             else:
                 call = record.calls[position - len(summaries)]
             # A finished program keeps its text only for its open calls.
-            if call.index > record.dropped_prompt_count and (
-                record.calls or not record.is_finished
-            ):
+            has_text = call.index > record.dropped_prompt_count and not call.is_volatile
+            if has_text and (record.calls or not record.is_finished):
                 references.append((key, call.index, *call.prompt_location))
                 prompt_bytes += call.prompt_location[2]
             page.call_count += 1

@@ -94,7 +94,7 @@ class Importer:
             summary.prompt_location = record.prompt_locations.get(summary.index, NO_LOCATION)
             snapshot.summaries[position] = encode_record(summary)
         for call in snapshot.record.calls:
-            call.prompt_location = record.prompt_locations[call.index]
+            call.prompt_location = record.prompt_locations.get(call.index, NO_LOCATION)
         self._commits.get_moved_rows().programs[key] = (
             ProgramStatus.DORMANT,
             encode_record(snapshot),
