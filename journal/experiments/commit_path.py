@@ -22,7 +22,6 @@ BENCH_OPTIONS = (
 )
 DRIVER, PIPELINE = "scheduler/server/driver.py", "scheduler/server/pipeline.py"
 INTERVAL = "MAX_COMMIT_INTERVAL_S = 0.003"
-WAIT = "                await self._has_events.wait()\n"
 SLEEP = "                await asyncio.sleep(deadline - time.monotonic())\n"
 BLOCKING_SLEEP = """\
                 if self._pipeline._commits:
@@ -36,9 +35,10 @@ VARIANTS = {
     "shipped": (PIPELINE, INTERVAL, INTERVAL),
     "interval-6ms": (PIPELINE, INTERVAL, "MAX_COMMIT_INTERVAL_S = 0.006"),
     "interval-2ms": (PIPELINE, INTERVAL, "MAX_COMMIT_INTERVAL_S = 0.002"),
+    "interval-2.5ms": (PIPELINE, INTERVAL, "MAX_COMMIT_INTERVAL_S = 0.0025"),
     "no-lookups": (PIPELINE, "MAX_LOOKUPS_IN_FLIGHT = 4", "MAX_LOOKUPS_IN_FLIGHT = 0"),
-    "no-early-flush": (DRIVER, "connection.flush()", "pass"),
-    "yield-first": (DRIVER, WAIT, WAIT + 2 * "                await asyncio.sleep(0)\n"),
+    "no-early-flush": (DRIVER, ".pop().flush()", ".pop()"),
+    "no-yield": (DRIVER, 2 * "                await asyncio.sleep(0)\n", ""),
     "blocking-sleep": (DRIVER, SLEEP, BLOCKING_SLEEP),
     "no-compression": ("client/compression.py", "BYTES = 256", "BYTES = 1 << 30"),
     "rare-snapshots": (

@@ -295,6 +295,10 @@ class SchedulerServer:
         try:
             while True:
                 await self._has_events.wait()
+                # A reply of the store takes two iterations to reach `_apply_outcomes`, and the
+                # next batch would delay it by milliseconds.
+                await asyncio.sleep(0)
+                await asyncio.sleep(0)
                 self._has_events.clear()
                 deadline = time.monotonic() + self._commit_interval_s
                 self._handle_inbox()
