@@ -88,7 +88,11 @@ def test_retries_get_the_capacity_that_first_attempts_leave():
 
 
 def test_retries_after_a_small_overload_are_admitted_as_soon_as_it_ends():
-    assert count_admissions(reject_programs(20), "t", 20, is_retry=True) == 20
+    assert count_admissions(reject_programs(10), "t", 10, is_retry=True) == 10
+
+
+def test_retries_are_paced_even_if_the_limit_has_room_for_all():
+    assert 10 < count_admissions(reject_programs(60), "t", 60, is_retry=True) < 20
 
 
 def pass_peak(program_count, queued_count):

@@ -77,9 +77,10 @@ class Admission:
         backlog_us += max(load.growth_us, 0)
         limit = self.compute_limit()
         if is_retry:
-            # Retries arrive in bulk, and are late already. They must not displace programs that can
-            # finish on time, so they wait until the limit has room for all rejected programs.
-            backlog_us += BACKLOG_PER_SERVICE * max(load.pending_us, 0)
+            # Retries arrive in bulk, and are late already. So that they displace no program that
+            # can finish on time, they are paced, and wait until the limit has room for all of them.
+            if load.pending_us > 1e6 * RETRY_AFTER_S * self.total_speed:
+                return False
             rejected_load = self._compute_queue_load(BACKLOG_PER_SERVICE * load.rejected_us)
             limit = max(limit - rejected_load, MIN_RETRY_QUEUE_LOAD)
         return self._compute_queue_load(backlog_us) <= limit

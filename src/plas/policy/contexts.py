@@ -149,6 +149,8 @@ class ContextTracker:
             state.loads.append(load)
         tokens = call.prompt_tokens
         state.tenant.bound_tokens += tokens
+        if not call.parent_tokens:
+            prefill_us = 0  # Its estimate ignores a cached prefix, which can be most of the prompt.
         state.tenant.waiting_us += prefill_us
         load.call_count += 1
         load.foreground_call_count += priority_class is FOREGROUND
