@@ -3,7 +3,9 @@ import json
 import pytest
 
 from plas.bench.planning import search, trials
-from plas.bench.planning.search import choose_next_sizes
+from plas.bench.planning.search import choose_next_multiples, choose_next_sizes
+from plas.bench.simulator.fleet import simulate_fleet
+from plas.bench.simulator.settings import EngineFailure, SimulationSettings
 from plas.cli.main import main
 
 
@@ -40,6 +42,8 @@ def test_plan_of_a_large_workload_samples_it_and_stops_fleets_that_miss(
     tmp_path, monkeypatch, capsys
 ):
     monkeypatch.setattr(search, "MAX_CALLS_PER_SHARD", 1000)
+    monkeypatch.setattr(search, "LARGE_CALL_COUNT", 1000)
+    monkeypatch.setattr(search, "LARGE_ENGINE_COUNT", 2)
     monkeypatch.setattr(search, "MIN_ENGINES_PER_SHARD", 1)
     monkeypatch.setattr(search, "SAMPLE_ENGINE_COUNTS", [2])
     monkeypatch.setattr(search, "SAMPLE_LOADS", [2.0, 1.0, 0.5])
@@ -68,13 +72,35 @@ def test_plan_of_a_large_workload_samples_it_and_stops_fleets_that_miss(
     assert best["p99_slowdown"] == best_p99 <= 1.3 < smaller_p99
 
 
-@pytest.mark.parametrize("expected_count", [3, 90, 175, 176, 999])
-def test_search_with_a_tolerance_ends_near_the_boundary(expected_count):
-    results, sizes = {}, [100, 200]
-    while sizes:
-        results |= {size: size >= expected_count for size in sizes}
-        sizes = choose_next_sizes(results, 1000, tolerance=0.03)
-    assert min(size for size, is_met in results.items() if is_met) <= 1.03 * expected_count
+def test_search_from_an_estimate_is_exact_and_simulates_two_rounds_if_that_is_within_20_percent():
+    for expected_count in range(1, 1100):
+        results, sizes, simulated_sizes, round_count = {}, [170, 180, 190], set(), 0
+        while sizes:
+            shard_sizes = {size // 10 for size in sizes} | {-(-size // 10) for size in sizes}
+            round_count += not shard_sizes <= simulated_sizes
+            simulated_sizes |= shard_sizes
+            results |= {size: size >= expected_count for size in sizes}
+            sizes = choose_next_multiples(results, 1000, shard_count=10)
+        answer = min((size for size, is_met in results.items() if is_met), default=None)
+        assert answer == (max(expected_count, 10) if expected_count <= 1000 else None)
+        if 140 < expected_count <= 220:
+            assert round_count == (1 if 170 < expected_count <= 190 else 2)
+
+
+@pytest.mark.parametrize("failures", [(), (EngineFailure(5.0, 20.0, 0.3),)])
+def test_fleet_from_reused_shards_equals_its_own_simulation(workload_path, failures):
+    def build_trial(engine_count):
+        settings = SimulationSettings(
+            engine_count=engine_count, shard_count=2, engine_failures=failures
+        )
+        return trials.Trial(settings, 2, 1000, 2.0)
+
+    keys = [set(build_trial(count).list_shard_keys()) for count in (4, 5, 6)]
+    assert (keys[1] <= keys[0] | keys[2]) == (not failures)
+    runner = trials.TrialRunner(workload_path, 2, print)
+    list(runner.run_trials([build_trial(4), build_trial(6)]))
+    [outcomes] = runner.run_trials([build_trial(5)])
+    assert outcomes == simulate_fleet(workload_path, build_trial(5).settings).outcomes
 
 
 def test_plan_reports_an_unreachable_target(workload_path):

@@ -1,8 +1,8 @@
 """Chooses the fleet sizes to simulate.
 
-A large workload takes minutes per size, so its search is shortened in four ways: small samples
-estimate the size first, a fleet is split into more shards than by default, a fleet that has missed
-the target stops, and the search ends within `TOLERANCE`.
+A large workload takes minutes per size, so small samples estimate the size first, and a fleet that
+has missed the target stops. All of its fleets have the same shard count, which is above the
+default. Only multiples of that count are simulated: the sizes between two consist of their shards.
 """
 
 import math
@@ -14,7 +14,7 @@ import numpy as np
 
 from plas.bench.outcomes import compute_program_cost
 from plas.bench.planning.scores import FleetScore, score_fleet
-from plas.bench.planning.trials import Trial, run_trials
+from plas.bench.planning.trials import Trial, TrialRunner
 from plas.bench.report import SHORT_PROGRAM_MAX_CALLS
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.workload import read_workload
@@ -25,14 +25,16 @@ FIRST_LOADS = (0.5, 0.7, 0.35, 0.25)
 MAX_PARALLEL_SIZES = 4
 MIN_LOAD = 0.01
 """The search gives up at the fleet that runs at this mean load."""
-MAX_CALLS_PER_SHARD = 500_000
-MIN_ENGINES_PER_SHARD = 25
-"""A workload is large if it has more calls than the first, and needs twice the second."""
-TOLERANCE = 0.03
+MAX_CALLS_PER_SHARD = 300_000
+MIN_ENGINES_PER_SHARD = 16
+LARGE_CALL_COUNT = 500_000
+LARGE_ENGINE_COUNT = 50
+"""A workload is large if it has more calls than the first, and needs at least the second."""
 SAMPLE_LOADS = np.geomspace(0.75, 0.25, 28).tolist()
 SAMPLE_ENGINE_COUNTS = (8, 9, 10)
-ESTIMATE_STEPS = (-1, 0, -2, 1, -3)
-"""In units of `TOLERANCE` from the estimate, which small shards make too high."""
+SAMPLE_BIAS = 1.03
+"""The samples' small shards need this many times the engines of larger ones."""
+SHARD_SIZES_PER_ROUND = 3
 
 
 class Demand(msgspec.Struct):
@@ -56,9 +58,7 @@ def measure_demand(path: Path, settings: SimulationSettings) -> Demand:
     return Demand(sum(cost.service_s for cost in costs) / duration_s, call_count, short_count)
 
 
-def choose_next_sizes(
-    results: dict[int, bool], max_engine_count: int, tolerance: float = 0.0
-) -> list[int]:
+def choose_next_sizes(results: dict[int, bool], max_engine_count: int) -> list[int]:
     """Return the engine counts to try next, given whether each tried one has met the target."""
     high = min((count for count, is_met in results.items() if is_met), default=None)
     if high is None:
@@ -66,9 +66,29 @@ def choose_next_sizes(
         return sorted(size for size in sizes if size > max(results))
     # A far too small fleet takes long to simulate, so the search halves the size at most.
     low = max((count for count in results if count < high), default=(high - 1) // 2)
-    step_count = math.ceil((high - low) / max(1, int(tolerance * low)))
-    points = np.linspace(low, high, min(step_count, MAX_PARALLEL_SIZES + 1) + 1)
+    points = np.linspace(low, high, min(high - low, MAX_PARALLEL_SIZES + 1) + 1)
     return sorted(set(points.round().astype(int).tolist()) - {low, high})
+
+
+def choose_next_multiples(
+    results: dict[int, bool], max_engine_count: int, shard_count: int
+) -> list[int]:
+    """Like `choose_next_sizes`, for a search that starts near the answer and reuses shards."""
+    by_shard_size = {
+        count // shard_count: is_met
+        for count, is_met in results.items()
+        if count % shard_count == 0
+    }
+    if len(results) <= SHARD_SIZES_PER_ROUND and len(set(results.values())) == 1:
+        start, step = (min(by_shard_size), -1) if all(results.values()) else (max(by_shard_size), 1)
+        sizes = [start + step * (index + 1) for index in range(SHARD_SIZES_PER_ROUND)]
+    else:
+        sizes = choose_next_sizes(by_shard_size, math.ceil(max_engine_count / shard_count))
+    counts = sorted(size * shard_count for size in sizes if size > 0)
+    if counts or not any(results.values()):
+        return counts
+    # Each shard needs an engine.
+    return choose_next_sizes({shard_count - 1: False} | results, max_engine_count)
 
 
 class FleetSearch:
@@ -80,35 +100,41 @@ class FleetSearch:
         worker_count: int,
         log: Callable[[str], None],
     ) -> None:
-        self._path = path
+        self._runner = TrialRunner(path, worker_count, log)
         self._settings = msgspec.structs.replace(settings, stops_when_scored=True)
         self._max_slowdown = max_slowdown
-        self._worker_count = worker_count
         self._log = log
         log(f"reading {path}")
         self._demand = demand = measure_demand(path, settings)
         self._is_large = (
-            demand.call_count > MAX_CALLS_PER_SHARD
-            and demand.service_rate / FIRST_LOADS[0] >= 2 * MIN_ENGINES_PER_SHARD
+            demand.call_count > LARGE_CALL_COUNT
+            and demand.service_rate / FIRST_LOADS[0] >= LARGE_ENGINE_COUNT
         )
 
     def run(self) -> Iterator[FleetScore]:
         """Yield scores until a size meets the target, and the next smaller one does not."""
-        demand, tolerance = self._demand, TOLERANCE if self._is_large else 0.0
+        demand, shard_count = self._demand, None
         max_engine_count = min(math.ceil(max(demand.service_rate, 1) / MIN_LOAD), demand.call_count)
         sizes = sorted({math.ceil(demand.service_rate / load) for load in FIRST_LOADS})
         if self._is_large:
             estimate = self._estimate_size()
-            step = max(1, int(TOLERANCE * estimate * (1 + TOLERANCE * min(ESTIMATE_STEPS))))
-            sizes = sorted({max(1, estimate + step * index) for index in ESTIMATE_STEPS})
+            needed_count = math.ceil(demand.call_count / MAX_CALLS_PER_SHARD)
+            shard_count = min(needed_count, estimate // MIN_ENGINES_PER_SHARD)
+            shard_count = max(shard_count, choose_shard_count(estimate))
+            first_size = max(1, round(estimate / shard_count) - SHARD_SIZES_PER_ROUND // 2)
+            sizes = [(first_size + index) * shard_count for index in range(SHARD_SIZES_PER_ROUND)]
         results: dict[int, bool] = {}
         while sizes:
             self._log(f"simulating fleets of {', '.join(map(str, sizes))} engines")
-            for score in self._score_trials(list(map(self._build_fleet_trial, sizes))):
+            trials = [self._build_fleet_trial(size, shard_count) for size in sizes]
+            for score in self._score_trials(trials):
                 is_met = results[score.engine_count] = score.meets_target(self._max_slowdown)
                 self._log(f"{score.engine_count} engines {'meet' if is_met else 'miss'} the target")
                 yield score
-            sizes = choose_next_sizes(results, max_engine_count, tolerance)
+            if shard_count is None:
+                sizes = choose_next_sizes(results, max_engine_count)
+            else:
+                sizes = choose_next_multiples(results, max_engine_count, shard_count)
 
     def _estimate_size(self) -> int:
         """Simulate one small shard of each size. Counting the misses averages out their noise."""
@@ -116,7 +142,7 @@ class FleetSearch:
         sizes = [self._demand.service_rate / load for load in SAMPLE_LOADS]
         scores = self._score_trials(list(map(self._build_sample_trial, sizes)))
         miss_count = sum(not score.meets_target(self._max_slowdown) for score in scores)
-        estimate: int = round(sizes[min(miss_count, len(sizes) - 1)])
+        estimate: int = round(sizes[min(miss_count, len(sizes) - 1)] / SAMPLE_BIAS)
         self._log(f"the samples suggest about {estimate} engines")
         return estimate
 
@@ -125,10 +151,8 @@ class FleetSearch:
         count, shard_count = min(shapes, key=lambda shape: abs(math.prod(shape) - size))
         return self._build_trial(count * shard_count, shard_count, 1)
 
-    def _build_fleet_trial(self, engine_count: int) -> Trial:
-        needed_count = math.ceil(self._demand.call_count / MAX_CALLS_PER_SHARD)
-        shard_count = min(needed_count, engine_count // MIN_ENGINES_PER_SHARD)
-        shard_count = max(choose_shard_count(engine_count), shard_count if self._is_large else 1)
+    def _build_fleet_trial(self, engine_count: int, shard_count: int | None) -> Trial:
+        shard_count = shard_count or choose_shard_count(engine_count)
         return self._build_trial(engine_count, shard_count, shard_count)
 
     def _build_trial(self, engine_count: int, shard_count: int, simulated_count: int) -> Trial:
@@ -147,6 +171,6 @@ class FleetSearch:
         )
 
     def _score_trials(self, trials: list[Trial]) -> Iterator[FleetScore]:
-        results = run_trials(self._path, trials, self._worker_count, self._log)
+        results = self._runner.run_trials(trials)
         for trial, outcomes in zip(trials, results, strict=True):
             yield score_fleet(trial.settings, self._demand.service_rate, outcomes)

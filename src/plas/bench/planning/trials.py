@@ -1,8 +1,10 @@
-"""Simulates the shards of several fleets in one pool of processes, and reports the progress."""
+"""Simulates the shards of several fleets in one pool of processes, and reports the progress.
+
+Shards share nothing, so fleets with the same shard count reuse each other's shards of equal size.
+"""
 
 import math
-import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from concurrent.futures import FIRST_EXCEPTION, wait
 from functools import partial
 from multiprocessing.sharedctypes import Synchronized
@@ -12,6 +14,7 @@ import msgspec
 
 from plas.bench.outcomes import ProgramOutcome
 from plas.bench.report import SHORT_PROGRAM_MAX_CALLS
+from plas.bench.simulator.engines import count_failed_engines
 from plas.bench.simulator.fleet import PROCESS_CONTEXT, open_worker_pool
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.shard import ShardSimulation
@@ -32,6 +35,20 @@ class Trial(msgspec.Struct, frozen=True):
     max_slowdown: float
     max_slow_count: float = math.inf
     """A shard stops once more scored short programs than this have exceeded `max_slowdown`."""
+
+    def list_shard_keys(self) -> list[Hashable]:
+        """Return for each simulated shard all that distinguishes it within one search."""
+        settings = self.settings
+        return [
+            (
+                index,
+                settings.shard_count,
+                len(range(index, settings.engine_count, settings.shard_count)),
+                tuple(count_failed_engines(f, settings, index) for f in settings.engine_failures),
+                self.max_slow_count,
+            )
+            for index in range(self.simulated_shard_count)
+        ]
 
 
 class _TargetMissedError(Exception):
@@ -84,25 +101,37 @@ def _simulate_shard(path: Path, trial: Trial, index: int) -> list[ProgramOutcome
         report_calls(remaining_count)
 
 
-def run_trials(
-    path: Path, trials: list[Trial], worker_count: int, log: Callable[[str], None]
-) -> Iterator[list[ProgramOutcome] | None]:
-    """Yield each trial's outcomes in order, or None if a shard of it has stopped early."""
-    done_call_count, logged_at = PROCESS_CONTEXT.Value("q", 0), time.monotonic()
-    call_count = sum(trial.simulated_shard_count * trial.calls_per_shard for trial in trials)
-    worker_count = min(worker_count, sum(trial.simulated_shard_count for trial in trials))
-    with open_worker_pool(worker_count, partial(_initialize_worker, done_call_count)) as executor:
-        futures_by_trial = [
-            [executor.submit(_simulate_shard, path, t, i) for i in range(t.simulated_shard_count)]
-            for t in trials
-        ]
-        while futures_by_trial:
-            timeout_s = logged_at + PROGRESS_INTERVAL_S - time.monotonic()
-            done, pending = wait(futures_by_trial[0], timeout_s, FIRST_EXCEPTION)
-            results = [future.result() for future in futures_by_trial[0] if future in done]
-            if pending:
-                logged_at = time.monotonic()
-                log(f"  {done_call_count.value / call_count:.0%} done")
-            else:
-                del futures_by_trial[0]
-                yield None if None in results else [o for item in results for o in item or ()]
+class TrialRunner:
+    def __init__(self, path: Path, worker_count: int, log: Callable[[str], None]) -> None:
+        self._path = path
+        self._worker_count = worker_count
+        self._log = log
+        self._results: dict[Hashable, list[ProgramOutcome] | None] = {}
+
+    def run_trials(self, trials: list[Trial]) -> Iterator[list[ProgramOutcome] | None]:
+        """Yield each trial's outcomes in order, or None if a shard of it has stopped early."""
+        jobs = {
+            key: (trial, index)
+            for trial in trials
+            for index, key in enumerate(trial.list_shard_keys())
+            if key not in self._results
+        }
+        if jobs:
+            self._simulate_shards(jobs)
+        for trial in trials:
+            results = [self._results[key] for key in trial.list_shard_keys()]
+            yield None if None in results else [o for item in results for o in item or ()]
+
+    def _simulate_shards(self, jobs: dict[Hashable, tuple[Trial, int]]) -> None:
+        done_call_count = PROCESS_CONTEXT.Value("q", 0)
+        call_count = sum(trial.calls_per_shard for trial, _ in jobs.values())
+        initializer = partial(_initialize_worker, done_call_count)
+        with open_worker_pool(min(self._worker_count, len(jobs)), initializer) as executor:
+            pending = {
+                executor.submit(_simulate_shard, self._path, *job): key for key, job in jobs.items()
+            }
+            while pending:
+                for future in wait(pending, PROGRESS_INTERVAL_S, FIRST_EXCEPTION).done:
+                    self._results[pending.pop(future)] = future.result()
+                if pending:
+                    self._log(f"  {done_call_count.value / call_count:.0%} done")

@@ -20,6 +20,12 @@ SCALE_DOWN_WINDOW_S = 300.0
 """The default stabilization window of Kubernetes' HorizontalPodAutoscaler."""
 
 
+def count_failed_engines(failure: EngineFailure, settings: SimulationSettings, shard: int) -> int:
+    """Return the part of the failure's engines in `shard`. They are spread over all shards."""
+    fleet_count = max(round(failure.share * settings.engine_count), 1)
+    return len(range(shard, fleet_count, settings.shard_count))
+
+
 class Autoscaler:
     """Follows `plas_desired_engines`, which it must receive once per `SAMPLE_INTERVAL_S`."""
 
@@ -83,11 +89,9 @@ class ShardEngines:
                 self._group.drain_engine(serving.pop())
 
     def _fail_engines(self, failure: EngineFailure, now: float) -> None:
-        """Stop this shard's part of the failure's engines, which are spread over all shards."""
-        group, settings = self._group, self._settings
-        fleet_count = max(round(failure.share * settings.engine_count), 1)
-        shard_count = len(range(group.shard, fleet_count, settings.shard_count))
-        for index in sorted(group.engines)[:shard_count]:
+        group = self._group
+        failed_count = count_failed_engines(failure, self._settings, group.shard)
+        for index in sorted(group.engines)[:failed_count]:
             if isinstance(engine := group.engines[index], SimulatedEngine):
                 for sequence in engine.sequences.values():
                     if sequence.decode_event:  # `ProgramWaits` reads these two fields.
