@@ -69,6 +69,20 @@ def test_final_message_keeps_its_parts_unless_the_server_needs_a_string():
     assert build_body(conversation, kind="sglang")["messages"][-1]["content"] == "12"
 
 
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"tool_choice": "required"},
+        {"tool_choice": {"type": "function", "function": {"name": "f"}}},
+        {"continue_final_message": True, "add_generation_prompt": False},
+    ],
+)
+def test_option_that_changes_the_answer_to_a_user_message_reaches_the_server(options):
+    conversation = build_conversation([USER], **options)
+    assert build_body(conversation).items() >= options.items()
+    assert not conversation.is_continuable()
+
+
 def test_request_with_tools_is_not_continued():
     assert build_conversation([USER]).is_continuable()
     assert not build_conversation([{"role": "tools", "content": TOOLS}, USER]).is_continuable()

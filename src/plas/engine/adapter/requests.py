@@ -42,9 +42,11 @@ def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) 
     if conversation.tools is not None:
         body["tools"] = conversation.tools
     else:
-        body.pop("tool_choice", None)
+        if bytes(body.get("tool_choice", b"")) in (b'"auto"', b'"none"'):
+            del body["tool_choice"]  # The server rejects any other value, which requires a tool.
         body.pop("parallel_tool_calls", None)
-    _add_continuation(body, request.partial_text, needs_string=info.kind == "sglang")
+    if "add_generation_prompt" not in body:  # Otherwise the client has set the server's options.
+        _add_continuation(body, request.partial_text, needs_string=info.kind == "sglang")
     if info.priority_sign:
         body["priority"] = info.priority_sign * request.rank
     if request.is_streamed:
