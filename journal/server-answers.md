@@ -66,10 +66,27 @@ client can still send `stream_interval`, and an operator can start vLLM with `--
 
 | Mechanism | Can it change an answer? | Result |
 |---|---|---|
-| Preempting a request for a promoted call, and continuing it | Yes. The text is tokenized again, a template can render a final message differently, and parsers and `stop` lose their state | Deleted. It never applied to reasoning or tool calls |
+| Preempting a request for a promoted call, and continuing it | Yes. The text is tokenized again, a template can render a final message differently, and parsers and `stop` lose their state | Replaced by a repeated request; see below |
 | Continuing after a lost attempt | The same | A retry repeats the request. Only if the server contradicts streamed text, so that it has no single answer, is the text continued, and never with tools or `stop`. Deleting this too would end most sampled streams in an error after a crash |
 | Mapping finish reasons to four values | Yes: `stop` with a named tool became `tool_calls` | Deleted |
 | Joining the parts of a continued message | Yes: a server has its own separator | Only for SGLang, which needs a string |
 | `priority`, `session_id`, running usage | No difference in the test | Kept |
 | Repeating a request without a `max_tokens` that exceeds the context | Yes: the server answers 400, and plas 200 | Kept, because stock agents always send a large limit |
 | The tenant marker, for a generic server that ignores `cache_salt` | Yes: it is part of the prompt | Kept, because tenants would otherwise share a cache. Enrolment warns of it |
+
+## Preemption
+
+The first version deleted preemption, so a promoted call waited for the longest output. The table has
+the seconds of a 10-token call behind two outputs of 40 s, on a mock server with two slots and a threshold
+of 3 s. Streamed and unstreamed calls differ by at most 0.7 s.
+
+| | Short call | Slower long call |
+|---|---|---|
+| 0.2.0, which continued the preempted output | 3.5 | 41.6 |
+| No preemption | 39.4 | 41.3 |
+| The preempted call repeats its request (chosen) | 3.5 | 47.0 |
+
+A repeated request discards its work, so a promoted call preempts only after 30 s without a free
+slot, which a server with many slots does not reach. It takes the latest request that could also move
+to another engine. A stream with reasoning or tools, a promoted unstreamed request and a fourth attempt
+keep their slots.

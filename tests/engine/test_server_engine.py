@@ -8,6 +8,7 @@ from hypothesis import strategies as st
 
 from plas.engine.adapter.attempt import compute_call_service_us
 from plas.engine.adapter.chunks import Choice, Chunk, Delta, FunctionDelta, ToolCallDelta, Usage
+from plas.engine.adapter.moves import PREEMPTION_DELAY_S
 from plas.engine.adapter.open_requests import (
     QUEUE_TIMEOUT_S,
     TOKEN_TIMEOUT_S,
@@ -28,7 +29,7 @@ from plas.protocol.engines import (
     SetService,
     Stream,
 )
-from plas.protocol.priority import WAIT_TIMEOUT_CAUSE, Priority
+from plas.protocol.priority import PREEMPTED_CAUSE, WAIT_TIMEOUT_CAUSE, Priority
 from tests.engine.server_harness import (
     CONTEXT_TOKENS,
     PROMPT_PARTS,
@@ -91,7 +92,7 @@ def test_call_without_an_output_limit_sends_none():
     assert "max_tokens" not in harness.open_requests[0]
 
 
-def test_promoted_call_interrupts_no_request_and_gets_the_next_slot():
+def test_promoted_call_interrupts_no_recent_request_and_gets_the_next_slot():
     harness = Harness()
     harness.dispatch_call(0)
     harness.dispatch_call(1)
@@ -101,6 +102,41 @@ def test_promoted_call_interrupts_no_request_and_gets_the_next_slot():
     assert harness.complete_request(0).text == "x" * 2 * QUANTUM_TOKENS
     assert list(harness.open_requests) == [2]
     assert harness.complete_request(2, Usage(10, 1)).was_promoted
+
+
+@pytest.mark.parametrize("is_streaming", [False, True])
+def test_promoted_call_preempts_the_latest_request_if_no_slot_becomes_free(is_streaming):
+    harness = Harness(max_num_seqs=2)
+    for attempt_id in range(2):
+        harness.dispatch_call(attempt_id, is_streaming=is_streaming)
+        if is_streaming:
+            harness.generate_tokens(attempt_id, 2 * QUANTUM_TOKENS)
+    harness.advance_time(PREEMPTION_DELAY_S)
+    harness.dispatch_call(2)
+    assert list(harness.open_requests) == [0, 1]
+    harness.dispatch_call(3, 9_000_000, priority=PROMOTED)
+    harness.dispatch_call(4, 9_000_000, priority=PROMOTED)
+    assert list(harness.open_requests) == [0, 3]
+    result = harness.get_result(1)
+    assert (result.outcome, result.finish_reason) == ("aborted", PREEMPTED_CAUSE)
+    bound_us = compute_call_service_us(PROMPT_TOKENS, 0, 1000)
+    assert result.service_us + result.unconfirmed_service_us >= bound_us
+    checkpoint = "".join(item.text for item in harness.list_reports(Progress) if item.attempt_id)
+    assert checkpoint == "x" * 2 * QUANTUM_TOKENS * is_streaming
+
+
+@pytest.mark.parametrize(
+    ("fields", "delta"),
+    [({}, Delta(reasoning="hmm")), ({"priority": PROMOTED}, Delta("x")), ({"attempt": 4}, Delta())],
+    ids=["stream that could diverge", "promoted", "late attempt"],
+)
+def test_request_that_cannot_move_is_not_preempted(fields, delta):
+    harness = Harness()
+    harness.dispatch_call(0, **fields)
+    harness.send_delta(0, delta)
+    harness.advance_time(PREEMPTION_DELAY_S)
+    harness.dispatch_call(1, priority=PROMOTED)
+    assert list(harness.open_requests) == [0]
 
 
 @pytest.mark.parametrize("is_streaming", [False, True])

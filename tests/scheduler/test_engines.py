@@ -15,6 +15,7 @@ from plas.protocol.engines import (
     ReportFrame,
 )
 from plas.protocol.models import ModelEntry, ModelTable
+from plas.protocol.priority import PREEMPTED_CAUSE
 from tests.scheduler.shard_harness import GATEWAY_PEER
 
 
@@ -139,3 +140,12 @@ def test_reasoning_is_streamed_without_a_commit_and_stored_with_the_result(harne
     ]
     host.complete_next(reasoning="hmm")
     assert harness.get_call("c0").reasoning == "hmm"
+
+
+@pytest.mark.parametrize(("reason", "waited_s"), [(PREEMPTED_CAUSE, 0), ("no free slot", 20)])
+def test_wait_of_an_aborted_call_restarts_only_after_a_preemption(harness, reason, waited_s):
+    harness.submit("c0")
+    harness.advance(20, harness.host)
+    harness.host.complete_next(outcome="aborted", reason=reason)
+    [dispatch] = harness.host.take_commands(Dispatch)
+    assert dispatch.waited_s == pytest.approx(waited_s, abs=1)

@@ -12,7 +12,7 @@ from plas.engine.adapter.attempt import Attempt, WorkExtent
 from plas.engine.adapter.chunks import Chunk
 from plas.engine.adapter.conversation import Conversation
 from plas.engine.adapter.kv_events import KvEvent
-from plas.engine.adapter.moves import select_moved_attempts
+from plas.engine.adapter.moves import select_moved_attempts, select_preempted_attempt
 from plas.engine.adapter.open_requests import TOKEN_TIMEOUT_S, OpenRequest, OpenRequests
 from plas.engine.adapter.pacing import Pacer
 from plas.engine.adapter.requests import Request
@@ -35,7 +35,7 @@ from plas.protocol.engines import (
     Stream,
     Work,
 )
-from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
+from plas.protocol.priority import PREEMPTED_CAUSE, WAIT_TIMEOUT_CAUSE
 from plas.protocol.settings import Limits, PolicySettings
 
 PACING_INTERVAL_S = 0.1
@@ -268,12 +268,21 @@ class ServerEngine:
         for attempt in sorted(self._waiting.values(), key=_get_rank):
             if attempt.conversation is None or attempt.needs_grant():
                 continue
-            if not requests.has_free_slot():
+            if not (requests.has_free_slot() or self._preempt_request(attempt, now)):
                 return
             if self._pacer.admit_request(attempt, now, is_behind_held=is_holding):
                 self._send_request(attempt, attempt.conversation, now)
             else:
                 is_holding, self.next_event_at = True, now + PACING_INTERVAL_S
+
+    def _preempt_request(self, attempt: Attempt, now: float) -> bool:
+        """Return whether a slot has been freed for `attempt`, which requires a promotion (P5)."""
+        if attempt.scheduling.level != batching.PROMOTED_LEVEL:
+            return False
+        victim = select_preempted_attempt(self.requests, self._settings.promotion_threshold_s, now)
+        if victim is not None:
+            self._finish_attempt(victim, "aborted", PREEMPTED_CAUSE, now)
+        return victim is not None
 
     def _send_request(self, attempt: Attempt, conversation: Conversation, now: float) -> None:
         dispatch = attempt.dispatch

@@ -23,6 +23,7 @@ from plas.protocol.engines import (
     PromptCounted,
     Snapshot,
 )
+from plas.protocol.priority import PREEMPTED_CAUSE
 from plas.scheduler.core.attempts import Attempts
 from plas.scheduler.core.enrolment import Enrolment
 from plas.scheduler.core.hosts import HostLink, HostLinks
@@ -137,6 +138,8 @@ class ReportHandler:
         if call is not None and report.outcome == "completed":
             call.record.output_tokens = _count_output_tokens(attempt, report)
             call.engine_name = engine.spec.name if engine is not None else link.host
+        elif call is not None and report.finish_reason == PREEMPTED_CAUSE:
+            call.wait_started_at = now
         charge_us = report.service_us + report.unconfirmed_service_us
         if report.outcome == "lost":
             self._counters.attempts_lost += 1
