@@ -9,6 +9,7 @@ import pytest
 from plas.protocol.engines import Dispatch, Progress
 from plas.protocol.moves import ExportProgram, ImportProgram, Move
 from plas.protocol.routing import build_program_key
+from plas.protocol.slots import CellEntry, SlotMapCache, build_initial_map
 from plas.scheduler.core.shard import Shard
 from plas.scheduler.log.compaction import LogLimits
 from tests.scheduler import shard_harness
@@ -42,7 +43,8 @@ def test_wait_survives_a_move_to_a_shard_with_another_clock(build_harness, monke
         harness.commit()
         return harness.replies[-1][0]
 
-    guard = Mock(**{"find_redirect.return_value": None})
+    slot_maps = SlotMapCache(build_initial_map([CellEntry(1)]))
+    guard = Mock(address=(0, 0), slot_maps=slot_maps, **{"find_redirect.return_value": None})
     monkeypatch.setattr(shard_harness, "Shard", partial(Shard, guard=guard))
     source, target = build_harness(), build_harness()
     source.submit("c0")

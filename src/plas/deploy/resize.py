@@ -5,6 +5,7 @@ crash, restart and run concurrently. journal/resizing.md gives the reasons for t
 """
 
 import logging
+from collections import defaultdict
 from collections.abc import Awaitable, Iterable
 from copy import copy
 from statistics import fmean
@@ -174,7 +175,11 @@ class Coordinator:
             shard_engines = range(shard, engine_count, cells[cell].shard_count)
             weights[cell, shard] = mean_capacity * max(1, len(shard_engines))
         target = plan_assignment(resize.source, weights, table.get_model_index)
-        await self._publish_map(slot_map, resize=replace(resize, target=target))
+        desired_counts: defaultdict[int, float] = defaultdict(float)
+        for (cell, _), shard_stats in stats.items():
+            desired_counts[table.get_model_index(cell)] += shard_stats.load.desired_engine_count
+        resize = replace(resize, target=target, desired_engine_counts=dict(desired_counts))
+        await self._publish_map(slot_map, resize=resize)
 
     async def _move_slots(self, slot_map: SlotMap, resize: Resize, target: Assignment) -> None:
         stats = await self._collect_stats(slot_map.cells)

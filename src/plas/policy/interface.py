@@ -98,5 +98,11 @@ class Policy(Protocol):
     def get_desired_engine_count(self) -> float:
         """Return how many engines like the present ones the recent demand needs."""
 
+    def add_demand(self, engine_count: float) -> None:
+        """A resize has moved the demand of `engine_count` engines here, or away if it is negative.
+
+        A shard without slots gets a call with 0, because its demand needs no measurement.
+        """
+
 
 PolicyFactory = Callable[[PolicySettings, Limits, Dispatcher], Policy]

@@ -14,7 +14,7 @@ from plas.policy.admission import Admission
 from plas.policy.batching import SHORT_PREFILL_TOKENS
 from plas.policy.call_queue import CallQueue
 from plas.policy.contexts import ContextTracker, ProgramState, get_binding, get_program_state
-from plas.policy.demand import DemandEstimator
+from plas.policy.demand import DemandAverages, DemandEstimator
 from plas.policy.engines import EngineLoad, EnginePool
 from plas.policy.interface import Dispatcher, Rejection
 from plas.policy.migration import plan_returns
@@ -68,6 +68,7 @@ class SavedState(msgspec.Struct):
     tenants: dict[str, SavedTenant] = {}
     relaxation: float = 0.0
     peak_foreground_load: float = 0.0
+    demand: DemandAverages = msgspec.field(default_factory=DemandAverages)
 
 
 class PlasPolicy:
@@ -199,6 +200,8 @@ class PlasPolicy:
             state.next_promotion_at = min(state.next_promotion_at, now)
             return
         self._count_service(program, get_binding(call).priority_class)
+        if report is not None and report.prefill_tokens and not state.branch_loads:
+            self._discount_recompute(call, engine, report)
         # What a call without a parent has found in the cache belongs to other programs too.
         shared_tokens = 0
         if report is not None and not call.parent_tokens:
@@ -238,6 +241,7 @@ class PlasPolicy:
             tenants=self._tenants.save_state(),
             relaxation=self._relaxation,
             peak_foreground_load=self._admission.peak_foreground_load,
+            demand=self._demand.averages,
         )
         return msgspec.msgpack.encode(state)
 
@@ -248,6 +252,7 @@ class PlasPolicy:
         self._tenants.restore_state(saved.tenants)
         self._relaxation = saved.relaxation
         self._admission.peak_foreground_load = saved.peak_foreground_load
+        self._demand.averages = saved.demand
 
     def get_desired_engine_count(self) -> float:
         total_speed = self._promotions.costs.total_speed
@@ -255,6 +260,10 @@ class PlasPolicy:
             self._parameters.slowdown_target, total_speed
         )
         return desired_speed / total_speed * max(len(self._pool.loads), 1)
+
+    def add_demand(self, engine_count: float) -> None:
+        mean_speed = self._promotions.costs.total_speed / max(len(self._pool.loads), 1)
+        self._demand.add_desired_speed(self._parameters.slowdown_target, engine_count * mean_speed)
 
     def _configure(self, has_host_tier: bool) -> None:
         """Create the components whose default parameters depend on `has_host_tier`."""
@@ -321,6 +330,12 @@ class PlasPolicy:
         state.counted_service_us += service_us
         self._demand.service_us += service_us
         state.tenant.add_service(service_us, priority_class)
+
+    def _discount_recompute(self, call: OpenCall, engine: EngineHandle, report: Finished) -> None:
+        """Exclude from the demand the context that a program recomputes after it has moved here."""
+        if (tokens := min(call.parent_tokens - report.cached_tokens, report.prefill_tokens)) > 0:
+            cost_us = engine.spec.cost_model.compute_prefill_us(report.cached_tokens, tokens)
+            self._demand.service_us -= min(cost_us, report.service_us)
 
     def _handle_incomplete_attempt(
         self, call: OpenCall, report: Finished | None, now: float

@@ -62,6 +62,9 @@ class Resize(msgspec.Struct, array_like=True, frozen=True):
     """None until every shard of `target_cells` has an engine, and so a capacity."""
     progress: float = 0.0
     """The share of the moving slots that `SlotMap.assignment` gives to their target."""
+    desired_engine_counts: dict[int, float] = {}
+    """Each model's demand when `target` was planned, by the model's index. A shard's estimate
+    changes by the share of it that the shard gains or loses, so their sum stays constant."""
 
 
 class SlotMap(Message):

@@ -104,6 +104,9 @@ class BaselinePolicy(ABC):
         """No baseline measures its demand, so the present count stands."""
         return len(self._loads)
 
+    def add_demand(self, engine_count: float) -> None:
+        return
+
     def get_worst_case_bound_s(self, prompt_tokens: int | None = None) -> float:
         """No baseline comes with a proof of a progress bound."""
         return math.inf

@@ -52,6 +52,7 @@ from plas.scheduler.log.compaction import LogLimits
 from plas.scheduler.log.records import ProgramSnapshot, ShardRecord
 from plas.scheduler.log.replay import Replay
 from plas.scheduler.log.writer import LogWriter
+from plas.scheduler.resize.demand_transfer import DemandTransfer
 from plas.scheduler.resize.exports import Exporter
 from plas.scheduler.resize.imports import Importer
 from plas.scheduler.resize.slot_guard import SlotGuard
@@ -187,6 +188,7 @@ class Shard:
         )
         self._guard = guard
         if guard is not None:
+            self._demand_transfer = DemandTransfer(guard, policy)
             self._exporter = Exporter(guard, commits, call_index, programs, lifecycle)
             self._importer = Importer(guard, commits, programs, self._take_over_program)
         if replay.snapshots:
@@ -255,6 +257,8 @@ class Shard:
         for call in self._abandoned.take_expired(now):
             self.lifecycle.cancel_call(call, "the client left and did not retry", now)
         self.statistics.tick(now)
+        if self._guard is not None:
+            self._demand_transfer.apply_slot_map()
         self.programs.retire_deferred(now)
         # While hosts are still attaching, the engine count understates the shard's capacity.
         engine_count = sum(1 for _ in self.hosts.iterate_usable_engines())
