@@ -13,6 +13,7 @@ from plas.protocol.wire import HostSummary
 from plas.scheduler.server.roster import MISSING_HOST_RETENTION_S, HostRoster
 from tests.engine.helpers import wait_until
 from tests.engine.mock_server import run_mock_server
+from tests.models.fleet import ModelFleet
 from tests.operations.helpers import (
     DEPLOY_DIRECTORY,
     get_status,
@@ -43,6 +44,20 @@ def test_status_reports_one_of_two_servers_until_it_returns(start_cluster):
         wait_until(lambda: read_problems(cluster) == expected)
         servers[1].start()
         wait_until(lambda: read_problems(cluster) == [])
+
+
+def test_a_late_server_of_a_second_model_is_not_missing_from_the_first(tmp_path):
+    with ModelFleet(tmp_path) as fleet:
+        fleet.servers["small"].stop()
+        fleet.start()
+        fleet.servers["small"].start()
+
+        def is_complete():
+            assert fleet.send_chat("large").status_code == 200
+            return fleet.list_models() == ["large", "small"] and not read_problems(fleet.cluster)
+
+        wait_until(is_complete)
+        assert fleet.get_answering_model("small") == "small"
 
 
 def test_status_reports_a_killed_host_but_not_a_drained_one(start_cluster):

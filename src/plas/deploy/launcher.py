@@ -7,7 +7,7 @@ import signal
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Any
 
@@ -250,7 +250,10 @@ class Launcher:
 
         with self._create_client() as client:
             self._supervise_until(
-                lambda: should_stop() or have_replacements_started(client, previous_plan, plan),
+                lambda: (
+                    should_stop()
+                    or have_replacements_started(client, previous_plan, plan, self._servers.by_url)
+                ),
                 NEW_PROCESS_TIMEOUT_S,
             )
             self._supervise_until(has_models, NEW_PROCESS_TIMEOUT_S)
@@ -274,19 +277,23 @@ class Launcher:
 
 
 def have_replacements_started(
-    client: httpx.Client, previous: ClusterPlan, plan: ClusterPlan
+    client: httpx.Client, previous: ClusterPlan, plan: ClusterPlan, answered_urls: Iterable[str]
 ) -> bool:
     """Return whether the new engine hosts serve in every cell from which `plan` removes a host."""
     removed = [previous.placements[name] for name in previous.placements.keys() - plan.placements]
     added = [plan.placements[name] for name in plan.placements.keys() - previous.placements]
     replaced = {(p.cell, p.simulated_model) for p in removed if p.engine_count}
     for cell, _ in replaced & {(p.cell, p.simulated_model) for p in added}:
-        hosts = (*previous.placements.values(), *added)
+        hosts = [host for host in (*previous.placements.values(), *added) if host.cell == cell]
+        urls = {url for p in plan.placements.values() if p.cell == cell for url in p.server_urls}
+        absent_urls = {url for host in hosts for url in host.server_urls}
+        absent_urls -= urls.intersection(answered_urls)
+        counts = (host.engine_count - len(absent_urls & set(host.server_urls)) for host in hosts)
         try:
             status = fetch_cluster_status(client, plan.url, cell)
         except httpx.HTTPError:
             return False
-        if status["engine_count"] < sum(host.engine_count for host in hosts if host.cell == cell):
+        if status["engine_count"] < sum(counts):
             return False
     return True
 

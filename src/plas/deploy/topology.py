@@ -121,11 +121,14 @@ class ClusterPlan:
             self.placements[next(names, None) or self._choose_name(role)] = placement
 
     def _place_server_hosts(self, previous: dict[str, Placement]) -> None:
-        """Keep the hosts that have a server of their cell's model, and add one for the others."""
+        """Keep the hosts whose servers all have their cell's model, and add one for the others.
+
+        A host would report a server of another model as missing for as long as it runs.
+        """
         for cell in self._running_cells:
             urls = self.topology.server_urls.get(self._identity.cell_sizes[cell].model, [])
             for name, host in previous.items():
-                if host.cell == cell and not set(host.server_urls).isdisjoint(urls):
+                if host.cell == cell and host.server_urls and set(host.server_urls) <= set(urls):
                     self.placements[name] = host
                     urls = [url for url in urls if url not in host.server_urls]
             if urls:
