@@ -7,6 +7,19 @@ import pytest
 
 from plas.runtime.ports import PortReservations
 from tests.operations.agents import run_command
+from tests.operations.browser import open_page
+
+
+@pytest.fixture
+def page():
+    with open_page() as page:
+        yield page
+
+
+@pytest.fixture
+def allocate_port():
+    with PortReservations() as ports:
+        yield lambda: ports.allocate_port("127.0.0.1")
 
 
 @pytest.fixture

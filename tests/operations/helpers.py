@@ -1,8 +1,11 @@
 """What the tests of operating a cluster share."""
 
 import os
+import signal
 import subprocess
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -70,6 +73,15 @@ def submit_call(url, program_id, call_id="c0", output_tokens=1, key="none", **fi
 
 def signal_process(cluster: LocalCluster, role: str, signal_number: int, index: int = 0) -> None:
     os.kill(cluster.read_processes(role)[index]["pid"], signal_number)
+
+
+@contextmanager
+def suspend_restarts(cluster: LocalCluster) -> Iterator[None]:
+    os.kill(cluster.pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(cluster.pid, signal.SIGCONT)
 
 
 def run_chain(client: Client, program_id: str, call_count: int, text: str = "step") -> list[Call]:

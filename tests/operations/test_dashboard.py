@@ -2,7 +2,6 @@
 
 import os
 import re
-import shutil
 import signal
 from collections import Counter
 
@@ -10,13 +9,15 @@ import httpx
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from plas.client import Client
-from plas.gateway.operations.overview import find_percentile
+from plas.gateway.operations.tables import find_percentile, summarize_slowdowns
 from plas.gateway.operations.timeline import account_elapsed_time
 from plas.protocol.calls import Timing
+from plas.protocol.statistics import ShardActivity
 from tests.engine.helpers import TIMEOUT_S, wait_until
+from tests.operations.browser import get_cells, get_total, open_dashboard
 from tests.operations.helpers import (
     AUTH_TABLE,
     get_response,
@@ -24,33 +25,12 @@ from tests.operations.helpers import (
     run_chain,
     signal_process,
     submit_call,
+    suspend_restarts,
     write_settings,
 )
 
 MARKUP_ID = "<img src=x onerror=document.title=1>&a=b#"
-CHROMIUM_ARGUMENTS = ["--disable-gpu", "--disable-quic", "--no-proxy-server"]
 LONG_OUTPUT_TOKENS = 200_000
-
-expect.set_options(timeout=TIMEOUT_S * 1000)
-
-
-@pytest.fixture
-def page():
-    executable_path = shutil.which("chromium")
-    assert executable_path, "chromium is not on PATH; run `make tools`"
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(
-            executable_path=executable_path, args=CHROMIUM_ARGUMENTS
-        )
-        page = browser.new_page(http_credentials={"username": "any", "password": "operator-key"})
-        errors = []
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on(
-            "console", lambda message: "Content Security" in message.text and errors.append(message)
-        )
-        yield page
-        browser.close()
-    assert errors == []
 
 
 @pytest.fixture
@@ -59,16 +39,6 @@ def cluster(start_cluster, tmp_path):
     return start_cluster(
         "--engines", 6, "--shards", 2, "--time-scale", 20, "--config", settings_path
     )
-
-
-def open_dashboard(page, url):
-    """Return once the gateway has a sample with which to compare later states."""
-    page.goto(url)
-    expect(page.locator("#load-chart polyline").first).to_have_attribute("points", re.compile(","))
-
-
-def get_total(page, label):
-    return page.locator("#totals div", has_text=label).locator("dd")
 
 
 def look_up_program(page, program_id):
@@ -86,6 +56,15 @@ def test_percentiles_use_the_nearest_rank():
     counts = Counter(map(float, range(1, 101)))
     assert [find_percentile(counts, 50), find_percentile(counts, 99)] == [50, 99]
     assert find_percentile(Counter(), 50) is None
+
+
+@pytest.mark.parametrize(
+    ("unadmitted_count", "expected"), [(0, (2, 9)), (50, (2, "rejected")), (201, ("rejected",) * 2)]
+)
+def test_unadmitted_programs_rank_above_all_others_in_each_group(unadmitted_count, expected):
+    counts = [{2.0: 90, 9.0: 10}, {2.0: 90, 9.0: 10}, {}, {}]
+    groups = summarize_slowdowns([ShardActivity({}, {}, counts, unadmitted_count, [])])
+    assert [(group["p50"], group["p99"]) for group in groups] == [expected] * 2 + [(None, None)] * 2
 
 
 @settings(derandomize=True)
@@ -171,10 +150,12 @@ def test_an_overload_shows_its_reason_and_its_tenants_without_retries(
     rejected_index = next(index for index in range(100) if submit_program(index) == 429)
     assert [submit_program(rejected_index) for _ in range(49)] == [429] * 49
     expect(page.get_by_role("status")).to_have_text(re.compile(r"Overloaded: .*\(.+\)"))
-    cells = page.locator("#tenants tr", has_text="tenant-a").locator("td")
+    cells = get_cells(page, "tenants", "tenant-a")
     expect(cells.nth(5)).to_have_text("50")
     assert cells.all_inner_texts()[3:5] == [str(rejected_index), "1"]
     expect(get_total(page, "Programs rejected")).to_have_text("1")
+    expect(page.locator("#slowdown-note")).to_contain_text("count as ∞: 1.")
+    expect(page.locator("#slowdown-chart rect.red")).to_have_count(1)
     look_up_program(page, f"p{rejected_index}")
     expect(page.locator("#timeline-chart")).to_contain_text("rejected 50 times")
 
@@ -185,6 +166,7 @@ def test_an_overload_shows_its_reason_and_its_tenants_without_retries(
     look_up_program(page, f"p{rejected_index}")
     expect(page.locator("#timeline-summary")).to_contain_text("rejected 50 times")
     assert read_phases(page)["rejected"] > 0
+    expect(page.locator("#slowdown-chart rect.red")).to_have_count(0)
 
 
 def test_a_timeline_accounts_for_open_calls_and_lost_attempts(start_cluster, page):
@@ -212,16 +194,16 @@ def test_failures_are_listed_and_reset_no_total(start_cluster, page):
     with Client(cluster.url) as client:
         for index in range(20):
             run_chain(client, f"p{index}", 1)
-    call_count = get_response(f"{gateway_url}/v1/cluster?cell=0").json()["counters"][
-        "calls_completed"
-    ]
     open_dashboard(page, gateway_url)
     events = page.locator("#events")
-    signal_process(cluster, "engine", signal.SIGKILL)
-    expect(events).to_contain_text("Host engine-0: 2 of its engines stopped serving")
+    expect(get_total(page, "Engines serving")).to_have_text("4")
+    with suspend_restarts(cluster):
+        signal_process(cluster, "engine", signal.SIGKILL)
+        expect(events).to_contain_text("Host engine-0: 2 of its engines stopped serving")
+    expect(events).to_contain_text("Host engine-0: 2 of its engines serve again")
     signal_process(cluster, "scheduler", signal.SIGKILL)
     expect(events).to_contain_text("Shard 0: taken over by scheduler-0")
-    expect(get_total(page, "Calls completed")).to_have_text(str(call_count))
+    expect(get_total(page, "Calls completed")).to_have_text("20")
 
     wait_until(lambda: get_status(gateway_url)["engine_count"] == 4)
     os.kill(cluster.pid, signal.SIGSTOP)
@@ -231,6 +213,11 @@ def test_failures_are_listed_and_reset_no_total(start_cluster, page):
         "1 of 2 shards unavailable: no owner answers in cell 1"
     )
     expect(page.locator("#cells td:nth-child(2)")).to_have_text(["serving", "no owner answers"])
+    expect(get_total(page, "Engines serving")).to_have_text("≥ 2")
+    expect(get_total(page, "Calls completed")).to_have_text("20")
+    page.get_by_label("Show").select_option("cell 1")
+    expect(get_total(page, "Live programs")).to_have_text("unknown")
+    expect(get_cells(page, "shards", "no owner answers").last).to_have_text("unknown")
 
     signal_process(cluster, "gateway", signal.SIGSTOP)
     expect(page.get_by_role("status")).to_have_text(re.compile(r"Stale: data is \d+ s old"))
@@ -251,6 +238,8 @@ def test_a_narrow_window_names_the_busiest_and_the_unhealthy_of_400_engines(star
     first_row = page.locator("#engines tr").nth(1)
     expect(first_row).to_contain_text(f"{engine_name}serving1")
     signal_process(cluster, "engine", signal.SIGSTOP, index=1)
-    expect(first_row).to_have_text(re.compile(r"engine-1/\d+missing"))
-    expect(page.locator("#engine-summary")).to_contain_text("200 unhealthy")
+    expect(first_row).to_contain_text("200 of host engine-1missing")
+    expect(page.locator("#engine-summary")).to_contain_text("200 missing")
+    expect(page.get_by_role("status")).to_have_text("200 of 400 engines missing")
+    expect(page.get_by_role("status")).to_have_class("warning")
     assert page.evaluate("document.documentElement.scrollWidth") == 390

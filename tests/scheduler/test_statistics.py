@@ -3,6 +3,8 @@
 import pytest
 
 from plas.protocol import calls
+from plas.protocol.routing import build_program_key
+from plas.protocol.statistics import TenantRejections
 from plas.scheduler.core import statistics
 from plas.scheduler.core.state import Program
 from plas.scheduler.server.stats_reply import build_stats
@@ -20,7 +22,7 @@ def run_call(harness, call_id):
 
 
 def reject_program(harness, tenant):
-    program = Program(f"{tenant}/p", tenant, "p", harness.now, harness.now)
+    program = Program(build_program_key(tenant, "p"), tenant, "p", harness.now, harness.now)
     harness.shard.statistics.record_rejection(program, "backlog", harness.now)
 
 
@@ -47,12 +49,45 @@ def test_an_overload_ends_when_the_rejections_do(harness):
     assert (load.state, load.rejection_counts) == ("serving", {"backlog": 1})
 
 
+def test_rejections_stay_listed_for_thirty_minutes(harness):
+    def advance_clock(duration_s):
+        for _ in range(duration_s // 5):
+            harness.now += 5
+            harness.shard.statistics.tick(harness.now)
+
+    reject_program(harness, "t")
+    rejected_at = harness.now
+    advance_clock(1790)
+    activity = read_stats(harness).activity
+    assert activity.rejections == {"t": TenantRejections(1, {"backlog": 1}, rejected_at)}
+    assert activity.unadmitted_program_count == 0
+    advance_clock(80)
+    assert read_stats(harness).activity.rejections == {}
+
+
+def test_a_rejected_program_counts_once_until_its_admission(harness):
+    for _ in range(3):
+        reject_program(harness, "t")
+        harness.advance(6, harness.host)
+        assert read_stats(harness).activity.unadmitted_program_count == 1
+    harness.submit("c")
+    assert read_stats(harness).activity.unadmitted_program_count == 0
+
+
+def test_a_waiting_program_counts_with_its_delay_so_far(harness):
+    run_call(harness, "c0")
+    harness.submit("c1")
+    harness.advance(460, harness.host)  # The engine reports no progress.
+    [slowdown] = read_stats(harness).activity.slowdown_counts[0]
+    assert slowdown == pytest.approx(460 / statistics.MAX_REPORT_INTERVAL_S, rel=0.05)
+
+
 def test_a_flood_of_tenants_is_counted_in_a_bounded_table(harness):
     for index in range(5000):
         reject_program(harness, f"t{index}")
-    tenants = read_stats(harness).activity.tenants
+    tenants = read_stats(harness).activity.rejections
     assert len(tenants) == statistics.MAX_TENANTS_PER_INTERVAL + 1
-    assert sum(stats.rejected_program_count for stats in tenants.values()) == 5000
+    assert sum(stats.program_count for stats in tenants.values()) == 5000
 
 
 def test_calls_are_recorded_only_while_a_recorder_polls(harness):

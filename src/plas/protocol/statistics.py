@@ -16,6 +16,7 @@ LOAD_WINDOW_S = 15
 """For the service rate, and for the rejections that make a shard count as overloaded."""
 TENANT_WINDOW_S = 60
 SLOWDOWN_WINDOW_S = 300
+REJECTION_WINDOW_S = 1800
 
 CALL_COUNT_BOUNDS = (5, 20, 99)
 CALL_COUNT_LABELS = ("1-5", "6-20", "21-99", "100+")
@@ -30,6 +31,11 @@ ShardState = Literal["serving", "overloaded", "no_engines", "store_unavailable"]
 def round_slowdown(slowdown: float) -> float:
     """Round `slowdown` to a power of `SLOWDOWN_RESOLUTION`, so that equal values can be counted."""
     return float(SLOWDOWN_RESOLUTION ** round(math.log(slowdown, SLOWDOWN_RESOLUTION)))
+
+
+def is_quota(reason: str) -> bool:
+    """Return whether a rejection enforces a tenant's configured limit, whatever the load."""
+    return reason.startswith("tenant_") and reason.endswith("_limit")
 
 
 class Histogram(msgspec.Struct, array_like=True, gc=False):
@@ -93,10 +99,6 @@ class TenantStats(msgspec.Struct, gc=False):
     waiting_call_count: int = 0
     service_us: int = 0
     admitted_program_count: int = 0
-    rejected_program_count: int = 0
-    """Counts a program at its first rejection only."""
-    rejection_counts: dict[str, int] = {}
-    """Rejected requests by reason, retries included."""
 
     def add(self, other: Self) -> None:
         self.live_program_count += other.live_program_count
@@ -104,9 +106,21 @@ class TenantStats(msgspec.Struct, gc=False):
         self.waiting_call_count += other.waiting_call_count
         self.service_us += other.service_us
         self.admitted_program_count += other.admitted_program_count
-        self.rejected_program_count += other.rejected_program_count
-        for reason, count in other.rejection_counts.items():
-            self.rejection_counts[reason] = self.rejection_counts.get(reason, 0) + count
+
+
+class TenantRejections(msgspec.Struct, gc=False):
+    program_count: int = 0
+    """Counts a program at its first rejection only."""
+    request_counts: dict[str, int] = {}
+    """Rejected requests by reason, retries included."""
+    last_unix_s: float = 0.0
+    """The time of the latest one."""
+
+    def add(self, other: Self) -> None:
+        self.program_count += other.program_count
+        self.last_unix_s = max(self.last_unix_s, other.last_unix_s)
+        for reason, count in other.request_counts.items():
+            self.request_counts[reason] = self.request_counts.get(reason, 0) + count
 
 
 class ProgramSummary(msgspec.Struct, gc=False):
@@ -143,9 +157,13 @@ class ShardActivity(msgspec.Struct, gc=False):
     """The statistics that take a pass over a shard's live programs."""
 
     tenants: dict[str, TenantStats]
+    rejections: dict[str, TenantRejections]
+    """By tenant, over the last `REJECTION_WINDOW_S`."""
     slowdown_counts: list[dict[float, int]]
     """For each of `CALL_COUNT_LABELS`, the number of programs with each rounded slowdown, among
-    the programs without an open call whose last call ended within `SLOWDOWN_WINDOW_S`."""
+    the programs that have an open call or completed one within `SLOWDOWN_WINDOW_S`."""
+    unadmitted_program_count: int
+    """Programs that were rejected for load within `SLOWDOWN_WINDOW_S`, and not admitted since."""
     recent_programs: list[ProgramSummary]
 
 

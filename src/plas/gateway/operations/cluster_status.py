@@ -1,7 +1,6 @@
 """`GET /v1/cluster`: the fleet's bounds and layout, and what can serve now."""
 
 from collections import Counter
-from typing import Literal
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -19,15 +18,17 @@ from plas.gateway.operations.redundancy import (
     list_store_redundancy,
     merge_missing_engines,
 )
-from plas.protocol.calls import GetStats, ShardStats
+from plas.gateway.operations.shard_states import (
+    UNAVAILABLE_STATES,
+    ObservedShard,
+    ObservedState,
+    observe_shards,
+)
+from plas.protocol.calls import GetStats
 from plas.protocol.models import ModelTable
 from plas.protocol.slots import CellEntry, SlotMap
-from plas.protocol.statistics import ShardState
 
 MAX_PROMPT_TOKENS = 2**31 - 1
-AVAILABLE_STATES = ("serving", "overloaded")
-
-ObservedState = Literal[ShardState, "unreachable"]
 
 
 class CellStatus(msgspec.Struct):
@@ -99,14 +100,11 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     """Sums of each shard's totals since its last takeover."""
 
 
-def get_shard_state(stats: ShardStats | None) -> ObservedState:
-    return "unreachable" if stats is None else stats.load.state
-
-
-def build_shard_status(cell: int, shard: int, stats: ShardStats | None) -> ShardStatus:
+def build_shard_status(observed: ObservedShard) -> ShardStatus:
+    cell, shard, state, stats = observed
     copied_fields = ShardStatus.__struct_fields__[3:] if stats else ()
     values = (getattr(stats, name) for name in copied_fields)
-    return ShardStatus(cell, shard, get_shard_state(stats), *values)
+    return ShardStatus(cell, shard, state, *values)
 
 
 def hide_internal_addresses(slot_map: SlotMap) -> SlotMap:
@@ -130,7 +128,7 @@ def build_cluster_status(
 ) -> ClusterStatus:
     config, slot_map = gateway.config, gateway.owners.slot_map
     answers = [stats for stats in stats_by_shard.values() if stats is not None]
-    shards = [build_shard_status(*address, stats) for address, stats in stats_by_shard.items()]
+    shards = list(map(build_shard_status, observe_shards(slot_map, stats_by_shard)))
     cells = [slot_map.cells.get(cell, CellEntry(0)) for cell in range(max(slot_map.cells) + 1)]
     has_changed = slot_map.assignment != config.build_initial_map().assignment
     missing_engines = merge_missing_engines(answers)
@@ -152,7 +150,7 @@ def build_cluster_status(
         shard_count=max(cell.shard_count for cell in cells),
         cells=[CellStatus(cell.gateways, cell.shard_count) for cell in cells],
         models=list_model_statuses(slot_map),
-        unavailable_shard_count=sum(shard.state not in AVAILABLE_STATES for shard in shards),
+        unavailable_shard_count=sum(shard.state in UNAVAILABLE_STATES for shard in shards),
         engine_count=sum(shard.engine_count for shard in shards),
         missing_engine_count=missing_engines.total(),
         replicated_stores=list_store_redundancy(stats_by_shard),

@@ -108,11 +108,3 @@ async def collect_usage(
 ) -> UsageByShard:
     requests = ((shard, GetUsage(0, 0)) for shard in list_cell_shards(gateway, cell))
     return cast(UsageByShard, await query_shards(gateway, requests, timeout_s))
-
-
-def group_by_cell(stats_by_shard: StatsByShard) -> dict[int, list[ShardStats | None]]:
-    """Return the statistics of each cell, in the order of its shards."""
-    cells: dict[int, list[ShardStats | None]] = {}
-    for (cell, _), stats in stats_by_shard.items():
-        cells.setdefault(cell, []).append(stats)
-    return cells

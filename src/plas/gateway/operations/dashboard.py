@@ -8,17 +8,19 @@ import msgspec
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange
 from plas.gateway.identifiers import check_id
-from plas.gateway.operations.collection import QueryCoalescer, parse_cell
+from plas.gateway.operations.collection import QueryCoalescer
 from plas.gateway.operations.history import FleetHistory
 from plas.gateway.operations.overview import OverviewBuilder
+from plas.gateway.operations.scopes import parse_scope
 from plas.gateway.operations.timeline import build_timeline
 
+SCRIPT_MODULES = ("charts", "health", "history", "main", "overview", "tables", "timeline")
 STATIC_FILES = {
     "/dashboard": ("index.html", b"text/html; charset=utf-8"),
     "/dashboard/style.css": ("style.css", b"text/css; charset=utf-8"),
     **{
         f"/dashboard/{name}": (name, b"text/javascript; charset=utf-8")
-        for name in ("charts.js", "main.js", "overview.js", "timeline.js")
+        for name in (f"{module}.js" for module in SCRIPT_MODULES)
     },
 }
 HEADERS = (
@@ -50,9 +52,7 @@ class Dashboard:
     async def _get_overview(self, exchange: Exchange) -> None:
         gateway = self._gateway
         gateway.authenticator.check_operator(exchange)
-        cell = parse_cell(gateway, exchange)
-        default_cell = min(gateway.owners.slot_map.cells)
-        overview = await self._overviews.fetch_result(default_cell if cell is None else cell)
+        overview = await self._overviews.fetch_result(parse_scope(gateway, exchange))
         exchange.respond(200, msgspec.json.encode(overview), headers=HEADERS)
 
     async def _get_timeline(self, exchange: Exchange) -> None:

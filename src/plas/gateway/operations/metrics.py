@@ -21,9 +21,14 @@ from prometheus_client.utils import floatToGoString
 
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange
-from plas.gateway.operations.cluster_status import AVAILABLE_STATES, ObservedState, get_shard_state
 from plas.gateway.operations.collection import StatsByShard, collect_stats
-from plas.gateway.operations.redundancy import merge_missing_engines
+from plas.gateway.operations.shard_states import (
+    UNAVAILABLE_STATES,
+    ObservedState,
+    compute_utilization,
+    observe_shards,
+    summarize_shards,
+)
 from plas.policy.interface import RejectionReason
 from plas.protocol.calls import Counters, GetStats, ShardStats
 from plas.protocol.statistics import CALL_COUNT_LABELS, LOAD_WINDOW_S, Histogram
@@ -55,7 +60,7 @@ SHARD_GAUGES: ShardMetrics = {
     ),
     "utilization_ratio": (
         f"Service over capacity in the last {LOAD_WINDOW_S} s",
-        lambda stats: compute_utilization([stats]),
+        lambda stats: compute_utilization([stats]) or 0.0,
     ),
 }
 SHARD_COUNTERS: ShardMetrics = {
@@ -85,16 +90,6 @@ STORE_GAUGES = {
 }
 
 
-def compute_utilization(shards: list[ShardStats]) -> float:
-    capacity = sum(stats.load.capacity for stats in shards)
-    return sum(stats.load.service_rate for stats in shards) / capacity if capacity else 0.0
-
-
-def sum_desired_engines(shards: list[ShardStats]) -> int:
-    """Return the engines that `shards` need. Each shard needs at least one."""
-    return math.ceil(sum(max(1.0, stats.load.desired_engine_count) for stats in shards))
-
-
 def add_histogram(family: HistogramMetricFamily, labels: list[str], histogram: Histogram) -> None:
     bounds = map(floatToGoString, (*histogram.bounds, math.inf))
     buckets = list(zip(bounds, accumulate(histogram.counts), strict=True))
@@ -104,10 +99,10 @@ def add_histogram(family: HistogramMetricFamily, labels: list[str], histogram: H
 class GatewayCollector(Collector):
     def __init__(self, gateway: Gateway, stats_by_shard: StatsByShard) -> None:
         self._gateway = gateway
-        self._shards = [
-            ([str(cell), str(shard)], stats) for (cell, shard), stats in stats_by_shard.items()
+        self._shards = observe_shards(gateway.owners.slot_map, stats_by_shard)
+        self._answers = [
+            ([str(cell), str(shard)], stats) for cell, shard, _, stats in self._shards if stats
         ]
-        self._answers = [(labels, stats) for labels, stats in self._shards if stats is not None]
 
     def collect(self) -> Iterator[Metric]:
         yield from ProcessCollector(registry=None).collect()
@@ -137,15 +132,19 @@ class GatewayCollector(Collector):
 
     def _collect_cell_metrics(self) -> Iterator[Metric]:
         answers = [stats for _, stats in self._answers]
-        gauges: list[tuple[str, str, int | None]] = []
-        if len(answers) == len(self._shards):  # A partial sum would make an autoscaler scale in.
-            description = "Engines that the cell's recent demand needs"
-            gauges.append(("desired_engines", description, sum_desired_engines(answers)))
-        if answers:
-            missing_count = sum(merge_missing_engines(answers).values())
-            gauges.append(
-                ("missing_engines", "Engines that should serve, and do not", missing_count)
-            )
+        summary = summarize_shards(self._shards)
+        gauges = [
+            (
+                "desired_engines",
+                "Engines that the cell's recent demand needs",
+                summary.desired_engine_count,
+            ),
+            (
+                "missing_engines",
+                "Engines that should serve, and do not",
+                summary.missing_engine_count,
+            ),
+        ]
         if store := next((stats.load.store for stats in answers if stats.load.store), None):
             for field, value in msgspec.structs.asdict(store).items():
                 # Prometheus reserves the suffix `_count` for histograms.
@@ -158,14 +157,17 @@ class GatewayCollector(Collector):
 
     def _collect_shard_states(self) -> Iterator[Metric]:
         availability = GaugeMetricFamily(
-            "plas_shard_up", "1 if the shard can serve now", labels=SHARD_LABELS
+            "plas_shard_up",
+            "1 if the shard can serve now; absent while no program needs it",
+            labels=SHARD_LABELS,
         )
         states = GaugeMetricFamily(
             "plas_shard_state", "1 for the shard's current state", labels=(*SHARD_LABELS, "state")
         )
-        for labels, stats in self._shards:
-            current_state = get_shard_state(stats)
-            availability.add_metric(labels, current_state in AVAILABLE_STATES)
+        for cell, shard, current_state, _ in self._shards:
+            labels = [str(cell), str(shard)]
+            if current_state != "resizing":
+                availability.add_metric(labels, current_state not in UNAVAILABLE_STATES)
             for state in get_args(ObservedState):
                 states.add_metric([*labels, state], state == current_state)
         yield from (availability, states)

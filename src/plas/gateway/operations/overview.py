@@ -1,138 +1,73 @@
-"""The data that the dashboard polls: every cell's state, and one cell in detail."""
+"""The data that the dashboard polls: the state of the whole fleet, and one scope in detail."""
 
 import asyncio
-import math
 import time
-from collections import Counter, defaultdict
-from itertools import accumulate
-from typing import Any
+from typing import cast
 
 import msgspec
 
 from plas.gateway.context import Gateway
-from plas.gateway.operations.cluster_status import (
-    AVAILABLE_STATES,
-    build_cluster_status,
-    get_shard_state,
+from plas.gateway.operations.cluster_status import build_cluster_status
+from plas.gateway.operations.collection import (
+    StatsByShard,
+    UsageByShard,
+    collect_usage,
+    list_cell_shards,
+    query_shards,
 )
-from plas.gateway.operations.collection import collect_stats, collect_usage, group_by_cell
-from plas.gateway.operations.history import HISTORY_S, STATE_DESCRIPTIONS, CellHistory, FleetHistory
-from plas.gateway.operations.metrics import compute_utilization, sum_desired_engines
-from plas.protocol.calls import GetStats, ShardStats, ShardUsage
-from plas.protocol.settings import TenantSettings
-from plas.protocol.slots import ShardAddress
+from plas.gateway.operations.history import HISTORY_S, FleetHistory
+from plas.gateway.operations.scopes import FLEET, Scope, map_scopes_to_cells
+from plas.gateway.operations.shard_states import (
+    STATE_DESCRIPTIONS,
+    ObservedShard,
+    list_answers,
+    observe_shards,
+    summarize_shards,
+)
+from plas.gateway.operations.tables import (
+    JsonObject,
+    summarize_engines,
+    summarize_slowdowns,
+    summarize_tenants,
+)
+from plas.protocol.calls import GetStats, ShardUsage
+from plas.protocol.slots import ShardAddress, SlotMap
 from plas.protocol.statistics import (
-    CALL_COUNT_LABELS,
+    REJECTION_WINDOW_S,
     SLOWDOWN_WINDOW_S,
     TENANT_WINDOW_S,
-    ShardActivity,
-    TenantStats,
+    TenantRejections,
 )
 from plas.protocol.usage import sum_usage
 
-MAX_BUSY_ENGINES = 10
-MAX_UNHEALTHY_ENGINES = 100
-MAX_TENANTS = 50
 MAX_RECENT_PROGRAMS = 12
-RECENT_COUNTERS = ("prompt_tokens", "cached_tokens", "distinct_programs_rejected", "attempts_lost")
-
-JsonObject = dict[str, Any]
-
-
-def find_percentile(counts: Counter[float], percent: int) -> float | None:
-    """Return the nearest-rank percentile of the counted values, or None if there are none."""
-    values, rank = sorted(counts), math.ceil(counts.total() * percent / 100)
-    totals = accumulate(counts[value] for value in values)
-    return next((value for value, total in zip(values, totals, strict=True) if total >= rank), None)
+WINDOWS_S = {
+    "history": HISTORY_S,
+    "tenants": TENANT_WINDOW_S,
+    "rejections": REJECTION_WINDOW_S,
+    "slowdowns": SLOWDOWN_WINDOW_S,
+}
 
 
-def summarize_slowdowns(activities: list[ShardActivity]) -> list[JsonObject]:
-    summaries = []
-    for group, label in enumerate(CALL_COUNT_LABELS):
-        counts: Counter[float] = Counter()
-        for activity in activities:
-            counts.update(activity.slowdown_counts[group])
-        percentiles = {f"p{percent}": find_percentile(counts, percent) for percent in (50, 99)}
-        summaries.append({"calls": label, "program_count": counts.total(), **percentiles})
-    return summaries
-
-
-def summarize_cell(cell: int, shards: list[ShardStats | None]) -> JsonObject:
-    """A cell's state is the worst state among its shards."""
-    answers = [stats for stats in shards if stats is not None]
-    states = list(map(get_shard_state, shards))
-    worst_state = max(states, key=list(STATE_DESCRIPTIONS).index, default="unreachable")
-    reasons = Counter(stats.load.overload_reason for stats in answers if stats.load.overload_reason)
-    return {
-        "cell": cell,
-        "state": worst_state,
-        "shard_count": len(shards),
-        "unavailable_shard_count": sum(state not in AVAILABLE_STATES for state in states),
-        "overload_reason": max(reasons, key=reasons.__getitem__, default=None),
-        "engine_count": sum(stats.engine_count for stats in answers),
-        "desired_engine_count": sum_desired_engines(answers),
-        "utilization": compute_utilization(answers),
-    }
-
-
-def summarize_engines(shards: list[ShardStats], history: CellHistory) -> JsonObject:
-    """Return the engines that cannot serve, those that recently left, and the busiest others."""
-    engines: dict[str, JsonObject] = {
-        name: {
-            "name": name,
-            "state": "missing",
-            "shard": None,
-            "running_count": 0,
-            "waiting_count": 0,
-        }
-        for name in history.engine_seen_at
-    }
-    # While a host restarts, an engine is listed under both incarnations. The serving one wins.
-    listed_engines = [(stats.shard, engine) for stats in shards for engine in stats.engines]
-    for shard, engine in sorted(listed_engines, key=lambda item: item[1].state == "serving"):
-        waiting_count = (
-            min(engine.attempt_count, engine.status.waiting_count) if engine.status else 0
-        )
-        engines[engine.spec.name] = {
-            "name": engine.spec.name,
-            "state": engine.state,
-            "shard": shard,
-            "running_count": engine.attempt_count - waiting_count,
-            "waiting_count": waiting_count,
-        }
-    ranked = sorted(
-        engines.values(), key=lambda item: -item["running_count"] - item["waiting_count"]
-    )
-    unhealthy = [engine for engine in ranked if engine["state"] != "serving"]
-    busiest = [engine for engine in ranked if engine["state"] == "serving"][:MAX_BUSY_ENGINES]
-    return {
-        "unhealthy_count": len(unhealthy),
-        "unhealthy": unhealthy[:MAX_UNHEALTHY_ENGINES],
-        "busiest": busiest,
-    }
-
-
-def summarize_tenants(
-    activities: list[ShardActivity], settings: dict[str, TenantSettings]
-) -> list[JsonObject]:
-    """Return the tenants that have the most rejected programs, and then the most service."""
-    totals: defaultdict[str, TenantStats] = defaultdict(TenantStats)
-    for activity in activities:
-        for tenant, stats in activity.tenants.items():
-            totals[tenant].add(stats)
-    total_service_us = sum(stats.service_us for stats in totals.values()) or 1
-    ranked = sorted(
-        totals, key=lambda t: (-totals[t].rejected_program_count, -totals[t].service_us)
-    )
+def summarize_parts(slot_map: SlotMap, shards: list[ObservedShard], kind: str) -> list[JsonObject]:
+    """Return the summary of each model or each cell, as `kind` says."""
+    table = slot_map.model_table
     return [
-        msgspec.structs.asdict(totals[tenant])
-        | {
-            "tenant": tenant,
-            "weight": settings.get(tenant, TenantSettings()).weight,
-            "service_share": totals[tenant].service_us / total_service_us,
-        }
-        for tenant in ranked[:MAX_TENANTS]
+        msgspec.structs.asdict(summarize_shards([item for item in shards if item.cell in cells]))
+        | {"model": table.get_cell_model(min(cells)).name, "cells": sorted(cells)}
+        for scope, cells in map_scopes_to_cells(slot_map).items()
+        if scope.kind == kind
     ]
+
+
+def describe_resize(slot_map: SlotMap) -> str | None:
+    if (resize := slot_map.resize) is None:
+        return None
+    if resize.target is None:
+        return "waiting for an engine in every shard"
+    if slot_map.assignment != resize.target:
+        return f"{resize.progress:.0%} of the moving slots are reassigned"
+    return "moving the remaining programs"
 
 
 class OverviewBuilder:
@@ -141,44 +76,78 @@ class OverviewBuilder:
         self._history = history
         self._last_usage: dict[ShardAddress, ShardUsage] = {}
         """Stands in for a shard that does not answer, so that the totals never fall."""
+        self._rejections: dict[tuple[int, int, int], dict[str, TenantRejections]] = {}
+        """The last answer by cell, shard and epoch, which outlasts a takeover or a resize."""
 
-    async def build_overview(self, cell: int) -> JsonObject:
-        gateway, history = self._gateway, self._history.cells[cell]
-        self._history.watched_at = time.time()
-        fleet_stats, cell_stats, usage = await asyncio.gather(
-            collect_stats(gateway, None, GetStats(0, 0)),
-            collect_stats(
-                gateway, cell, GetStats(0, 0, include_engines=True, include_activity=True)
-            ),
-            collect_usage(gateway, cell),
+    async def build_overview(self, scope: Scope) -> JsonObject:
+        gateway, history = self._gateway, self._history
+        history.watched_at = time.time()
+        scopes = map_scopes_to_cells(gateway.owners.slot_map)
+        cells = scopes.get(scope, set())
+        detailed_request = GetStats(0, 0, include_engines=True, include_activity=True)
+        requests = [
+            (address, detailed_request if address[0] in cells else GetStats(0, 0))
+            for address in list_cell_shards(gateway, None)
+            if address[0] in scopes[FLEET]
+        ]
+        replies, usage = await asyncio.gather(
+            query_shards(gateway, requests),
+            collect_usage(gateway, scope.number if scope.kind == "cell" else None),
         )
-        self._last_usage |= {shard: reply for shard, reply in usage.items() if reply}
-        replies = (reply for shard, reply in self._last_usage.items() if shard[0] == cell)
-        totals = sum_usage(record for reply in replies for record in reply.records).values()
-        shards = [stats for stats in cell_stats.values() if stats is not None]
-        activities = [stats.activity for stats in shards if stats.activity is not None]
+        slot_map, stats_by_shard = gateway.owners.slot_map, cast(StatsByShard, replies)
+        fleet_shards = observe_shards(slot_map, stats_by_shard)
+        shards = [shard for shard in fleet_shards if shard.cell in cells]
+        activities = [stats.activity for stats in list_answers(shards) if stats.activity]
         programs = [program for activity in activities for program in activity.recent_programs]
         programs.sort(key=lambda program: program.service_us, reverse=True)
+        self._update_rejections(shards)
+        rejections = (item for key, item in self._rejections.items() if key[0] in cells)
         return {
             "time_unix_s": time.time(),
-            "cell": cell,
-            "cells": [summarize_cell(*item) for item in group_by_cell(fleet_stats).items()],
-            "cluster": build_cluster_status(gateway, cell_stats, "", is_operator=True),
+            "started_unix_s": history.started_at,
             "state_descriptions": STATE_DESCRIPTIONS,
-            "call_count": sum(tenant_usage.call_count for tenant_usage in totals),
-            "recent_counters": {
-                name: sum(increases[name] for increases in history.counter_increases)
-                for name in RECENT_COUNTERS
-            },
-            "windows_s": {
-                "history": HISTORY_S,
-                "tenants": TENANT_WINDOW_S,
-                "slowdowns": SLOWDOWN_WINDOW_S,
-            },
-            "samples": list(history.samples),
-            "events": list(reversed(self._history.events)),
+            "windows_s": WINDOWS_S,
+            "cluster": build_cluster_status(gateway, stats_by_shard, "", is_operator=True),
+            "resize_step": describe_resize(slot_map),
+            "models": summarize_parts(slot_map, fleet_shards, "model"),
+            "cells": summarize_parts(slot_map, fleet_shards, "cell"),
+            "events": list(history.events),
+            # The other values cover only the scope.
+            "scope_cells": sorted(cells),
+            "summary": summarize_shards(shards),
+            "call_count": self._count_calls(scope, usage),
+            "samples": list(history.samples.get(scope, ())),
             "slowdowns": summarize_slowdowns(activities),
-            "tenants": summarize_tenants(activities, gateway.config.tenants),
-            "engines": summarize_engines(shards, history),
+            "unadmitted_program_count": sum(item.unadmitted_program_count for item in activities),
+            "tenants": summarize_tenants(
+                activities,
+                self._rejections.values() if scope == FLEET else rejections,
+                gateway.config.tenants,
+            ),
+            "engines": summarize_engines(shards, history.observers),
             "programs": programs[:MAX_RECENT_PROGRAMS],
         }
+
+    def _update_rejections(self, shards: list[ObservedShard]) -> None:
+        for cell, index, _, stats in shards:
+            if stats is not None and stats.activity is not None:
+                self._rejections[cell, index, stats.epoch] = stats.activity.rejections
+        start = time.time() - REJECTION_WINDOW_S
+        self._rejections = {
+            key: recent
+            for key, tenants in self._rejections.items()
+            if (recent := {name: row for name, row in tenants.items() if row.last_unix_s > start})
+        }
+
+    def _count_calls(self, scope: Scope, usage: UsageByShard) -> int | None:
+        """Return None if a shard with slots has not answered since this gateway's start."""
+        slot_map = self._gateway.owners.slot_map
+        self._last_usage |= {address: reply for address, reply in usage.items() if reply}
+        if (usage.keys() - self._last_usage.keys()).intersection(slot_map.assignment.shards):
+            return None
+        replies = (self._last_usage[address] for address in usage.keys() & self._last_usage.keys())
+        records = [record for reply in replies for record in reply.records]
+        if scope.kind == "model":  # A removed shard's records can be in another model's cell.
+            name = slot_map.model_table.models[scope.number].name
+            records = [record for record in records if record.model == name]
+        return sum(totals.call_count for totals in sum_usage(records).values())

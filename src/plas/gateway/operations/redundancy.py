@@ -1,11 +1,11 @@
 """What a fleet that still serves has lost: engines, and members of replicated stores."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 import msgspec
 
-from plas.gateway.operations.collection import StatsByShard, group_by_cell
+from plas.gateway.operations.collection import StatsByShard
 from plas.protocol.calls import ShardStats
 
 
@@ -27,11 +27,14 @@ def merge_missing_engines(answers: Iterable[ShardStats]) -> Counter[str]:
 
 def list_store_redundancy(stats_by_shard: StatsByShard) -> list[StoreRedundancy]:
     """Return an entry for each cell that answers, unless its store is known to have no members."""
+    loads_by_cell = defaultdict(list)
+    for (cell, _), stats in stats_by_shard.items():
+        if stats is not None:
+            loads_by_cell[cell].append(stats.load)
     stores = []
-    for cell, answers in group_by_cell(stats_by_shard).items():
-        if loads := [stats.load for stats in answers if stats is not None]:
-            load = min(loads, key=lambda load: load.store_age_s)
-            unready_count = load.store.unready_member_count if load.store else None
-            if load.store is None or unready_count is not None:
-                stores.append(StoreRedundancy(cell, unready_count, load.store_age_s))
+    for cell, loads in loads_by_cell.items():
+        load = min(loads, key=lambda load: load.store_age_s)
+        unready_count = load.store.unready_member_count if load.store else None
+        if load.store is None or unready_count is not None:
+            stores.append(StoreRedundancy(cell, unready_count, load.store_age_s))
     return stores

@@ -2,6 +2,8 @@
 
 from bisect import bisect_left
 from collections import Counter, OrderedDict, deque
+from collections.abc import Callable
+from typing import TypeVar
 
 import msgspec
 
@@ -11,22 +13,44 @@ from plas.protocol.statistics import (
     CALL_COUNT_BOUNDS,
     CALL_COUNT_LABELS,
     OTHER_TENANTS,
+    REJECTION_WINDOW_S,
     SLOWDOWN_WINDOW_S,
     Histogram,
     Histograms,
+    TenantRejections,
     TenantStats,
+    is_quota,
     round_slowdown,
 )
 from plas.scheduler.core.call_recorder import CallRecorder
-from plas.scheduler.core.state import OpenCall, Program
+from plas.scheduler.core.state import CallPhase, OpenCall, Program
 
-CALL_BOUNDS_S = (0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30, 60, 120, 240, 600)
+# By default, a wait ends in a promotion after 450 s, and the progress bound is 900 s.
+CALL_BOUNDS_S = (
+    *(0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10),
+    *(30, 60, 120, 240, 450, 600, 900, 1800, 3600),
+)
 COMMIT_BOUNDS_S = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
-SLOWDOWN_BOUNDS = (1.1, 1.25, 1.5, 2, 2.5, 3, 4, 6, 10, 20, 50, 100)
+SLOWDOWN_BOUNDS = (1.1, 1.25, 1.5, 2, 2.5, 3, 4, 6, 10, 20, 50, 100, 300, 1000)
 INTERVAL_S = 5.0
+REJECTION_INTERVAL_S = 60.0
+MAX_REPORT_INTERVAL_S = 60.0
+"""Model seconds within which a call that generates tokens reports its progress."""
 # Clients choose program IDs, and tenants if authentication is off, so both tables have a limit.
-MAX_TENANTS_PER_INTERVAL = 256
+MAX_TENANTS_PER_INTERVAL = 1024
 MAX_REJECTED_PROGRAMS = 50_000
+
+
+T = TypeVar("T")
+
+
+def get_tenant_entry(entries: dict[str, T], tenant: str, create_entry: Callable[[], T]) -> T:
+    """Return the entry of `tenant`, or that of `OTHER_TENANTS` if `entries` is at its limit."""
+    entry = entries.get(tenant)
+    if entry is None:
+        key = tenant if len(entries) < MAX_TENANTS_PER_INTERVAL else OTHER_TENANTS
+        entry = entries.setdefault(key, create_entry())
+    return entry
 
 
 class Interval(msgspec.Struct):
@@ -38,19 +62,21 @@ class Interval(msgspec.Struct):
     tenants: dict[str, TenantStats] = {}
     slowdown_counts: Counter[tuple[int, float]] = msgspec.field(default_factory=Counter)
     """Programs that left memory, by the index of their size group and their rounded slowdown."""
+    overload_counts: Counter[str] = msgspec.field(default_factory=Counter)
+    """Requests that were rejected for load, by reason."""
+    unadmitted_program_count: int = 0
+    """Programs whose latest request was rejected for load in this interval."""
 
     def get_tenant(self, tenant: str) -> TenantStats:
-        stats = self.tenants.get(tenant)
-        if stats is None:
-            key = tenant if len(self.tenants) < MAX_TENANTS_PER_INTERVAL else OTHER_TENANTS
-            stats = self.tenants.setdefault(key, TenantStats())
-        return stats
+        return get_tenant_entry(self.tenants, tenant, TenantStats)
 
 
 class RejectedProgram(msgspec.Struct, gc=False):
     first_rejected_at: float
     rejection_count: int = 0
     reason: str = ""
+    interval_index: int | None = None
+    """The interval whose `unadmitted_program_count` includes it, counted from the takeover."""
 
 
 def estimate_slowdown(program: Program) -> float | None:
@@ -59,6 +85,25 @@ def estimate_slowdown(program: Program) -> float | None:
     if elapsed_s <= program.delay_s or program.is_deleted:
         return None
     return (program.rejected_s + elapsed_s) / (elapsed_s - program.delay_s)
+
+
+def estimate_open_slowdown(program: Program, mean_call_s: float, now: float) -> float:
+    """Return the slowdown if the program's open calls wait no more, and are its last ones.
+
+    They are taken to run for `mean_call_s`, unless they have already run for longer.
+    """
+    open_s = now - program.last_active_at
+    calls = (call for call in program.open_calls.values() if call.phase is not CallPhase.BLOCKED)
+    waited_s = min(open_s, min((_compute_known_wait_s(call, now) for call in calls), default=0.0))
+    delay_s = program.delay_s + waited_s
+    alone_s = max(0.0, program.last_active_at - program.admitted_at - program.delay_s)
+    alone_s += max(open_s - waited_s, mean_call_s)
+    return 1 + (program.rejected_s + delay_s) / alone_s
+
+
+def _compute_known_wait_s(call: OpenCall, now: float) -> float:
+    shard_wait_s = call.shard_queue_s + (0.0 if call.queued_at is None else now - call.queued_at)
+    return max(shard_wait_s, now - call.wait_started_at - MAX_REPORT_INTERVAL_S)
 
 
 def get_size_group(program: Program) -> int:
@@ -83,7 +128,14 @@ class Statistics:
         self.commit_started_at: float | None = None
         """Set while a commit is in flight."""
         self.recorder = CallRecorder(time_scale)
+        self.mean_call_s = 1.0
+        """A moving average of the time for which a completed call ran on its engine."""
         self._counters = counters
+        self._interval_index = 0
+        self._rejections: deque[tuple[float, dict[str, TenantRejections]]] = deque(
+            [(now, {})], maxlen=round(REJECTION_WINDOW_S / REJECTION_INTERVAL_S) + 1
+        )
+        """The start of each `REJECTION_INTERVAL_S`, and its rejections by tenant."""
         self._intervals = deque([Interval(now, 0)], maxlen=round(SLOWDOWN_WINDOW_S / INTERVAL_S))
         self._rejected_programs: OrderedDict[int, RejectedProgram] = OrderedDict()
         """By the hash of the program's key. The least recently rejected program is first."""
@@ -91,6 +143,9 @@ class Statistics:
     def tick(self, now: float) -> None:
         if now - self._intervals[-1].started_at >= INTERVAL_S * self.time_scale:
             self._intervals.append(Interval(now, self._counters.service_us))
+            self._interval_index += 1
+        if now - self._rejections[-1][0] >= REJECTION_INTERVAL_S * self.time_scale:
+            self._rejections.append((now, {}))
         self.recorder.tick(now)
 
     def list_intervals(self, window_s: float, now: float) -> list[Interval]:
@@ -99,20 +154,42 @@ class Statistics:
         intervals = [interval for interval in self._intervals if interval.started_at >= start]
         return intervals or [self._intervals[-1]]
 
+    def sum_rejections(self) -> dict[str, TenantRejections]:
+        """Return each tenant's rejections of the last `REJECTION_WINDOW_S`."""
+        totals: dict[str, TenantRejections] = {}
+        for _, tenants in reversed(self._rejections):
+            for tenant, rejections in tenants.items():
+                get_tenant_entry(totals, tenant, TenantRejections).add(rejections)
+        return totals
+
     def record_rejection(self, program: Program, reason: str, now: float) -> None:
-        tenant = self._intervals[-1].get_tenant(program.tenant)
-        tenant.rejection_counts[reason] = tenant.rejection_counts.get(reason, 0) + 1
+        tenant = get_tenant_entry(self._rejections[-1][1], program.tenant, TenantRejections)
+        tenant.request_counts[reason] = tenant.request_counts.get(reason, 0) + 1
+        tenant.last_unix_s = now / self.time_scale
         self.rejection_counts[reason] += 1
-        rejected = self._rejected_programs.pop(hash(program.key), None)
+        rejected = self._pop_rejected_program(program)
         if rejected is None:
             rejected = RejectedProgram(now)
-            tenant.rejected_program_count += 1
+            tenant.program_count += 1
             self.rejected_program_count += 1
             if len(self._rejected_programs) >= MAX_REJECTED_PROGRAMS:
                 self._rejected_programs.popitem(last=False)
         rejected.rejection_count += 1
         rejected.reason = reason
         self._rejected_programs[hash(program.key)] = rejected
+        if not is_quota(reason):
+            self._intervals[-1].overload_counts[reason] += 1
+            self._intervals[-1].unadmitted_program_count += 1
+            rejected.interval_index = self._interval_index
+
+    def _pop_rejected_program(self, program: Program) -> RejectedProgram | None:
+        rejected = self._rejected_programs.pop(hash(program.key), None)
+        if rejected is not None and rejected.interval_index is not None:
+            age = self._interval_index - rejected.interval_index
+            rejected.interval_index = None
+            if age < len(self._intervals):
+                self._intervals[-1 - age].unadmitted_program_count -= 1
+        return rejected
 
     def was_rejected(self, program: Program) -> bool:
         return hash(program.key) in self._rejected_programs
@@ -130,7 +207,7 @@ class Statistics:
     def record_admission(self, program: Program, now: float) -> None:
         """Count a new program, and set its `rejection_count` and `rejected_s`."""
         self._intervals[-1].get_tenant(program.tenant).admitted_program_count += 1
-        if (rejected := self._rejected_programs.pop(hash(program.key), None)) is not None:
+        if (rejected := self._pop_rejected_program(program)) is not None:
             program.rejection_count = rejected.rejection_count
             program.rejected_s = now - rejected.first_rejected_at
 
@@ -143,6 +220,7 @@ class Statistics:
             first_token_s = max(0.0, latency_s - report.engine_s) + report.first_token_s
             histograms.time_to_first_token.observe(first_token_s / time_scale)
         self._intervals[-1].get_tenant(call.program.tenant).service_us += report.service_us
+        self.mean_call_s += 0.01 * (max(report.engine_s - report.queue_s, 0.01) - self.mean_call_s)
         self.recorder.record_call(call, result, now)
 
     def record_program_end(self, program: Program) -> None:

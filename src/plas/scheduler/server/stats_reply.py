@@ -25,7 +25,12 @@ from plas.protocol.statistics import (
 from plas.scheduler.core.hosts import HostLink, is_responsive
 from plas.scheduler.core.shard import Shard
 from plas.scheduler.core.state import EngineHandle, Program
-from plas.scheduler.core.statistics import Interval, estimate_slowdown, get_size_group
+from plas.scheduler.core.statistics import (
+    Interval,
+    estimate_open_slowdown,
+    estimate_slowdown,
+    get_size_group,
+)
 
 RECENT_PROGRAM_COUNT = 20
 MAX_SAMPLED_PROGRAMS = 1000
@@ -107,26 +112,17 @@ def _list_engines(link: HostLink) -> list[EngineStats]:
 def _measure_load(shard: Shard, now: float) -> ShardLoad:
     statistics = shard.statistics
     intervals = statistics.list_intervals(LOAD_WINDOW_S, now)
-    reasons: Counter[str] = Counter()
-    for interval in intervals:
-        for tenant in interval.tenants.values():
-            reasons.update(tenant.rejection_counts)
-    overload_reasons = [reason for reason, _ in reasons.most_common() if not _is_quota(reason)]
+    reasons = sum((interval.overload_counts for interval in intervals), Counter[str]())
     elapsed_s = max(1.0, (now - intervals[0].started_at) / statistics.time_scale)
     service_us = shard.counters.service_us - intervals[0].initial_service_us
     return ShardLoad(
-        state="overloaded" if overload_reasons else "serving",
-        overload_reason=next(iter(overload_reasons), None),
+        state="overloaded" if reasons else "serving",
+        overload_reason=max(reasons, key=reasons.__getitem__, default=None),
         service_rate=service_us / 1e6 / elapsed_s,
         desired_engine_count=shard.policy.get_desired_engine_count(),
         rejection_counts=dict(statistics.rejection_counts),
         rejected_program_count=statistics.rejected_program_count,
     )
-
-
-def _is_quota(reason: str) -> bool:
-    """Return whether a rejection enforces a tenant's configured limit, whatever the load."""
-    return reason.startswith("tenant_") and reason.endswith("_limit")
 
 
 def _list_live_programs(shard: Shard) -> list[Program]:
@@ -139,7 +135,14 @@ def _collect_activity(shard: Shard, now: float) -> ShardActivity:
         ProgramSummary(p.tenant, p.program_id, p.call_count, p.attained_service_us)
         for p in islice(reversed(shard.programs.live.values()), RECENT_PROGRAM_COUNT)
     ]
-    return ShardActivity(_sum_tenants(shard, now), _count_slowdowns(shard, now), recent_programs)
+    intervals = shard.statistics.list_intervals(SLOWDOWN_WINDOW_S, now)
+    return ShardActivity(
+        tenants=_sum_tenants(shard, now),
+        rejections=shard.statistics.sum_rejections(),
+        slowdown_counts=_count_slowdowns(shard, intervals, now),
+        unadmitted_program_count=sum(item.unadmitted_program_count for item in intervals),
+        recent_programs=recent_programs,
+    )
 
 
 def _sum_tenants(shard: Shard, now: float) -> dict[str, TenantStats]:
@@ -156,16 +159,19 @@ def _sum_tenants(shard: Shard, now: float) -> dict[str, TenantStats]:
     return window.tenants
 
 
-def _count_slowdowns(shard: Shard, now: float) -> list[dict[float, int]]:
-    """Include a sample of the idle live programs, because stock clients finish no program."""
-    intervals = shard.statistics.list_intervals(SLOWDOWN_WINDOW_S, now)
+def _count_slowdowns(shard: Shard, intervals: list[Interval], now: float) -> list[dict[float, int]]:
+    """Include a sample of the live programs: the slowest ones, and stock clients', do not end."""
     counts: list[Counter[float]] = [Counter() for _ in CALL_COUNT_LABELS]
     for interval in intervals:
         for (group, rounded_slowdown), count in interval.slowdown_counts.items():
             counts[group][rounded_slowdown] += count
     stride = 1 + len(shard.programs.live) // MAX_SAMPLED_PROGRAMS
     for program in _list_live_programs(shard)[::stride]:
-        is_recent = program.last_active_at >= intervals[0].started_at
-        if is_recent and not program.open_calls and (slowdown := estimate_slowdown(program)):
+        slowdown = None
+        if program.open_calls:
+            slowdown = estimate_open_slowdown(program, shard.statistics.mean_call_s, now)
+        elif program.last_active_at >= intervals[0].started_at:
+            slowdown = estimate_slowdown(program)
+        if slowdown is not None:
             counts[get_size_group(program)][round_slowdown(slowdown)] += stride
     return list(map(dict, counts))

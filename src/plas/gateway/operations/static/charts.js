@@ -1,14 +1,17 @@
 // SVG charts. Every string reaches the page as a text node, never as markup.
 
 const MARGIN = { left: 44, right: 8, top: 8, bottom: 20 };
+const MAX_SAMPLE_GAP_S = 10;
+const PARTIAL = { label: "a shard did not answer", color: "unknown" };
 const COMPACT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 export const getElement = (id) => document.getElementById(id);
-export const formatCount = (value) => Math.round(value).toLocaleString("en");
+export const UNKNOWN = "unknown";
+export const formatCount = (value) => (value === null ? UNKNOWN : Math.round(value).toLocaleString("en"));
 export const formatDuration = (seconds) =>
   (seconds < 100 ? `${Math.round(seconds)} s` : `${Math.round(seconds / 60)} min`);
 export const formatCompact = (value) => COMPACT.format(value);
-export const formatPercent = (share) => `${Math.round(100 * share)}%`;
+export const formatPercent = (share) => (share === null ? "–" : `${Math.round(100 * share)}%`);
 export const formatSeconds = (seconds) => `${seconds.toFixed(seconds < 10 ? 2 : 1)} s`;
 
 function fillElement(element, attributes, children) {
@@ -67,35 +70,64 @@ export class Plot {
   }
 }
 
-/** The y axis reaches at least `minRange`. */
+/** Returns the runs of consecutive samples for which `isIncluded` holds. */
+function splitIntoRuns(samples, isIncluded) {
+  const runs = [];
+  samples.forEach((sample, index) => {
+    if (!isIncluded(sample)) return;
+    const previous = runs.at(-1)?.at(-1);
+    const isAdjacent = previous === samples[index - 1] && sample.time_unix_s - previous?.time_unix_s < MAX_SAMPLE_GAP_S;
+    if (isAdjacent) runs.at(-1).push(sample);
+    else runs.push([sample]);
+  });
+  return runs;
+}
+
+/** The y axis reaches at least `minRange`. An unknown value leaves a gap. */
 export function drawTimeSeries(container, samples, nowS, series, minRange = 4, formatTick = formatCompact) {
-  const values = samples.flatMap((sample) => series.map(({ key }) => sample[key]));
-  const plot = new Plot(container, 160, chooseTicks(Math.max(minRange, ...values)), formatTick);
+  const ticks = chooseTicks(Math.max(minRange, ...samples.flatMap((sample) => series.map(({ key }) => sample[key]))));
+  const plot = new Plot(container, 160, ticks, formatTick);
   const spanS = Math.max(30, nowS - (samples[0]?.time_unix_s ?? nowS));
+  const locate = (timeS) => Math.min(1, Math.max(0, 1 - (nowS - timeS) / spanS));
+  const partialRuns = splitIntoRuns(samples, (sample) => sample.is_partial);
+  for (const run of partialRuns) {
+    const range = [locate(run[0].time_unix_s - 1.5), locate(run.at(-1).time_unix_s + 1.5)];
+    plot.addBar(range, [0, ticks.at(-1)], PARTIAL.color, PARTIAL.label);
+  }
   for (const { key, color } of series) {
-    const points = samples.map((sample) =>
-      `${plot.scaleX(1 - (nowS - sample.time_unix_s) / spanS)},${plot.scaleY(sample[key])}`);
-    plot.svg.append(createShape("polyline", { points: points.join(" "), class: color }));
+    for (const run of splitIntoRuns(samples, (sample) => sample[key] !== null)) {
+      const points = run.map((sample) => `${plot.scaleX(locate(sample.time_unix_s))},${plot.scaleY(sample[key])}`);
+      plot.svg.append(createShape("polyline", { points: [points[0], ...points].join(" "), class: color }));
+    }
   }
   plot.addLabel(0, `${formatDuration(spanS)} ago`, "start");
   plot.addLabel(1, "now", "end");
-  container.replaceChildren(plot.svg, createLegend(series));
+  container.replaceChildren(plot.svg, createLegend(partialRuns.length ? [...series, PARTIAL] : series));
 }
 
-export function drawSlowdowns(container, buckets) {
+/** The y axis is logarithmic. A percentile among the programs that were never admitted is infinite. */
+export function drawSlowdowns(container, groups) {
   const series = [{ label: "p50", color: "teal" }, { label: "p99", color: "purple" }];
-  const ticks = chooseTicks(1.15 * Math.max(2, ...buckets.map((bucket) => bucket.p99 ?? 0)));
-  const plot = new Plot(container, 230, ticks, (tick) => `${formatCompact(tick)}×`);
-  buckets.forEach((bucket, index) => {
-    const locate = (offset) => (index + offset) / buckets.length;
-    plot.addLabel(locate(0.5), bucket.calls);
+  const values = groups.flatMap((group) => [group.p50, group.p99]).filter(Number.isFinite);
+  const decadeCount = Math.ceil(Math.log10(1.3 * Math.max(2, ...values)));
+  const hasRejected = groups.some((group) => group.p99 === "rejected");
+  const ticks = Array.from({ length: decadeCount + 1 }, (_, index) => index);
+  if (hasRejected) ticks.push(1.4 * decadeCount);
+  const plot = new Plot(container, 210, ticks, (tick) => (tick > decadeCount ? "∞" : `${formatCompact(10 ** tick)}×`));
+  groups.forEach((group, index) => {
+    const locate = (offset) => (index + offset) / groups.length;
+    plot.addLabel(locate(0.5), group.calls);
     series.forEach(({ label, color }, seriesIndex) => {
-      const value = bucket[label], left = 0.16 + 0.35 * seriesIndex;
+      const value = group[label], left = 0.08 + 0.43 * seriesIndex;
       if (value === null) return;
-      const title = `${label} of ${bucket.program_count} programs: ${value.toFixed(2)}`;
-      plot.addBar([locate(left), locate(left + 0.33)], [0, value], color, title);
-      plot.addLabel(locate(left + 0.165), value.toFixed(1), "middle", plot.scaleY(value) - 3);
+      const isRejected = value === "rejected";
+      const height = isRejected ? ticks.at(-1) : Math.max(Math.log10(value), 0.01 * decadeCount);
+      const text = isRejected ? "∞" : (value < 10 ? value.toFixed(1) : formatCompact(Math.round(value)));
+      const title = `${label} of ${group.program_count} admitted programs and the rejected ones: ${text}`;
+      plot.addBar([locate(left), locate(left + 0.41)], [0, height], isRejected ? "red" : color, title);
+      if (!isRejected) plot.addLabel(locate(left + 0.205), text, "middle", plot.scaleY(height) - 3);
     });
   });
-  container.replaceChildren(plot.svg, createLegend(series));
+  const legend = createLegend(hasRejected ? [...series, { label: "rejected", color: "red" }] : series);
+  container.replaceChildren(plot.svg, legend);
 }

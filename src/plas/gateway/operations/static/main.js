@@ -1,7 +1,10 @@
 // Polls the gateway, and marks the page as stale while the gateway does not answer.
 
 import { formatDuration, getElement } from "./charts.js";
-import { drawHealth, drawOverview } from "./overview.js";
+import { drawHealth } from "./health.js";
+import { extendHistory } from "./history.js";
+import { drawOverview } from "./overview.js";
+import { drawTenants } from "./tables.js";
 import { drawTimeline } from "./timeline.js";
 
 const POLL_INTERVAL_MS = 1500;
@@ -10,7 +13,7 @@ const REQUEST_TIMEOUT_MS = 10_000;
 
 let receivedAtMs = null;
 let lastError = "";
-let selectedCell = null;
+let lastOverview = null;
 let selectedProgram = null;
 
 async function fetchJson(name, parameters) {
@@ -26,19 +29,21 @@ function drawStaleness() {
   const ageMs = Date.now() - (receivedAtMs ?? Date.now());
   const cause = lastError || "the gateway does not answer";
   document.body.classList.toggle("stale", ageMs > STALE_AFTER_MS);
-  if (ageMs > STALE_AFTER_MS) drawHealth(`Stale: data is ${formatDuration(ageMs / 1000)} old (${cause})`, "failing");
-  else if (receivedAtMs === null && lastError) drawHealth(`No data (${cause})`, "failing");
+  if (ageMs > STALE_AFTER_MS) drawHealth([[`Stale: data is ${formatDuration(ageMs / 1000)} old (${cause})`, "failing"]]);
+  else if (receivedAtMs === null && lastError) drawHealth([[`No data (${cause})`, "failing"]]);
 }
 
 async function pollOverview() {
-  const cell = selectedCell;
+  const selector = getElement("scope"), scope = selector.value;
   try {
-    const overview = await fetchJson("overview", cell === null ? {} : { cell });
+    const overview = await fetchJson("overview", scope);
     [receivedAtMs, lastError] = [Date.now(), ""];
-    if (cell === selectedCell) drawOverview(overview, selectProgram);
+    lastOverview = extendHistory(scope, overview);
+    if (scope === selector.value) drawOverview(lastOverview, selectProgram);
   } catch (error) {
     lastError = error.name === "TimeoutError" ? "" : error.message;
-    if (error.cause === "invalid_cell") selectedCell = null; // A resize has removed the cell.
+    // A resize has removed the cell, or the model is retired.
+    if (["invalid_cell", "model_not_found"].includes(error.cause)) selector.value = "";
   }
   drawStaleness();
   setTimeout(pollOverview, POLL_INTERVAL_MS);
@@ -68,7 +73,7 @@ function selectProgram(tenant, programId) {
   pollTimeline(selectedProgram);
 }
 
-getElement("cell").addEventListener("change", (event) => { selectedCell = event.target.value; });
+getElement("tenant-filter").addEventListener("input", () => lastOverview && drawTenants(lastOverview));
 getElement("program-form").addEventListener("submit", (event) => {
   event.preventDefault();
   selectProgram(getElement("tenant").value, getElement("program-id").value);

@@ -1,0 +1,114 @@
+"""The state of each shard as a gateway observes it, and the totals of a group of shards."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from plas.gateway.operations.collection import StatsByShard
+from plas.gateway.operations.redundancy import merge_missing_engines
+from plas.protocol.calls import ShardStats
+from plas.protocol.slots import SlotMap
+from plas.protocol.statistics import ShardState
+
+ObservedState = Literal[ShardState, "resizing", "unreachable"]
+
+STATE_DESCRIPTIONS: dict[ObservedState, str] = {
+    "serving": "serving",
+    "resizing": "joining or leaving",
+    "overloaded": "overloaded",
+    "no_engines": "no engine can serve",
+    "store_unavailable": "store unavailable",
+    "unreachable": "no owner answers",
+}
+"""From the best state to the worst."""
+UNAVAILABLE_STATES: tuple[ObservedState, ...] = ("no_engines", "store_unavailable", "unreachable")
+
+
+class ObservedShard(NamedTuple):
+    cell: int
+    shard: int
+    state: ObservedState
+    stats: ShardStats | None
+
+
+class Summary(msgspec.Struct, kw_only=True):
+    """A total is None if no shard answers. With `unreachable_shard_count`, it is a lower bound."""
+
+    state: ObservedState
+    """The worst state among the shards."""
+    overload_reason: str | None
+    shard_count: int
+    """Without the shards in the state `resizing`."""
+    unavailable_shard_count: int
+    unreachable_shard_count: int
+    engine_count: int | None
+    missing_engine_count: int | None
+    desired_engine_count: int | None
+    """None while any shard is unreachable: a partial sum would make an autoscaler scale in."""
+    utilization: float | None
+    live_program_count: int | None
+    running_call_count: int | None
+    waiting_call_count: int | None
+
+
+def observe_shards(slot_map: SlotMap, stats_by_shard: StatsByShard) -> list[ObservedShard]:
+    """A shard that cannot serve is `resizing` if no program needs it to."""
+    slot_owners = set(slot_map.assignment.shards)
+    former_owners = set(slot_map.resize.source.shards if slot_map.resize else ())
+    shards = []
+    for address, stats in stats_by_shard.items():
+        state: ObservedState = "unreachable" if stats is None else stats.load.state
+        # A former owner hands its programs over, for which it needs no engine.
+        is_needed = address in slot_owners or (address in former_owners and state != "no_engines")
+        if state in UNAVAILABLE_STATES and not is_needed:
+            state = "resizing"
+        shards.append(ObservedShard(*address, state, stats))
+    return shards
+
+
+def list_answers(shards: Iterable[ObservedShard]) -> list[ShardStats]:
+    return [shard.stats for shard in shards if shard.stats is not None]
+
+
+def group_by_cell(shards: Iterable[ObservedShard]) -> dict[int, list[ObservedShard]]:
+    cells = defaultdict(list)
+    for shard in shards:
+        cells[shard.cell].append(shard)
+    return cells
+
+
+def compute_utilization(answers: list[ShardStats]) -> float | None:
+    capacity = sum(stats.load.capacity for stats in answers)
+    return sum(stats.load.service_rate for stats in answers) / capacity if capacity else None
+
+
+def summarize_shards(shards: list[ObservedShard]) -> Summary:
+    answers, states = list_answers(shards), Counter(shard.state for shard in shards)
+    cells = list(map(list_answers, group_by_cell(shards).values()))
+    reasons = Counter(stats.load.overload_reason for stats in answers if stats.load.overload_reason)
+
+    def sum_known(counts: Iterable[int]) -> int | None:
+        return sum(counts) if answers else None
+
+    # Each shard needs at least one engine.
+    desired_count = sum_known(
+        max(len(cell), math.ceil(sum(stats.load.desired_engine_count for stats in cell)))
+        for cell in cells
+    )
+    return Summary(
+        state=max(states, key=list(STATE_DESCRIPTIONS).index, default="unreachable"),
+        overload_reason=max(reasons, key=reasons.__getitem__, default=None),
+        shard_count=len(shards) - states["resizing"],
+        unavailable_shard_count=sum(states[state] for state in UNAVAILABLE_STATES),
+        unreachable_shard_count=states["unreachable"],
+        engine_count=sum_known(stats.engine_count for stats in answers),
+        missing_engine_count=sum_known(merge_missing_engines(cell).total() for cell in cells),
+        desired_engine_count=None if states["unreachable"] else desired_count,
+        utilization=compute_utilization(answers),
+        live_program_count=sum_known(stats.live_program_count for stats in answers),
+        running_call_count=sum_known(stats.running_call_count for stats in answers),
+        waiting_call_count=sum_known(stats.waiting_call_count for stats in answers),
+    )

@@ -1,0 +1,54 @@
+// The header's list of the whole fleet's problems, whichever part of it the page shows.
+
+import { createElement, formatCount, getElement } from "./charts.js";
+
+const REASON_DESCRIPTIONS = {
+  backlog: "the backlog is too long",
+  active_programs: "too many programs have an open call",
+  no_engines: "no engine could serve",
+  tenant_share: "above the tenant's share",
+  tenant_program_limit: "the tenant's program limit",
+  tenant_token_limit: "the tenant's token limit",
+};
+
+export const describeReason = (reason) => REASON_DESCRIPTIONS[reason] ?? reason;
+
+/** `notices` are pairs of a text and its severity. The most severe one comes first. */
+export function drawHealth(notices) {
+  const element = getElement("health");
+  if (element.textContent === notices.map(([text]) => text).join("")) return; // Screen readers repeat changes.
+  element.replaceChildren(...notices.map(([text, severity]) => createElement("div", { class: severity }, text)));
+  element.className = notices[0][1];
+}
+
+export function listNotices({ cells, models, cluster, resize_step: resizeStep, state_descriptions: descriptions }) {
+  const sumCells = (field) => cells.reduce((total, cell) => total + cell[field], 0);
+  const listNames = (noun, names) => `${noun}${names.length > 1 ? "s" : ""} ${names.join(", ")}`;
+  const nameLocation = (affected) => {
+    if (models.length > 1) return ` in ${listNames("model", [...new Set(affected.map((cell) => cell.model))])}`;
+    return cells.length > 1 ? ` in ${listNames("cell", affected.flatMap((cell) => cell.cells))}` : "";
+  };
+  const notices = [];
+  const failed = cells.filter((cell) => cell.unavailable_shard_count);
+  if (failed.length) {
+    const causes = [...new Set(failed.map((cell) => descriptions[cell.state]))].join(", ");
+    const counts = `${sumCells("unavailable_shard_count")} of ${sumCells("shard_count")}`;
+    notices.push([`${counts} shards unavailable: ${causes}${nameLocation(failed)}`, "failing"]);
+  }
+  const incomplete = cells.filter((cell) => cell.missing_engine_count);
+  if (incomplete.length) {
+    const missingCount = sumCells("missing_engine_count");
+    const counts = `${formatCount(missingCount)} of ${formatCount(missingCount + sumCells("engine_count"))}`;
+    notices.push([`${counts} engines missing${nameLocation(incomplete)}`, "warning"]);
+  }
+  const degraded = cells.filter((cell) =>
+    cluster.replicated_stores.some((store) => store.unready_member_count && cell.cells.includes(store.cell)));
+  if (degraded.length) notices.push([`A store member is not ready for a failover${nameLocation(degraded)}`, "warning"]);
+  const overloaded = cells.filter((cell) => cell.overload_reason && cell.overload_reason !== "no_engines");
+  if (overloaded.length) {
+    const reason = describeReason(overloaded[0].overload_reason);
+    notices.push([`Overloaded${nameLocation(overloaded)}: rejecting new programs (${reason})`, "warning"]);
+  }
+  if (resizeStep) notices.push([`Resizing: ${resizeStep}`, "notice"]);
+  return notices.length ? notices : [["All shards serving", "healthy"]];
+}
