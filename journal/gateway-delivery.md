@@ -34,6 +34,9 @@ timeout, a gateway's drain and the redirect.
 
 - An unmarked request joins only if no output was previewed. Nobody has seen such a call, so it is as
   good as a new sample.
+- An unmarked request joins only if the gateway has reported that the client left. At first it also
+  joined the calls of a lost gateway. When that gateway was only paused, 24 clients with one body got
+  19 different samples. After a gateway's crash, an unmarked retry is therefore a new call.
 - `fetch` has a timeout of 300 s that its caller cannot set through the SDKs. A 307 restarts it, uses
   no retry, and leaves the SDK's own timeout running. Other clients are never redirected, because curl
   and httpx do not follow by default.

@@ -52,6 +52,21 @@ def test_unmarked_request_joins_a_stream_only_before_its_output(harness, output,
     assert submit(harness, "unmarked")[0].call_id == expected_id
 
 
+@pytest.mark.parametrize(
+    "lose_gateway",
+    [
+        lambda harness: harness.shard.handle_disconnect(GATEWAY_PEER),
+        lambda harness: harness.restart(),
+    ],
+)
+def test_unmarked_request_does_not_join_a_call_whose_client_can_still_wait(harness, lose_gateway):
+    submit(harness, "first")
+    lose_gateway(harness)
+    harness.advance(5, harness.host)
+    assert submit(harness, "other-sample")[0].call_id == "other-sample"
+    assert submit(harness, "retry", is_retry=True)[0].call_id == "first"
+
+
 def test_retry_gets_the_failure_of_its_abandoned_call(harness):
     harness.unsubscribe(submit(harness, "first"))
     harness.host.complete_next(outcome="failed", reason="rejected")

@@ -2,8 +2,9 @@
 
 Only a retry of the same request can still receive the result of such a call. Each abandoned call
 is given to at most one retry, and is cancelled if none arrives in time. Proxies and agents do not
-mark their retries, so any equal request counts as one. The exception is a call whose client has
-seen output, because that client can have left in order to sample again.
+mark their retries, so any equal request counts as one if the call's client has left before any
+output. Otherwise the request must be marked: a client that has seen output can have left to sample
+again, and a lost gateway can return, so that two clients would get one sample.
 """
 
 import math
@@ -37,7 +38,7 @@ class AbandonedCall(msgspec.Struct, eq=False, gc=False):
     call: OpenCall | CallSummary
     cause: Abandonment
     abandoned_at: float
-    was_previewed: bool
+    needs_marked_retry: bool
 
 
 class AbandonedCalls:
@@ -57,8 +58,9 @@ class AbandonedCalls:
         program, record = call.program, call.record
         key = (program.tenant, program.program_id, record.call_id)
         if record.retry_key and key not in self._by_call:
+            needs_marked_retry = cause is not Abandonment.CLIENT_LEFT or _was_previewed(call)
             entry = self._by_call[key] = AbandonedCall(
-                *key, record.retry_key, call, cause, now, _was_previewed(call)
+                *key, record.retry_key, call, cause, now, needs_marked_retry
             )
             retry_key = (program.tenant, record.retry_key)
             self._by_retry_key.setdefault(retry_key, OrderedDict())[entry] = None
@@ -95,7 +97,7 @@ class AbandonedCalls:
         join_delay_s, _ = entry.cause.value
         if self._get_age_s(entry, now) < join_delay_s:
             return None
-        if entry.was_previewed and not request.is_retry:
+        if entry.needs_marked_retry and not request.is_retry:
             return None
         self._remove(entry)
         return entry
