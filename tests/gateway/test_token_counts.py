@@ -1,11 +1,13 @@
 """A real server's tokenizer decides counts and the context limit. Here a token is one word."""
 
 import anthropic
+import httpx
 import pytest
 
 from plas.deploy.local import LocalCluster
 from plas.protocol.settings import Limits
 from tests.gateway.model_server import run_model_server
+from tests.http.background import TIMEOUT_S
 
 LIMIT_TOKENS = Limits().context_tokens
 LONG_WORD = "token "
@@ -62,3 +64,23 @@ def test_thinking_budget_reaches_the_server(server, client):
         model="any", max_tokens=2048, messages=build_messages("a"), thinking=thinking
     )
     assert server.requests[-1]["thinking_token_budget"] == 1024
+
+
+@pytest.mark.parametrize(
+    ("path", "body", "change"),
+    [
+        (
+            "messages",
+            {"messages": build_messages("a"), "max_tokens": 2048, "thinking": {"type": "enabled"}},
+            {"thinking": {"type": "enabled", "budget_tokens": 1024}},
+        ),
+        ("responses", {"input": "a"}, {"truncation": "auto"}),
+    ],
+)
+def test_call_id_cannot_be_reused_with_another_budget_or_truncation(client, path, body, change):
+    url, headers = f"{client.base_url}/v1/{path}", {"X-Program-Id": path, "X-Call-Id": "c0"}
+    responses = [
+        httpx.post(url, json=item, headers=headers, timeout=TIMEOUT_S)
+        for item in (body, body | change, body)
+    ]
+    assert [response.status_code for response in responses] == [200, 422, 200]

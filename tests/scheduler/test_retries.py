@@ -134,5 +134,5 @@ def test_bodies_with_equal_hashes_are_told_apart_by_their_macs(harness, has_comp
     harness.restart()
     fields = {"wait": Wait.ADMISSION_AND_FINAL}
     assert harness.submit("c0", body_mac=b"key1other", **fields)[0].code == "call_id_reused"
-    for body_mac in (b"key1first", b"key2other"):
+    for body_mac in (b"key1first", b"key1first+suffix", b"key2other"):
         assert not isinstance(harness.submit("c0", body_mac=body_mac, **fields)[0], calls.Error)

@@ -158,7 +158,8 @@ class PromptEncoder:
         body_hash = xxh3_64_intdigest(definition, seed)
         submit = Submit(0, 0, tenant, program_id, call_id, body_hash, b"", b"", sampling)
         submit.parent, submit.depends_on = parent, call.depends_on
-        submit.body_mac = self.hash.key_id + sha256(body).digest()[:KEY_BYTES]
+        suffix = _msgpack_encoder.encode((call.thinking_budget_tokens, call.truncates_prompt))
+        submit.body_mac = self.hash.key_id + sha256(body).digest()[:KEY_BYTES] + suffix
         submit.retains_prompt = call.retains_prompt
         return submit
 

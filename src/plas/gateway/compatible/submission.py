@@ -234,8 +234,9 @@ class _Submission(msgspec.Struct):
             self._mark_inferred(call)
         submit = self.submit
         if parent.new_instructions:
-            digest = sha256(submit.body_mac + parent.new_instructions.encode()).digest()
-            submit.body_mac = submit.body_mac[:KEY_ID_BYTES] + digest[:KEY_BYTES]
+            mac, end = submit.body_mac, KEY_ID_BYTES + KEY_BYTES
+            digest = sha256(mac[:end] + parent.new_instructions.encode()).digest()
+            submit.body_mac = mac[:KEY_ID_BYTES] + digest[:KEY_BYTES] + mac[end:]
         elif parent.model_index == self.renderer.model_index:
             self._send_submit()
             return

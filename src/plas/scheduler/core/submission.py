@@ -70,7 +70,7 @@ def find_submitted_call(program: Program, request: Submit) -> OpenCall | CallSum
         return call
     has_same_key = known.body_mac[:MAC_KEY_ID_BYTES] == request.body_mac[:MAC_KEY_ID_BYTES]
     if known.body_hash != request.body_hash or (
-        has_same_key and known.body_mac != request.body_mac
+        has_same_key and not request.body_mac.startswith(known.body_mac)
     ):
         raise RequestError(
             "call_id_reused", f"call {request.call_id!r} was already submitted with another body"
