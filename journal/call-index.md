@@ -19,7 +19,7 @@ in the shard of its program.
   while the program is live, and gets a row when the program does. A program's rows are adjacent.
 - **Read.** The read that loads the named program also looks up the call keys of the requests that
   wait for it. The first send of a generated ID to a live program needs no read.
-- **Resize.** The rows travel in a program's last page. A target that misses asks the source, which
+- **Resize.** The rows travel in a program's first page. A target that misses asks the source, which
   names the program to move. A program with a running attempt stays, and the source answers from its
   own index.
 - **Deletion and retention** leave the rows with the tombstone, so a resubmission gets 410.
@@ -33,6 +33,10 @@ Schemas 6 to 9 lack the cache key, so migrated entries are scoped by their progr
 is probed under up to five keys with one prefix. A redirect row becomes an entry. A tombstone
 without digests becomes an entry that matches every client's ID, because nothing says which IDs it
 had. Live programs get their rows in the first commit after the upgrade.
+
+An unfinished resize of 0.2.0 has usually moved a live program, but not its redirect rows. Their entries
+then had no program to move with, and 44 of 120 calls ran again after such an upgrade. The migration now
+gives the missing program an empty row, and an import stores entries even if it already has the program.
 
 One lookup in another shard remains. Release 0.1.0 named a program after `prompt_cache_key` or
 `x-claude-code-prompt-id`, and its root cannot be computed from stored data. A request with one of

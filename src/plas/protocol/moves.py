@@ -60,8 +60,9 @@ class ProgramPage(Message):
     """By call index."""
     results: list[bytes] = []
     snapshot: bytes = b""
+    """The last page has the program's stored state."""
     call_keys: list[bytes] = []
-    """The last page has the program's stored state, and the keys of its call index entries."""
+    """The first page has the keys of the program's entries in the call index."""
     exported_at: float | None = None
     """The source's model time, on whose clock the times in `snapshot` are."""
 

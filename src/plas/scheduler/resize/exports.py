@@ -123,15 +123,16 @@ class Exporter:
         key = request.move.key
         page = ProgramPage(request.request_id, request.offset, "absent", exported_at=now)
 
-        def send_tombstone(call_keys: ReadResult, _now: float) -> None:
-            page.status, page.call_keys = "deleted", call_keys.values
+        def send_call_keys(call_keys: ReadResult, _now: float) -> None:
+            page.call_keys = call_keys.values
             self._commits.add_reply(peer, page)
 
         if not row.programs:
             self._commits.add_reply(peer, page)
             return
-        if row.programs[0].status == ProgramStatus.DELETED:
-            self._read(key, ReadCallKeys(key), send_tombstone)
+        if (status := row.programs[0].status) in (ProgramStatus.DELETED, ProgramStatus.IMPORTING):
+            page.status = "deleted" if status == ProgramStatus.DELETED else "absent"
+            self._read(key, ReadCallKeys(key), send_call_keys)
             return
         snapshot = decode_snapshot(row.programs[0].state)
         record, summaries = snapshot.record, snapshot.summaries
@@ -164,7 +165,7 @@ class Exporter:
                 return
             page.prompts = dict(zip((index for _, index, *_ in references), prompts, strict=True))
             page.results = results
-            page.call_keys = call_keys if page.status == "stored" else []
+            page.call_keys = [] if request.offset else call_keys
             self._commits.add_reply(peer, page)
 
         reads: list[tuple[Read, int]] = [

@@ -39,6 +39,8 @@ class Importer:
             stored = result.programs[0] if result.programs else None
             self._commits.add_reply(peer, self._store_page(request, stored, now))
 
+        if request.page.call_keys:  # Release 0.2.0 can have moved the program without them.
+            self._commits.add_call_keys(key, request.page.call_keys)
         if request.move.call_keys:
             self._guard.mark_absent(request.move.resize_id, request.move.call_keys)
         if key in self._programs.by_key:
@@ -63,7 +65,6 @@ class Importer:
         rows = self._commits.get_moved_rows()
         if page.status == "deleted":
             rows.programs[key] = ProgramStatus.DELETED, b""
-            self._commits.add_call_keys(key, page.call_keys)
             return MoveOutcome(request.request_id, "done")
         record = (
             msgspec.msgpack.decode(stored.state, type=ImportRecord) if stored else ImportRecord()
@@ -71,7 +72,6 @@ class Importer:
         if page.offset == record.call_count:
             self._store_calls(key, page, record)
             if page.status == "stored":
-                self._commits.add_call_keys(key, page.call_keys)
                 self._store_program(key, page, record, now)
                 return MoveOutcome(request.request_id, "done")
             rows.programs[key] = ProgramStatus.IMPORTING, encode_record(record)

@@ -6,8 +6,8 @@ from typing import Any
 
 import asyncpg
 
-from plas.store.interface import SCHEMA_VERSION, Layout, PendingMigration
-from plas.store.migrations.call_index import PAGE_ROW_COUNT, index_programs
+from plas.store.interface import SCHEMA_VERSION, Layout, PendingMigration, ProgramStatus
+from plas.store.migrations.call_index import EMPTY_IMPORT_STATE, PAGE_ROW_COUNT, index_programs
 from plas.store.migrations.catalog import (
     FIRST_SCHEMA_VERSION,
     check_layout,
@@ -51,11 +51,17 @@ async def fill_call_index(connection: asyncpg.Connection, _layout: Layout) -> No
         await connection.execute(
             """WITH deleted AS (
                    DELETE FROM programs USING unnest($4::integer[], $5::text[]) AS r (s, k), layout
-                   WHERE shard = s AND key = k AND schema_version = 10)
+                   WHERE shard = s AND key = k AND schema_version = 10),
+               targets AS (
+                   INSERT INTO programs (shard, key, status, updated_at, state)
+                   SELECT s, k, $7, 0, $8 FROM unnest($4::integer[], $6::text[]) AS r (s, k), layout
+                   WHERE schema_version = 10 ON CONFLICT DO NOTHING)
                INSERT INTO call_index SELECT * FROM unnest($1::integer[], $2::bytea[], $3::text[])
                ON CONFLICT DO NOTHING""",
             *([entry[column] for entry in page.entries] for column in range(3)),
-            *([redirect[column] for redirect in page.redirects] for column in range(2)),
+            *([redirect[column] for redirect in page.redirects] for column in range(3)),
+            ProgramStatus.IMPORTING,
+            EMPTY_IMPORT_STATE,
         )
 
 

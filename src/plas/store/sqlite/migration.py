@@ -2,8 +2,8 @@
 
 import sqlite3
 
-from plas.store.interface import Layout
-from plas.store.migrations.call_index import PAGE_ROW_COUNT, index_programs
+from plas.store.interface import Layout, ProgramStatus
+from plas.store.migrations.call_index import EMPTY_IMPORT_STATE, PAGE_ROW_COUNT, index_programs
 from plas.store.migrations.catalog import (
     FIRST_SCHEMA_VERSION,
     check_layout,
@@ -34,7 +34,16 @@ def fill_call_index(connection: sqlite3.Connection) -> None:
                 "INSERT OR IGNORE INTO call_index VALUES (?, ?, ?)", page.entries
             )
             connection.executemany(
-                "DELETE FROM programs WHERE shard = ? AND key = ?", page.redirects
+                "DELETE FROM programs WHERE shard = ? AND key = ?",
+                [(shard, key) for shard, key, _ in page.redirects],
+            )
+            connection.executemany(
+                """INSERT OR IGNORE INTO programs (shard, key, status, updated_at, state)
+                   VALUES (?, ?, ?, 0, ?)""",
+                [
+                    (shard, key, ProgramStatus.IMPORTING, EMPTY_IMPORT_STATE)
+                    for shard, _, key in page.redirects
+                ],
             )
 
 
