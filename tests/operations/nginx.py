@@ -20,3 +20,12 @@ def start_nginx(start_process, directory, site, port):
     nginx = start_process("nginx", "-e", "stderr", "-p", directory, "-c", directory / "nginx.conf")
     wait_until(lambda: nginx.poll() is not None or is_listening(port))
     assert nginx.returncode is None
+
+
+def list_server_replacements(addresses):
+    """Return the edits that enter the gateways at `addresses` in deploy/nginx.conf."""
+    addresses = list(addresses)
+    return {
+        f"server 127.0.0.1:8000 {options};": "".join(f"server {a} {options};" for a in addresses)
+        for options in ("max_fails=1 fail_timeout=5s", "max_fails=0")
+    }

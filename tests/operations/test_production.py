@@ -30,7 +30,7 @@ from tests.operations.helpers import (
     submit_call,
     write_settings,
 )
-from tests.operations.nginx import start_nginx
+from tests.operations.nginx import list_server_replacements, start_nginx
 
 NGINX_READ_TIMEOUT_S = 60
 MESSAGES = [{"role": "user", "content": "hello"}]
@@ -62,7 +62,7 @@ def test_nginx_serves_every_kind_of_client_while_a_gateway_is_down(
     certificate.cert_chain_pems[0].write_to_path(tmp_path / "site.pem")
     certificate.private_key_pem.write_to_path(tmp_path / "site.key")
     replacements = {
-        "server 127.0.0.1:8000 max_fails=0;": list_upstream_servers(cluster, " max_fails=0"),
+        **list_server_replacements(item["address"] for item in cluster.read_processes("gateway")),
         "listen 443": f"listen 127.0.0.1:{port}",
         "/etc/plas": tmp_path,
     }

@@ -2,7 +2,8 @@
 
 Every native request is idempotent, so a channel resends its unanswered requests whenever it
 replaces its connection. A silent connection is replaced only once another one has been opened: a
-busy gateway with no responsive alternative keeps its requests.
+busy gateway with no responsive alternative keeps its requests. A channel also leaves a gateway that
+reports a degraded link, and returns to its first endpoint once that is as good as the current one.
 """
 
 import asyncio
@@ -10,9 +11,9 @@ import itertools
 import ssl
 from collections.abc import Collection
 
-from plas.client.connection import Connection, Endpoint
+from plas.client.connection import CONNECT_TIMEOUT_S, Connection, Endpoint
 from plas.client.errors import ApiError, PlasError, UnavailableError
-from plas.protocol.multiplex import CompressedSpan, Request, Response
+from plas.protocol.multiplex import DEGRADED_NOTICE, CompressedSpan, Request, Response
 
 # A paused gateway is replaced after 0.4 to 0.6 s plus one round trip. Silence is counted in ticks,
 # so that a stall of the client's own event loop is not mistaken for it.
@@ -23,6 +24,9 @@ MAX_PINGS_PER_S = 100
 """Of all channels of a client. With many cells, the ticks before a ping are longer."""
 MAX_FRAME_BODY_BYTES = 256 * 1024
 """A frame is sent once its bodies pass this size, so that the gateway can start on it."""
+RETURN_INTERVAL_S = 5.0
+RETURN_TOLERANCE_S = 0.1
+"""The first endpoint can take this much longer to connect than the current one has taken."""
 
 
 class Channel:
@@ -49,6 +53,7 @@ class Channel:
         self._next_endpoint_index = 0
         self._last_error = "no response"
         self._outage_ticks = 0
+        self._next_return_at = 0.0
         self._timer: asyncio.TimerHandle | None = None
 
     def send(
@@ -103,6 +108,8 @@ class Channel:
             entry = self._pending.pop(response.request_id, None)
             if entry is not None and not entry[1].done():
                 entry[1].set_result(response)
+            elif response == DEGRADED_NOTICE and self._connection is not None:
+                self._start_attempt(replaced=self._connection)
 
     def _fail_pending(self, error: PlasError) -> None:
         pending, self._pending = self._pending, {}
@@ -126,6 +133,7 @@ class Channel:
         self._timer = self._loop.call_later(interval_s, self._tick)
         if self._is_healthy():
             self._outage_ticks = 0
+            self._try_first_endpoint()
             return
         self._outage_ticks += 1
         if self._outage_ticks * TICK_INTERVAL_S > self._retry_timeout_s:
@@ -140,19 +148,33 @@ class Channel:
     def _is_healthy(self) -> bool:
         return self._connection is not None and self._connection.silent_ticks < FAILOVER_AFTER_TICKS
 
-    def _start_attempt(self) -> None:
+    def _try_first_endpoint(self) -> None:
+        connection, endpoint = self._connection, self._endpoints[0]
+        if connection is None or connection.endpoint == endpoint or endpoint in self._attempts:
+            return
+        if (now := self._loop.time()) >= self._next_return_at:
+            self._next_return_at = now + RETURN_INTERVAL_S
+            attempt = self._connect(
+                endpoint, connection, connection.open_duration_s + RETURN_TOLERANCE_S
+            )
+            self._attempts[endpoint] = self._loop.create_task(attempt)
+
+    def _start_attempt(self, replaced: Connection | None = None) -> None:
         """Connect to the next endpoint, without giving up on attempts that are still open."""
         for _ in self._endpoints:
             endpoint = self._endpoints[self._next_endpoint_index]
             self._next_endpoint_index = (self._next_endpoint_index + 1) % len(self._endpoints)
             if endpoint not in self._attempts:
-                self._attempts[endpoint] = self._loop.create_task(self._connect(endpoint))
+                self._attempts[endpoint] = self._loop.create_task(self._connect(endpoint, replaced))
                 return
 
-    async def _connect(self, endpoint: Endpoint, replaced: Connection | None = None) -> None:
+    async def _connect(
+        self, endpoint: Endpoint, replaced: Connection | None, timeout_s: float = CONNECT_TIMEOUT_S
+    ) -> None:
+        """`replaced` is a connection that still works, so a degraded gateway may refuse."""
         connection = Connection(endpoint, self._resolve_responses, self._handle_close)
         try:
-            await connection.open(self._api_key, self._tls_context)
+            await connection.open(self._api_key, self._tls_context, replaced is not None, timeout_s)
         except ApiError as error:
             if replaced is None:
                 self._fail_pending(error)
@@ -171,6 +193,7 @@ class Channel:
 
     def _adopt(self, connection: Connection) -> None:
         previous, self._connection = self._connection, connection
+        self._next_return_at = self._loop.time() + RETURN_INTERVAL_S
         if previous is not None:
             previous.close()
         self._outbox, self._outbox_bytes = [], 0

@@ -14,6 +14,8 @@ from plas.protocol.multiplex import (
     COMPRESSION_HEADER,
     MULTIPLEX_PATH,
     MULTIPLEX_PROTOCOL,
+    NOTICES_HEADER,
+    SHED_HEADER,
     Request,
     Response,
     encode_frame,
@@ -54,6 +56,7 @@ class Connection(asyncio.Protocol):
         self.endpoint = endpoint
         self.silent_ticks = 0
         """Reset whenever bytes arrive. The channel raises it to detect a dead gateway."""
+        self.open_duration_s = 0.0
         self._on_responses = on_responses
         self._on_close = on_close
         self._buffer = bytearray()
@@ -61,18 +64,27 @@ class Connection(asyncio.Protocol):
         self._is_upgraded = False
         self._accepts_compression = False
 
-    async def open(self, api_key: str | None, tls_context: ssl.SSLContext | None) -> None:
+    async def open(
+        self,
+        api_key: str | None,
+        tls_context: ssl.SSLContext | None,
+        has_alternative: bool = False,
+        timeout_s: float = CONNECT_TIMEOUT_S,
+    ) -> None:
         """Raise `OSError` if another attempt can succeed, and `ApiError` if it cannot."""
-        endpoint = self.endpoint
+        endpoint, loop = self.endpoint, asyncio.get_running_loop()
+        started_at = loop.time()
         lines = [
             f"GET {endpoint.path}{MULTIPLEX_PATH} HTTP/1.1",
             f"Host: {urlsplit(endpoint.url).netloc}",
             "Connection: Upgrade",
             f"Upgrade: {MULTIPLEX_PROTOCOL}",
+            f"{NOTICES_HEADER}: 1",
+            f"{SHED_HEADER}: {has_alternative:d}",
             *([f"Authorization: Bearer {api_key}"] if api_key else []),
         ]
-        async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            await asyncio.get_running_loop().create_connection(
+        async with asyncio.timeout(timeout_s):
+            await loop.create_connection(
                 lambda: self,
                 endpoint.host,
                 endpoint.port,
@@ -84,6 +96,7 @@ class Connection(asyncio.Protocol):
             except BaseException:
                 self.close()
                 raise
+        self.open_duration_s = loop.time() - started_at
 
     @property
     def is_open(self) -> bool:

@@ -10,14 +10,17 @@ from plas.gateway.authentication import Authenticator
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.http.router import ErrorSender, Router
 from plas.gateway.http.server import HttpLimits, HttpServer, compute_connection_limit
+from plas.gateway.http.socket_exchange import SocketExchange
 from plas.gateway.owners import Owners
 from plas.gateway.prompts import PromptEncoder
 from plas.gateway.timers import TimerWheel
 from plas.gateway.tracing import assign_request_ids, log_access
+from plas.protocol.multiplex import SHED_HEADER
 from plas.runtime.config import ClusterConfig
 from plas.runtime.security import renew_server_context
 
 HEALTH_PATH = "/health"
+_SHED_HEADER = SHED_HEADER.encode()
 
 logger = logging.getLogger(__name__)
 
@@ -72,7 +75,15 @@ class Gateway:
             message = "this gateway has not received the fleet's models from a scheduler yet"
             raise HttpError(503, "shards_unavailable", message, retry_after_s=0.1)
 
+    def is_degraded(self) -> bool:
+        return self.owners.cells.own_link.directory.is_degraded()
+
     def _handle_request(self, exchange: Exchange) -> None:
+        if exchange.headers.get(_SHED_HEADER) == b"1" and self.is_degraded():
+            # A status would reach the client if nginx had no other gateway left.
+            assert isinstance(exchange, SocketExchange) and exchange.connection is not None
+            exchange.connection.abort()
+            return
         if not self.authenticator.is_enabled and exchange.path != HEALTH_PATH:
             try:
                 self.authenticator.check_origin(exchange)

@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import math
+from collections.abc import Callable
 from typing import Annotated, NoReturn, cast
 
 import msgspec
@@ -15,9 +17,11 @@ from plas.gateway.http.router import Router
 from plas.gateway.http.socket_exchange import SocketExchange
 from plas.protocol.multiplex import (
     COMPRESSION_HEADER,
+    DEGRADED_NOTICE,
     MAX_COMPRESSION_RATIO,
     MAX_FRAME_MESSAGE_COUNT,
     MULTIPLEX_PROTOCOL,
+    NOTICES_HEADER,
     CompressedSpan,
     Request,
     Response,
@@ -29,6 +33,7 @@ MAX_EXCESS_BYTES = 64 * 1024 * 1024
 MAX_UNSENT_BYTES = 32 * 1024 * 1024
 MAX_SMALL_BODY_BYTES = 1024
 """While a channel has `MAX_UNSENT_BYTES` of unread responses, a larger body is replaced by 503."""
+NOTICE_INTERVAL_S = 0.5
 
 logger = logging.getLogger(__name__)
 _decompressor = zstandard.ZstdDecompressor()
@@ -65,8 +70,14 @@ class Channel(asyncio.Protocol):
     """Responses that are ready in one iteration of the event loop share a frame."""
 
     def __init__(
-        self, router: Router, headers: dict[bytes, bytes], connection: HttpConnection
+        self,
+        router: Router,
+        headers: dict[bytes, bytes],
+        connection: HttpConnection,
+        is_degraded: Callable[[], bool],
     ) -> None:
+        self._is_degraded = is_degraded
+        self._next_notice_at = 0.0 if NOTICES_HEADER.encode() in headers else math.inf
         self._connection = connection
         self._router = router
         self._headers = headers
@@ -109,6 +120,10 @@ class Channel(asyncio.Protocol):
                 self._dispatch(request)
             if not requests:
                 self._flush()
+            if (now := self._loop.time()) >= self._next_notice_at:
+                self._next_notice_at = now + NOTICE_INTERVAL_S
+                if self._is_degraded():
+                    self._connection.write(encode_frame([DEGRADED_NOTICE]))
 
     def send_response(self, exchange: MultiplexedExchange, response: Response) -> None:
         if exchange not in self._exchanges:
@@ -182,4 +197,5 @@ def open_channel(gateway: Gateway, router: Router, exchange: Exchange) -> None:
     assert isinstance(exchange, SocketExchange)
     assert exchange.connection is not None
     exchange.response_headers += COMPRESSION_HEADER
-    exchange.upgrade(MULTIPLEX_PROTOCOL, Channel(router, exchange.headers, exchange.connection))
+    channel = Channel(router, exchange.headers, exchange.connection, gateway.is_degraded)
+    exchange.upgrade(MULTIPLEX_PROTOCOL, channel)

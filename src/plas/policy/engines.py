@@ -89,6 +89,7 @@ class EnginePool:
         self.loads: list[EngineLoad] = []
         self.by_name: dict[str, EngineLoad] = {}
         self.least_loaded: EngineLoad | None = None
+        self.has_slow_links = False
         self.call_count = self.prompt_tokens = 0
         """The totals of the shard's queued and bound calls."""
         self._min_context_tokens = 0
@@ -126,6 +127,7 @@ class EnginePool:
 
     def update_least_loaded(self) -> None:
         self.least_loaded = min(self.loads, key=attrgetter("step_s"), default=None)
+        self.has_slow_links = any(map(attrgetter("handle.has_slow_link"), self.loads))
 
     def is_eligible(self, call: OpenCall, load: EngineLoad) -> bool:
         return not self._is_restricted(call) or load in self.list_eligible(call)

@@ -56,6 +56,8 @@ class Placement:
         """Return whether a call whose context is cached on `load` may bind to it at once."""
         if not (_has_slot(load, priority_class) and self._pool.is_eligible(call, load)):
             return False
+        if load.handle.has_slow_link and self._list_spare_engines(call, priority_class):
+            return False
         tokens = call.prompt_tokens
         if is_worth_moving(load, self._pool.least_loaded, tokens):
             return False
@@ -77,6 +79,7 @@ class Placement:
         matches = self._match_context(call, cached)
         if (
             cached in matches
+            and not (cached.handle.has_slow_link and self._list_spare_engines(call, priority_class))
             and _follows_siblings(call, cached)
             and _has_slot(cached, priority_class)
             and not is_worth_moving(cached, self._pool.least_loaded, call.prompt_tokens)
@@ -86,7 +89,7 @@ class Placement:
             DEADLINE_LOAD if priority_class is FOREGROUND and call.parent_tokens else 0.0
         )
         best, best_cost_s = None, math.inf
-        for load in self._list_candidates(call, matches):
+        for load in self._list_candidates(call, matches, priority_class):
             cost_s = load.step_s
             if deadline_load:
                 cost_s += deadline_load * load.deadline_weight * load.overhead_s
@@ -117,10 +120,30 @@ class Placement:
             return {cached: call.parent_tokens or call.prompt_tokens}
         return {} if call.parent_tokens else self._prefixes.match_prompt(call.prompt)
 
-    def _list_candidates(self, call: OpenCall, matches: dict[EngineLoad, int]) -> list[EngineLoad]:
+    def _list_candidates(
+        self, call: OpenCall, matches: dict[EngineLoad, int], priority_class: PriorityClass
+    ) -> list[EngineLoad]:
         pool = self._pool
         holders = [load for load in matches if load.is_usable and pool.is_eligible(call, load)]
+        if pool.has_slow_links and (spare_loads := self._list_spare_engines(call, priority_class)):
+            return [load for load in holders if not load.handle.has_slow_link] + spare_loads
         return holders + pool.sample_candidates(call)
+
+    def _list_spare_engines(
+        self, call: OpenCall, priority_class: PriorityClass
+    ) -> list[EngineLoad]:
+        """Return the engines without a slow link that can run `call` within `slowdown_target`.
+
+        While there is none, placement ignores links.
+        """
+        target = self._parameters.slowdown_target
+        return [
+            load
+            for load in self._pool.list_eligible(call)
+            if not load.handle.has_slow_link
+            and load.step_s < target * load.overhead_s
+            and self._has_capacity(call, load, priority_class)
+        ]
 
     def _has_capacity(
         self, call: OpenCall, load: EngineLoad, priority_class: PriorityClass

@@ -39,7 +39,7 @@ class TieredPlacement(Placement):
         new_tokens = call.prompt_tokens - stored_tokens
         best, best_cost_s, best_load_s, best_prefill_s = None, math.inf, 0.0, 0.0
         pool = None if has_slack else self._list_low_latency_pool(call, priority.slowdown_target)
-        for load in pool or self._list_candidates(call, matches):
+        for load in pool or self._list_candidates(call, matches, priority_class):
             if not (priority_class is FOREGROUND or self._accepts_background(load)):
                 continue
             spec = load.spec
@@ -65,6 +65,12 @@ class TieredPlacement(Placement):
             best.prefills_end_at = max(best.prefills_end_at, now) + best_prefill_s / best.spec.speed
             best.loads_end_at = max(best.loads_end_at, now) + best_load_s
         return best
+
+    def _list_spare_engines(
+        self, call: OpenCall, priority_class: PriorityClass
+    ) -> list[EngineLoad]:
+        loads = super()._list_spare_engines(call, priority_class)
+        return [x for x in loads if priority_class is FOREGROUND or self._accepts_background(x)]
 
     @staticmethod
     def _accepts_background(load: EngineLoad) -> bool:

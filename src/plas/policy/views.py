@@ -12,6 +12,8 @@ from plas.protocol.engines import EngineSpec
 
 class EngineHandle(Protocol):
     spec: EngineSpec
+    has_slow_link: bool
+    """Whether the round trip to its host is far above that to another host."""
     policy_state: object
 
 

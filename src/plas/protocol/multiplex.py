@@ -6,6 +6,8 @@ big-endian length and a msgpack array of `Request`s or of `Response`s. Responses
 The gateway answers an empty array with a frame at once, by which the client detects a dead peer.
 
 A request may have a `CompressedSpan` only if the response 101 has the line `COMPRESSION_HEADER`.
+
+If the upgrade request has `NOTICES_HEADER`, a degraded gateway also sends `DEGRADED_NOTICE`.
 """
 
 import msgspec
@@ -18,6 +20,10 @@ MAX_BATCH_BYTES = 1024 * 1024
 COMPRESSION_HEADER = b"plas-multiplex-encoding: zstd\r\n"
 MAX_COMPRESSION_RATIO = 32
 """This bounds the work that a byte on the wire can cause."""
+NOTICES_HEADER = "plas-multiplex-notices"
+SHED_HEADER = "x-plas-shed"
+"""With the value 1, it says that the sender of an HTTP request has another gateway. A gateway whose
+link to the schedulers is degraded then closes the connection without handling the request."""
 
 
 class CompressedSpan(msgspec.Struct, array_like=True, gc=False):
@@ -49,6 +55,10 @@ class Response(msgspec.Struct, array_like=True, gc=False):
     body: bytes
     retry_after_ms: int = 0
     """The value of the `retry-after-ms` header, in wall time."""
+
+
+DEGRADED_NOTICE = Response(-1, 503, b"")
+"""Asks the client to move to another gateway if it can."""
 
 
 def encode_frame(messages: list[Request] | list[Response]) -> bytes:

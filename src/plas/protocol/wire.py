@@ -32,6 +32,9 @@ class Ping(Message):
     host: HostSummary | None = None
     interval_s: float = 0.0
     """The longest time until the next ping, if that exceeds `HEARTBEAT_INTERVAL_S`."""
+    echoed_at: float | None = None
+    """`sent_at` of the last `Announcement`, plus the time since its arrival. The scheduler's clock
+    exceeds this by one round trip when the ping arrives."""
 
 
 class Announcement(Message):
@@ -44,6 +47,10 @@ class Announcement(Message):
     draining_counts: dict[int, int] = {}
     """By shard: engines that are draining, which the engine count excludes."""
     map_version: int = 0
+    sent_at: float = 0.0
+    """In wall seconds on the scheduler's monotonic clock."""
+    has_slow_link: bool = False
+    """Whether the receiver's round trip is far above that of another node with its role."""
 
 
 ShardRequest = ProgramRequest | GetStats | GetUsage | MergeUsage | ResizeRequest

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from collections import defaultdict
 from collections.abc import Callable
 
@@ -32,6 +33,7 @@ class Owner(msgspec.Struct):
     epoch: int = 0
     engine_count: int = 0
     draining_count: int = 0
+    has_slow_link: bool = False
 
 
 class MapRequest(msgspec.Struct):
@@ -69,6 +71,8 @@ class Directory:
         self._announced_addresses: list[str] = []
         self._announced_map_version: int | None = None
         self._connections: dict[str, rpc.Connection | None] = {}
+        self._clock_offsets_s: dict[rpc.Connection, float] = {}
+        """`sent_at` of each scheduler's last announcement, minus the local time of its arrival."""
         self._needs_connections = asyncio.Event()
         self._has_connected = False
         self._host_summary: HostSummary | None = None
@@ -90,6 +94,10 @@ class Directory:
     def is_connected(self) -> bool:
         return any(self._connections.values())
 
+    def is_degraded(self) -> bool:
+        """Return whether every shard's owner is unreachable, or has found this node's link slow."""
+        return all(owner.connection is None or owner.has_slow_link for owner in self.owners)
+
     def has_current_map(self) -> bool:
         """Return whether a scheduler has been heard, and has announced no later slot map."""
         version = self._announced_map_version
@@ -105,13 +113,13 @@ class Directory:
         for connection in filter(None, self._connections.values()):
             if not connection.silent_ticks:
                 connection.silent_ticks = 1
-                connection.send(self._build_ping())
+                connection.send(self._build_ping(connection))
 
     def set_host_summary(self, summary: HostSummary) -> None:
         """Send `summary` to every scheduler, now and with each later ping."""
         self._host_summary = summary
         for connection in filter(None, self._connections.values()):
-            connection.send_now([self._build_ping()])
+            connection.send_now([self._build_ping(connection)])
 
     async def run(self) -> None:
         """Run until cancelled. Raises `ConfigError` if the first scheduler rejects this node."""
@@ -128,10 +136,13 @@ class Directory:
         except* ConfigError as errors:
             raise errors.exceptions[0] from None
 
-    def _build_ping(self) -> Ping:
+    def _build_ping(self, connection: rpc.Connection) -> Ping:
         tick_count = self._count_ticks_per_check() * self._count_checks_per_ping()
         version = self._slot_maps.current.version
-        return Ping(self.role, version, self._host_summary, tick_count * HEARTBEAT_INTERVAL_S)
+        ping = Ping(self.role, version, self._host_summary, tick_count * HEARTBEAT_INTERVAL_S)
+        if (offset_s := self._clock_offsets_s.get(connection)) is not None:
+            ping.echoed_at = time.monotonic() + offset_s
+        return ping
 
     def _count_ticks_per_check(self) -> int:
         return REMOTE_PING_TICKS if self.role == "remote" else 1
@@ -157,7 +168,7 @@ class Directory:
                 if connection.silent_ticks >= MAX_SILENT_TICKS:
                     connection.close()
                 elif is_due or connection.silent_ticks:
-                    connection.send(self._build_ping())
+                    connection.send(self._build_ping(connection))
                     connection.silent_ticks += tick_count
 
     def _list_addresses(self) -> set[str]:
@@ -174,7 +185,7 @@ class Directory:
                 address, self._credentials, FromScheduler, self._receive, self._forget_connection
             )
             self._has_connected = True
-            connection.send(self._build_ping())
+            connection.send(self._build_ping(connection))
             await asyncio.wait([connection.closed])
         except rpc.HandshakeError as error:
             if not self._has_connected:
@@ -205,9 +216,10 @@ class Directory:
         """Ask only the first scheduler that has `version`. If it fails, a periodic ping asks."""
         if version > max(self._slot_maps.current.version, self._map_request.version):
             self._map_request.version = version
-            connection.send(self._build_ping())
+            connection.send(self._build_ping(connection))
 
     def _apply_announcement(self, connection: rpc.Connection, announcement: Announcement) -> None:
+        self._clock_offsets_s[connection] = announcement.sent_at - time.monotonic()
         if announcement.scheduler_addresses != self._announced_addresses:
             self._announced_addresses = announcement.scheduler_addresses
             self._needs_connections.set()
@@ -224,8 +236,10 @@ class Directory:
             elif owner.connection is connection:
                 owner.engine_count = engine_count
                 owner.draining_count = announcement.draining_counts.get(shard, 0)
+                owner.has_slow_link = announcement.has_slow_link
 
     def _forget_connection(self, connection: rpc.Connection) -> None:
+        self._clock_offsets_s.pop(connection, None)
         for shard, owner in list(self._owners.items()):
             if owner.connection is connection:
                 owner.connection = None

@@ -231,10 +231,11 @@ def _list_faults() -> Iterator[Fault]:
         yield build("partition", Injector.partition)
         yield build("partition-in", partial(Injector.partition, directions=(TO_NODE,)))
         yield build("partition-out", partial(Injector.partition, directions=(FROM_NODE,)))
+        if target in ("gateway", "scheduler", "engine"):
+            yield build("slow-link", Injector.slow_link, duration_s=SLOWNESS_S)
         if target == "scheduler":
             yield build("partition-store", Injector.partition_from_store)
             yield build("restart-without-store", Injector.restart_without_store)
-            yield build("slow-link", Injector.slow_link, duration_s=SLOWNESS_S)
             inject = Injector.partition_from_clients
             yield build("partition-gateways", partial(inject, role="gateway"))
             yield build("partition-engines", partial(inject, role="engine"))

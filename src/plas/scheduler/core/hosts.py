@@ -1,6 +1,6 @@
 """Links from a shard's owner to engine hosts: generations, frame numbers and failure detection."""
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 
 import msgspec
 
@@ -102,6 +102,11 @@ class HostLinks:
                 link.timeout_s = min(
                     link.timeout_s, link.heartbeat_age_s + DISCONNECTED_HOST_TIMEOUT_S
                 )
+
+    def mark_slow_links(self, slow_peers: Container[int | None]) -> None:
+        for link in self.by_incarnation.values():
+            for engine in link.engines.values():
+                engine.has_slow_link = link.peer in slow_peers
 
     def add_command(self, link: HostLink, command: HostCommand) -> None:
         """Send `command` after the next commit. A link without a snapshot needs no commands."""

@@ -45,6 +45,7 @@ class EngineHandle(msgspec.Struct, gc=False, eq=False):
     policy_state: object = None
     is_enrolled: bool = False
     """Whether the policy has received it. An engine with another model than the shard's is not."""
+    has_slow_link: bool = False
 
 
 class CompletedCall(msgspec.Struct, gc=False):

@@ -9,6 +9,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from itertools import count
 
+from msgspec.structs import replace
+
 from plas.policy.interface import PolicyFactory
 from plas.protocol import rpc
 from plas.protocol.calls import (
@@ -37,6 +39,7 @@ from plas.scheduler.server.pipeline import (
     choose_commit_interval_s,
 )
 from plas.scheduler.server.roster import HostRoster
+from plas.scheduler.server.round_trips import PeerRoundTrips
 from plas.scheduler.server.slot_maps import StoredSlotMap
 from plas.scheduler.server.stats_reply import build_stats
 from plas.store.interface import (
@@ -87,6 +90,8 @@ class SchedulerServer:
         self._connections: dict[int, rpc.Connection] = {}
         self._pings: dict[rpc.Connection, Ping] = {}
         """The last ping of each peer."""
+        self._round_trips: PeerRoundTrips[int] = PeerRoundTrips()
+        self._slow_peers: set[int] = set()
         self._unflushed_connections: set[rpc.Connection] = set()
         self._announced_change: tuple[int, int] | None = None
         self.slot_maps = StoredSlotMap(store, cell, config, self._apply_slot_map)
@@ -182,6 +187,7 @@ class SchedulerServer:
         peer = self._peers.pop(connection)
         del self._connections[peer]
         self._pings.pop(connection, None)
+        self._round_trips.remove_peer(peer)
         with self._stop_on_error():
             for shard in self.shards.values():
                 shard.handle_disconnect(peer)
@@ -272,7 +278,9 @@ class SchedulerServer:
 
     def _tick_shards(self, expires_programs: bool) -> None:
         now, retention_s = self.read_clock(), self._config.retention_s
+        self._slow_peers = self._round_trips.find_slow_peers()
         for shard in self.shards.values():
+            shard.hosts.mark_slow_links(self._slow_peers)
             shard.tick(now)
             self._send_output(shard)
             if expires_programs and retention_s is not None:
@@ -377,16 +385,22 @@ class SchedulerServer:
             self.scheduler_addresses,
             {shard.index: shard.count_engines(is_draining=True) for shard in shards},
             self.slot_maps.current.version,
+            time.monotonic(),
         )
 
     def _announce(self, includes_remote_peers: bool = True) -> None:
         announcement = self._build_announcement()
-        for connection in self._peers:
-            if includes_remote_peers or self._pings.get(connection, _NO_PING).role != "remote":
+        for connection, peer in self._peers.items():
+            if peer in self._slow_peers:
+                connection.send(replace(announcement, has_slow_link=True))
+            elif includes_remote_peers or self._pings.get(connection, _NO_PING).role != "remote":
                 connection.send(announcement)
 
     def _handle_ping(self, connection: rpc.Connection, ping: Ping) -> None:
         self._pings[connection] = ping
+        if ping.echoed_at is not None:
+            round_trip_s = time.monotonic() - ping.echoed_at
+            self._round_trips.add_sample(self._peers[connection], ping.role, round_trip_s)
         if ping.host is not None:
             self._roster.record_ping(ping.host, connection, time.monotonic())
         if ping.map_version < self.slot_maps.current.version:

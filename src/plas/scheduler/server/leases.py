@@ -1,6 +1,7 @@
 """Decides which scheduler should own each shard. Safety rests on epochs, not on these decisions."""
 
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.scheduler.server.round_trips import find_slow_nodes
 from plas.store.interface import Membership, SchedulerRow
 
 # In wall seconds of silence, counted only while the observer's own heartbeats succeed.
@@ -9,16 +10,11 @@ LEASE_S = 3.0
 REMOVAL_S = 60.0
 CONNECTIVITY_DEBOUNCE_S = 2.0
 """Exceeds the skew with which schedulers see the same gateway or engine host fail or return."""
-SLOW_ROUND_TRIP_US = 100_000
-SLOW_ROUND_TRIP_RATIO = 8
-"""A scheduler is slow if its round trip to the store exceeds both that duration and this multiple
-of the fastest scheduler's, so an overload of the store or of all schedulers moves nothing."""
 
 
 def find_slow(rows: list[SchedulerRow]) -> set[int]:
-    fastest_us = min((row.round_trip_us for row in rows if row.round_trip_us), default=0)
-    limit_us = max(SLOW_ROUND_TRIP_US, SLOW_ROUND_TRIP_RATIO * fastest_us)
-    return {row.incarnation for row in rows if row.round_trip_us > limit_us}
+    """Return the incarnations with a slow link to the store. A round trip of 0 is unknown."""
+    return find_slow_nodes({r.incarnation: r.round_trip_us / 1e6 for r in rows if r.round_trip_us})
 
 
 def find_partitioned(rows: list[SchedulerRow]) -> set[int]:
