@@ -42,9 +42,11 @@ the present one. A name that never moved has one step, and touches no other mode
 - A shard admits or declines only under the gateway's version of the table. A decline therefore holds
   against every gateway with an earlier version. `tests/models/test_model_table.py` interleaves
   gateways and shards with different versions.
-- A model's own name skips the step to a first model that once accepted any name. Otherwise every model
-  that is added to a released fleet would depend on that model's cell for good. The price: a call ID that
-  named the new model before it existed, and that the first model answered, is not found again.
+- A first model that once accepted any name has also answered the names of later models. Skipping it for
+  those names kept an added model independent of its cell, but ran such calls again, even deleted ones:
+  4 or 5 calls in each of three runs that added a model under load. A call with an ID therefore looks there first.
+- A former model answers a resubmission only from a program that has used the requested name. Otherwise
+  one request that is sent to two models under the same IDs gets the first model's answer twice.
 
 The routes never shrink, because without retention a call ID never expires. A call without an ID skips
 the steps that only look for its ID, and one that starts a conversation goes straight to the present model.

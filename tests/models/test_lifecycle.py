@@ -43,6 +43,27 @@ def test_one_model_becomes_two_and_then_the_other_one(fleet):
     assert run_plas("status", "--data-dir", fleet.data_dir).returncode == 0
 
 
+def test_call_that_named_a_model_before_it_was_added_is_not_run_again(fleet):
+    messages = build_messages()
+
+    def send_keyed_call(model, program_id):
+        return fleet.send_chat(model, messages, {"X-Program-Id": program_id, "X-Call-Id": "key"})
+
+    fleet.start(names=["large"])
+    for program_id in ("kept", "deleted"):
+        assert send_keyed_call("small", program_id).json()["model"] == "large"
+    fleet.client.delete_program("deleted")
+    fleet.start()
+    assert send_keyed_call("small", "kept").json()["model"] == "large"
+    assert send_keyed_call("small", "deleted").status_code == 410
+    assert fleet.count_requests() == {"large": 2, "small": 0}
+    assert fleet.get_answering_model("small", headers={"X-Program-Id": "kept"}) == "small"
+    for name in fleet.servers:
+        assert send_keyed_call(name, "new").json()["model"] == name
+    fleet.http.delete("/v1/programs/new?model=small").raise_for_status()
+    assert fleet.client.get_call("new", "key").model == "large"
+
+
 def test_server_that_is_down_at_a_start_keeps_or_gets_its_model(fleet):
     fleet.servers["small"].stop()
     fleet.start()

@@ -52,9 +52,11 @@ class ModelRoutes:
         return index
 
     def list_model_indexes(self, requested_name: str) -> list[int]:
-        """Return the models that can have a program for `requested_name`, or with "", all."""
+        """Return the model of that name, the models that an alias has meant, or with "", all."""
         if not self._needs_routes:
             return [0]
+        if requested_name in self.table.list_served_names():  # A deletion must not reach others.
+            return [self.select_model_index(requested_name)]
         if route := self._get_route(requested_name):
             return sorted({step.model_index for step in route})
         raise self.build_unknown_model_error(requested_name)

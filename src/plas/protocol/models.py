@@ -89,15 +89,15 @@ class ModelTable(msgspec.Struct, array_like=True, frozen=True):
                 for index, model in enumerate(self.models)
             }
         modes: dict[int, RouteMode] = {}
-        is_model_name = any(model.name == requested_name for model in self.models)
+        names = {model.name for model in self.models}
         for models in self.former_models:
-            index = find_model(models, requested_name)
-            # Without this exception, every added model would depend on the first model's cells.
-            if index is None or (is_model_name and _is_only_default(models[index], requested_name)):
+            if (index := find_model(models, requested_name)) is None:
                 continue
-            current = self.models[index]
-            is_served = current.name == models[index].name and not current.is_retired
-            mode = RouteMode.CONTINUE if is_served else RouteMode.JOIN
+            former, current = models[index], self.models[index]
+            is_served = current.name == former.name and not current.is_retired
+            # A model that accepted any name has not recorded which names its programs have used.
+            is_reassigned = former.accepts_any_name and requested_name in names - {former.name}
+            mode = RouteMode.CONTINUE if is_served and not is_reassigned else RouteMode.JOIN
             modes[index] = max(mode, modes.get(index, mode))
         return modes
 
@@ -119,7 +119,3 @@ def find_model(models: Sequence[ModelEntry], requested_name: str) -> int | None:
         if fnmatchcase(requested_name, alias)
     ]
     return min(matches)[-1] if matches else None
-
-
-def _is_only_default(model: ModelEntry, requested_name: str) -> bool:
-    return model.accepts_any_name and model.name != requested_name

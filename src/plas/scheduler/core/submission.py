@@ -3,6 +3,7 @@
 from itertools import islice
 
 from plas.protocol.calls import Error, ErrorCode, PromptKey, Submit
+from plas.protocol.models import RouteMode
 from plas.protocol.segments import SEGMENT_BYTES, find_context_overflow
 from plas.protocol.settings import Limits
 from plas.scheduler.core.call_index import get_call_digest
@@ -56,11 +57,23 @@ def find_call(program: Program, call_id: str) -> OpenCall | CallSummary | None:
     return program.open_calls.get(call_id)
 
 
+def has_used_model_name(program: Program, name: str) -> bool:
+    """An empty `name`, like a program that has recorded no names, matches every name."""
+    return not (name and program.model_names) or name in program.model_names
+
+
 def find_submitted_call(program: Program, request: Submit) -> OpenCall | CallSummary | None:
     """Return the admitted call that `request` repeats, if any."""
     call = find_call(program, request.call_id)
     if call is None:
         return None
+    step = request.route_step
+    if (
+        step
+        and step.mode < RouteMode.CREATE
+        and not has_used_model_name(program, step.requested_name)
+    ):
+        raise RequestError("other_model", "this model has the call ID under another name")
     known = call.record if isinstance(call, OpenCall) else call
     # Store schema 9 hashed the copy of a parent's prompt, so only the new input is comparable.
     is_old_copy = (
