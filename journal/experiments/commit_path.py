@@ -36,6 +36,7 @@ VARIANTS = {
     "interval-6ms": (PIPELINE, INTERVAL, "MAX_COMMIT_INTERVAL_S = 0.006"),
     "interval-2ms": (PIPELINE, INTERVAL, "MAX_COMMIT_INTERVAL_S = 0.002"),
     "interval-2.5ms": (PIPELINE, INTERVAL, "MAX_COMMIT_INTERVAL_S = 0.0025"),
+    "fixed-interval": (PIPELINE, "RATIO = 2 / 3", "RATIO = 1"),
     "no-lookups": (PIPELINE, "MAX_LOOKUPS_IN_FLIGHT = 4", "MAX_LOOKUPS_IN_FLIGHT = 0"),
     "no-early-flush": (DRIVER, ".pop().flush()", ".pop()"),
     "no-yield": (DRIVER, 2 * "                await asyncio.sleep(0)\n", ""),

@@ -308,7 +308,9 @@ class SchedulerServer:
                 await asyncio.sleep(0)
                 await asyncio.sleep(0)
                 self._has_events.clear()
-                deadline = time.monotonic() + self._commit_interval_s
+                deadline = time.monotonic() + self._pipeline.scale_interval_s(
+                    self._commit_interval_s
+                )
                 self._handle_inbox()
                 if self._failure is not None:
                     raise self._failure

@@ -16,6 +16,7 @@ MAX_COMMITS_IN_FLIGHT = 6
 # Each commit has a fixed cost in CPU and disk flushes, so a busy scheduler spaces its commits.
 # journal/commit-path.md has the measurements.
 MAX_COMMIT_INTERVAL_S = 0.003
+IDLE_STORE_INTERVAL_RATIO = 2 / 3
 BUSY_MESSAGES_PER_S = 1200
 IDLE_MESSAGES_PER_S = 200
 RETRY_INTERVAL_S = 0.05
@@ -52,6 +53,10 @@ class CommitPipeline:
     def has_capacity(self) -> bool:
         """A new commit would overtake a repeated one and be repeated too, so none starts."""
         return len(self._commits) < MAX_COMMITS_IN_FLIGHT and not self._repeated_count
+
+    def scale_interval_s(self, interval_s: float) -> float:
+        """Return the interval after the next commit, which is shorter if the store is idle."""
+        return interval_s if self._commits else interval_s * IDLE_STORE_INTERVAL_RATIO
 
     def start_commit(self, batches: dict[Shard, Batch]) -> None:
         if batches:
