@@ -6,6 +6,7 @@ from plas.deploy import backup
 from plas.scheduler.core.call_index import CallIndex
 from plas.scheduler.core.shard import Shard
 from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.store.sqlite.database import SqliteDatabase
 from tests.fault_simulation.fleet.scenario import FleetScenario
 
 SEEDS_PER_TEST = 4
@@ -39,6 +40,10 @@ def ignore_stored_call_ids(monkeypatch):
     )
 
 
+def find_every_key_absent(monkeypatch):
+    monkeypatch.setattr(SqliteDatabase, "are_keys_absent", lambda *_: True)
+
+
 def copy_only_the_first_cell(monkeypatch):
     choose_next_cell = backup.choose_next_cell
     monkeypatch.setattr(
@@ -52,6 +57,7 @@ def copy_only_the_first_cell(monkeypatch):
         (ignore_commits_in_flight, "retention: .* changed at"),
         (expire_during_resizes, "backup: .* holds the text|retention: .* expired before"),
         (ignore_stored_call_ids, "P1: "),
+        (find_every_key_absent, "P1: "),
         (copy_only_the_first_cell, "backup: the restore failed|P1: .* got 404"),
     ],
 )
