@@ -24,7 +24,8 @@ shard, so it fails only when this gateway reaches no owner.
 | The page | Lost | Kept | None |
 | Each shard | Kept | Lost, with the event that matters most | None |
 | The store | Kept | Kept | Writes, a schema, and no record of a store outage |
-| Each gateway (chosen) | Kept | Kept | One request per shard every 3 s |
+| Each gateway | Kept | Kept | One request per shard every 3 s. A gateway's restart erased the incident |
+| Each gateway, and the page for what precedes that gateway's start (chosen) | Kept | Kept | The same. A page that is opened after the restart lacks the incident |
 
 Events are differences between samples. Epochs and host incarnations reveal a restart that falls between
 two samples. Above 32 shards a gateway samples other cells only while a dashboard is in use. Prometheus
@@ -35,11 +36,56 @@ passes over the programs. Counting tenants in C, and estimating slowdowns from 1
 brought it to 51 to 79 ms (five requests each, on a shared machine). `/v1/cluster` takes 12 to 21 ms,
 `/v1/usage` 12 to 24 ms and `/metrics` 33 to 50 ms.
 
+## What misled in 0.2.0
+
+| Cause | Symptoms | Change |
+|---|---|---|
+| One cell stood for the fleet | Tiles and charts covered cell 0 | One function sums any group of shards: the fleet, a model or a cell. `/metrics` uses it too |
+| Unknown was 0 | "Live programs 0" without a scheduler | A total is null, or a lower bound, and a chart has a gap |
+| Each gateway guessed what should serve | Removed engines were missing for 30 minutes; half of the engines were dead under a green header | The schedulers' roster decides, as for `plas status` |
+| Every shard of the map had to serve | "7 of 8 shards unavailable" in a resize, which would also have paged | A shard that no program needs is `resizing` |
+| Only programs that got through had a slowdown | A p99 of 3.9 where the true one exceeded 500 | Open programs count with their known waits, and unadmitted ones as infinite |
+| Rejections had the 60 s window of service | No affected tenant after an overload | Shards keep them for 30 minutes, and a watched gateway keeps a former owner's |
+
+An unadmitted program has no size and no time alone. Dividing its wait by a typical time would invent a
+number, so it ranks above all others, as in the replay's report. `greedy-tenant` at load 1.0 on 12 engines
+(time scale 15, one run) showed 2.1 and 2.0 at p50 for the two short groups and an infinite p99 after 3,000 s; the
+replay, stopped at 3,300 s, reported 2.26 and infinity. A shard cannot see a wait inside an engine, only
+the absence of reports, so the first 60 s of that wait do not count.
+
+## Demand in a resize
+
+A shard counted the unmeasured part of its 60 s window as its present engines, so that a takeover would not
+shrink the fleet. New shards therefore asked for all of their engines: growing from 8 to 400 gave 360.
+
+| Option | Result |
+|---|---|
+| Start each average at 0 | Reasoned only: the sum is exact while the fleet grows, but a removed shard takes its part away |
+| Scale each shard's own average by its share of the slots | Reasoned only: a new shard extrapolates from seconds in which few calls have ended |
+| Move demand with the slots (chosen) | The slot map carries the model's demand, and each shard adds the share that it gains |
+
+The averages are in the policy's saved state, and a fleet's first measurement replaces the assumption. The
+recompute of a moved program's context is excluded; its effect was not measured by itself.
+
+`steady` at load 0.55 on 8 engines, at time scale 8, needed 7 engines before and after a scheduler was
+killed. It needed 8 to 11 while growing to 2 cells, 8 shards and 400 engines, 9 or 10 afterwards, at most 13
+while shrinking, and then 7 or 8 (one run). The excess is the minimum of one engine per shard, which now applies to a cell's
+sum. Applied to each shard, it turned 4 into 11 during the growth.
+
+## Following the production guide
+
+With TLS, as an unprivileged user, nginx's default of 512 connections failed 45 of 300 concurrent calls, and
+none with 65,536. That setting cannot be in a site's file, so the guide names it. nginx verifies one DNS name for
+all upstream servers, so the gateways' certificates must share one.
+
+The browser test of two models found that a server which answered late stayed in the first model's host, as
+a missing engine, for good. `plas up` now replaces that host.
+
 ## Smaller decisions
 
 - A retry is not a program. A shard remembers the hashes of the last 50,000 rejected programs, which also
   gives an admitted program its number of rejections and the time that they took.
-- Stock clients finish no program, so the slowdown window includes live programs without an open call.
+- Stock clients finish no program, so the slowdown window includes live programs.
   The cumulative histogram can count a program only once, when it ends or leaves memory.
 - A call stores its elapsed time. What the measured phases leave of it is shown as earlier attempts and
   commits, so no new failure path can make time vanish. With parallel calls, each instant goes to the

@@ -93,7 +93,7 @@ async def _list_known_tenants(gateway: Gateway) -> list[str]:
         collect_usage(gateway, None),
     )
     activities = [reply.activity for reply in stats.values() if reply and reply.activity]
-    tenants = [tenant for activity in activities for tenant in activity.tenants if tenant]
+    tenants = [name for item in activities for name in (*item.tenants, *item.rejections) if name]
     tenants += (record.tenant for reply in usage.values() if reply for record in reply.records)
     tenants += (*gateway.config.auth.api_keys.values(), DEFAULT_TENANT)
     return list(dict.fromkeys(tenants))[:MAX_SEARCHED_TENANTS]
