@@ -8,7 +8,9 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
+from plas.bench.live.chat import STOCK_ID_HEADERS
 from plas.bench.live.replay import run_replay
 from plas.bench.live.replay_worker import ReplayJob
 from plas.bench.live.resources import measure_roles
@@ -28,11 +30,14 @@ class Variant(msgspec.Struct, frozen=True):
     is_peer: bool
     api: Literal["native", "chat"]
     is_streaming: bool
+    is_stock: bool = False
+    """The client names only its session, and does not finish programs."""
 
 
 VARIANTS = {
     "peer": Variant(True, "chat", False),
     "chat": Variant(False, "chat", False),
+    "stock": Variant(False, "chat", False, is_stock=True),
     "native": Variant(False, "native", False),
     "peer-stream": Variant(True, "chat", True),
     "chat-stream": Variant(False, "chat", True),
@@ -82,6 +87,8 @@ def measure_cpu(
         else _deploy_plas(fleet, Path(directory)) as deployment,
     ):
         target = probe_target(Target([deployment.url], variant.api, variant.is_streaming))
+        if variant.is_stock:
+            target = replace(target, finishes_programs=False, id_headers=STOCK_ID_HEADERS)
         job = ReplayJob(workload_path, target, fleet.time_scale, 0, 1, 0, "", None, None)
         initial_usages = measure_roles(deployment.processes)
         result = run_replay(job, worker_count, call_count)
