@@ -11,6 +11,7 @@ from functools import partial
 
 from tests.fault_simulation.cluster import Cluster
 from tests.fault_simulation.fleet.scenario import FleetScenario
+from tests.fault_simulation.fleet.servers import ServerFleetScenario
 from tests.fault_simulation.resizing_cluster import ResizingCluster
 
 
@@ -42,6 +43,7 @@ def main():
     for option, scenario_type, description in (
         ("--resize", ResizingCluster, "resize twice during each run"),
         ("--fleet", FleetScenario, "run whole processes, with retention, resizes and backups"),
+        ("--server-fleet", ServerFleetScenario, "like --fleet, with servers behind the adapter"),
     ):
         scenarios.add_argument(
             option, dest="scenario", action="store_const", const=scenario_type, help=description

@@ -9,12 +9,14 @@ from plas.scheduler.core import submission
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.enrolment import Enrolment
+from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.route_check import check_route, record_model_name
 from plas.scheduler.core.state import OpenCall, Program, Waiter
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import RequestError
+from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from plas.scheduler.core.waiters import Waiters
 
 NO_ENGINES_RETRY_AFTER_S = 1.0
@@ -40,6 +42,8 @@ class Admission:
         statistics: Statistics,
         enrolment: Enrolment,
         aliases: Aliases,
+        hosts: HostLinks,
+        volatile_prompts: VolatilePrompts,
     ) -> None:
         self._limits = limits
         self._policy = policy
@@ -51,6 +55,8 @@ class Admission:
         self._statistics = statistics
         self._enrolment = enrolment
         self._aliases = aliases
+        self._hosts = hosts
+        self._volatile_prompts = volatile_prompts
 
     def select_program(self, program: Program, request: Submit) -> Program:
         """Return the live program that `request` continues by its alias, or else `program`."""
@@ -88,7 +94,10 @@ class Admission:
         elif request.alias:
             self._aliases.consume(request.tenant, request.alias)
         self._programs.mark_active(program, now)
-        self._commits.add_prompt(program, call.record, request.content)
+        stored_content = b"" if request.is_volatile else request.content
+        self._commits.add_prompt(program, call.record, stored_content)
+        if request.is_volatile and self._hosts.has_servers():
+            self._volatile_prompts.add_content(call, request.content)
         self._lifecycle.open_call(call)
         self._waiters.add_call_waiter(call, waiter, now)
         if not call.blocker_count:

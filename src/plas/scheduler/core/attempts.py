@@ -30,6 +30,7 @@ from plas.scheduler.core.prompt_read import plan_prompt_reads
 from plas.scheduler.core.state import Attempt, CallPhase, EngineHandle, OpenCall, Program
 from plas.scheduler.core.transfers import ContextTransfers
 from plas.scheduler.core.usage import UsageTotals
+from plas.scheduler.core.volatile_prompts import VolatilePrompts, measure_parts
 from plas.scheduler.log.records import AttemptRecord
 
 # Siblings hear of the program's total once it has grown by this factor. An update per report would
@@ -63,6 +64,7 @@ class Attempts:
         hosts: HostLinks,
         counters: Counters,
         usage: UsageTotals,
+        volatile_prompts: VolatilePrompts,
         has_store: bool,
     ) -> None:
         self._last_attempt_id = epoch << EPOCH_SHIFT
@@ -73,6 +75,7 @@ class Attempts:
         self._counters = counters
         self.transfers = ContextTransfers(self.send_command)
         self._usage = usage
+        self._volatile_prompts = volatile_prompts
         self._has_store = has_store
 
     def start_attempt(
@@ -134,9 +137,7 @@ class Attempts:
             dispatch.transfer_tokens = self.transfers.request_context(call, engine, attempt_id)
         self._hosts.add_command(link, dispatch)
         if engine.spec.is_server and self._has_store:
-            # The commit of the dispatch usually performs this read, which saves a `GetPrompt`.
-            reads, on_values = plan_prompt_reads(program, record, partial(_attach_prompt, dispatch))
-            self._commits.reads.gather_values(program.tenant, program.program_id, reads, on_values)
+            self._load_prompt(call, dispatch)
 
     def send_command(self, engine: EngineHandle, command: EngineCommand) -> None:
         self._command_host(engine.incarnation, command)
@@ -193,6 +194,17 @@ class Attempts:
         if attempt.call is not None:
             attempt.call.attempt = None
         self._commits.mark_changed(program)
+
+    def _load_prompt(self, call: OpenCall, dispatch: Dispatch) -> None:
+        """Attach the text if the commit of `dispatch` has it, which saves a `GetPrompt`."""
+        program, record = call.program, call.record
+        if not record.is_volatile:
+            reads, on_values = plan_prompt_reads(program, record, partial(_attach_prompt, dispatch))
+            self._commits.reads.gather_values(program.tenant, program.program_id, reads, on_values)
+            return
+        parts = self._volatile_prompts.find_parts(call)
+        if parts is not None and self._commits.reserve_attachment(measure_parts(parts)):
+            _attach_prompt(dispatch, parts)
 
     def _estimate_max_service_us(self, call: OpenCall, spec: EngineSpec) -> int:
         """Return a ceiling for the whole call, because a real server cannot wait for a grant."""

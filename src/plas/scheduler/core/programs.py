@@ -12,6 +12,7 @@ from plas.scheduler.core.dormant_cache import DormantCache
 from plas.scheduler.core.history import decode_summary
 from plas.scheduler.core.state import Program
 from plas.scheduler.core.statistics import Statistics
+from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.log.records import PACKED_LOCATION, CallSummary, ProgramSnapshot
 from plas.scheduler.log.writer import LogWriter
@@ -79,6 +80,7 @@ class Programs:
         waiters: Waiters,
         statistics: Statistics,
         call_index: CallIndex,
+        volatile_prompts: VolatilePrompts,
     ) -> None:
         self.by_key: dict[str, Program] = {}
         self.live: OrderedDict[str, Program] = OrderedDict()
@@ -97,6 +99,7 @@ class Programs:
         self._waiters = waiters
         self._statistics = statistics
         self.call_index = call_index
+        self._volatile_prompts = volatile_prompts
 
     def find(self, key: str) -> Program | None:
         """Return the program if it needs no read from the store."""
@@ -186,6 +189,7 @@ class Programs:
             del self.live[program.key]
             self._remove_idle(program)
             self._policy.remove_program(program, now)
+            self._volatile_prompts.discard_program(program)
         self._commits.mark_changed(program)
         self.dormant.discard(program.key)
         self.call_index.store_calls(program)

@@ -20,6 +20,7 @@ from plas.scheduler.core.prompt_read import plan_prompt_reads
 from plas.scheduler.core.state import OpenCall, Program, Waiter
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import RequestError
+from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from plas.scheduler.core.waiters import Waiters, build_deleted_error
 from plas.scheduler.log.records import CallSummary
 from plas.store.interface import ReadResults
@@ -40,6 +41,7 @@ class RequestHandler:
         waiters: Waiters,
         statistics: Statistics,
         abandoned: AbandonedCalls,
+        volatile_prompts: VolatilePrompts,
     ) -> None:
         self._admission = admission
         self._commits = commits
@@ -49,6 +51,7 @@ class RequestHandler:
         self._waiters = waiters
         self._statistics = statistics
         self._abandoned = abandoned
+        self._volatile_prompts = volatile_prompts
         self._handlers: dict[type, Callable[[int, Any, Program, float], None]] = {
             calls.Submit: self._submit_call,
             calls.GetCall: self._get_call,
@@ -124,6 +127,7 @@ class RequestHandler:
             self._waiters.add_call_waiter(call, waiter, now)
             if waiter.wait != Wait.NONE:
                 self._abandoned.discard(tenant, program_id, call.record.call_id)
+                self._volatile_prompts.request_if_missing(call, waiter)
             if waiter in call.streams:  # The engine repeats the output that is not checkpointed.
                 self._attempts.start_streaming(call)
 
@@ -226,6 +230,9 @@ class RequestHandler:
         if isinstance(call, CallSummary):
             submission.require_prompt_text(program, call)
             submission.reserve_scan(self._commits, program, len(program.history))
+        elif call.record.is_volatile:
+            self._volatile_prompts.read_prompt(call, Waiter(peer, request.request_id), now)
+            return
 
         def build_reply(parts: list[calls.PromptPart] | None) -> calls.AnyReply:
             if parts is None:

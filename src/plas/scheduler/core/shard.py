@@ -9,12 +9,14 @@ import msgspec
 from plas.policy.interface import Dispatcher, PolicyFactory
 from plas.protocol.call_keys import build_migrated_keys, hash_id
 from plas.protocol.calls import (
+    PROMPT_LOST_CAUSE,
     Counters,
     CountTokens,
     GetUsage,
     MergeUsage,
     ProgramRequest,
     ShardUsage,
+    SupplyPrompt,
 )
 from plas.protocol.engines import Hello, ReportFrame
 from plas.protocol.models import ModelTable
@@ -46,6 +48,7 @@ from plas.scheduler.core.state import Attempt, CallPhase, OpenCall, Program
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.token_counts import TokenCounts
 from plas.scheduler.core.usage import UsageTotals
+from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.log.clocks import compute_clock_shift_s, shift_times
 from plas.scheduler.log.compaction import LogLimits
@@ -123,8 +126,17 @@ class Shard:
         self._aliases = aliases = Aliases()
         self._abandoned = abandoned = AbandonedCalls(time_scale)
         self.waiters = waiters = Waiters(commits, hosts, abandoned)
+        self.volatile_prompts = prompts = VolatilePrompts(commits, abandoned, time_scale)
         attempts = Attempts(
-            self.epoch, settings.grant_us, limits, commits, hosts, counters, usage, has_store
+            self.epoch,
+            settings.grant_us,
+            limits,
+            commits,
+            hosts,
+            counters,
+            usage,
+            prompts,
+            has_store,
         )
         # A policy passes back only the calls and engines that it has received from the shard.
         self.policy = policy = create_policy(settings, limits, cast(Dispatcher, attempts))
@@ -132,7 +144,14 @@ class Shard:
             policy.restore_state(replay.policy_state, now)
         self.call_index = call_index = CallIndex(commits)
         self.programs = programs = Programs(
-            settings.idle_timeout_s, self._log, policy, commits, waiters, statistics, call_index
+            settings.idle_timeout_s,
+            self._log,
+            policy,
+            commits,
+            waiters,
+            statistics,
+            call_index,
+            prompts,
         )
         self.lifecycle = lifecycle = Lifecycle(
             limits=limits,
@@ -164,6 +183,8 @@ class Shard:
             statistics=statistics,
             enrolment=self._enrolment,
             aliases=aliases,
+            hosts=hosts,
+            volatile_prompts=prompts,
         )
         requests = RequestHandler(
             admission=admission,
@@ -174,6 +195,7 @@ class Shard:
             waiters=waiters,
             statistics=statistics,
             abandoned=abandoned,
+            volatile_prompts=prompts,
         )
         self._lookups = Lookups(index, commits)
         self._loader = ProgramLoader(
@@ -213,6 +235,9 @@ class Shard:
     def handle_request(self, peer: int, request: ProgramRequest, now: float) -> None:
         if type(request) is CountTokens:
             self._counts.handle_request(peer, request, now)
+        elif type(request) is SupplyPrompt:
+            if (call := self.waiters.find_call(peer, request.request_id)) is not None:
+                self.volatile_prompts.supply_prompt(call, request.content)
         else:
             self._loader.handle_request(peer, request, now)
 
@@ -256,6 +281,8 @@ class Shard:
         self._counts.tick(now)
         for call in self._abandoned.take_expired(now):
             self.lifecycle.cancel_call(call, "the client left and did not retry", now)
+        for call in self.volatile_prompts.take_expired(now):
+            self.lifecycle.cancel_call(call, PROMPT_LOST_CAUSE, now)
         self.statistics.tick(now)
         if self._guard is not None:
             self._demand_transfer.apply_slot_map()

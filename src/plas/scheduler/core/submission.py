@@ -133,9 +133,9 @@ def build_call_record(program: Program, request: Submit, limits: Limits, now: fl
                 f"dependency {dependency_id!r} of call {request.call_id!r} has not been admitted",
             )
     if request.base_key:
-        parent = _find_base(program, request.base_key)
-    elif program.dropped_prompt_count and parent in program.history:
-        require_prompt_text(program, decode_summary(program.history[parent]))
+        parent = _find_base(program, request.base_key, request.is_volatile)
+    elif parent is not None:
+        _require_parent_text(program, parent)
     record = CallRecord(
         request.call_id,
         program.call_count + 1,
@@ -151,6 +151,7 @@ def build_call_record(program: Program, request: Submit, limits: Limits, now: fl
         retry_key=request.retry_key,
         ends_program=request.ends_program,
         digest=get_call_digest(request),
+        is_volatile=request.is_volatile,
     )
     if program.open_calls:
         pending_bytes = program.pending_bytes + record.measure_parameters()
@@ -164,9 +165,24 @@ def build_call_record(program: Program, request: Submit, limits: Limits, now: fl
 
 
 def require_prompt_text(program: Program, summary: CallSummary) -> None:
-    """Raise `RequestError` if the prompt text of the final call `summary` has been dropped."""
-    if summary.index <= program.dropped_prompt_count or program.is_finished:
+    """Raise `RequestError` if the prompt text of the final call `summary` is not stored."""
+    if not _has_stored_text(program, summary) or program.is_finished:
         raise build_dropped_prompt_error(summary.call_id)
+
+
+def _require_parent_text(program: Program, parent_id: str) -> None:
+    if (last := program.last_completed) is not None and last.call_id == parent_id:
+        has_text = not last.is_volatile
+    elif (parent := program.open_calls.get(parent_id)) is not None:
+        has_text = not parent.record.is_volatile
+    else:
+        has_text = _has_stored_text(program, decode_summary(program.history[parent_id]))
+    if not has_text:
+        raise build_dropped_prompt_error(parent_id)
+
+
+def _has_stored_text(program: Program, summary: CallSummary) -> bool:
+    return summary.index > program.dropped_prompt_count and not summary.is_volatile
 
 
 def build_dropped_prompt_error(call_id: str) -> RequestError:
@@ -177,12 +193,14 @@ def build_dropped_prompt_error(call_id: str) -> RequestError:
     )
 
 
-def _find_base(program: Program, base_key: PromptKey) -> str:
-    if (last := program.last_completed) is not None and last.prompt_key == base_key:
+def _find_base(program: Program, base_key: PromptKey, is_volatile: bool) -> str:
+    """A volatile call needs only the segments of its base, because its gateway has the text."""
+    last = program.last_completed
+    if last is not None and last.prompt_key == base_key and (is_volatile or not last.is_volatile):
         return last.call_id
     for summary in islice(iterate_newest_first(program), BASE_SEARCH_DEPTH):
-        has_text = summary.index > program.dropped_prompt_count
-        if summary.prompt_key == base_key and summary.status == "completed" and has_text:
+        is_match = summary.prompt_key == base_key and summary.status == "completed"
+        if is_match and (is_volatile or _has_stored_text(program, summary)):
             return summary.call_id
     raise RequestError("base_unknown", f"no recent call has the prompt key {base_key!r}")
 

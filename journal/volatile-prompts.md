@@ -1,0 +1,40 @@
+# Prompts that are not stored
+
+Prompt text was most of a call's disk writes ([store-writes.md](store-writes.md)). A chat or Messages call without a
+call ID is cancelled when its client leaves, so the gateway that holds its body lives as long as anyone needs the call.
+Such a call is *volatile*: its record, segments, output and result are stored as before, and its text is not.
+
+## Who holds the text
+
+Only a real server needs the text, and it needs all of it at every attempt, including the messages of earlier calls.
+The first four options were compared on paper and not built.
+
+| Option | Obstacle |
+|---|---|
+| Cancel the call when its text is lost, and let the gateway submit a new one | The call loses its wait clock (P5), and a started stream has named the old ID |
+| Resend every whole prompt after a takeover | Gateways would parse every open body at once, although most attempts are adopted and need nothing |
+| Keep the text of every open call in the scheduler, with a phase for calls that lack it | The memory is not bounded, and the phase meets holding, deferral, cancellation and resizing |
+| Keep no text in the scheduler, and ask the gateway at every dispatch | Every call pays for parsing its whole history, and for further commits before it starts |
+| A bounded cache, and a request to the gateway after a miss (chosen) | A miss delays the attempt by two commits, while it occupies its engine |
+
+The cache makes a takeover, a move, a dormant program and an eviction the same event. The host already sends
+`GetPrompt` when a dispatch has no text. The shard holds that request, sends `PromptNeeded` to each request that waits for
+the call, and to each that joins later, and answers with the first `SupplyPrompt`. A retry through another gateway has the
+same body, so it can supply the text too. Simulated engines cause neither caching nor requests.
+
+- **A base needs no text.** A volatile call extends any earlier call by its segments. A durable call extends only durable
+  ones, and otherwise gets `base_unknown`. The prompt keys are the same for both, because the hashes of a resubmission
+  under the generated ID must match.
+- **Nobody supplies the text.** The call is cancelled after 10 s, and a client that is still connected gets a retryable
+  503. The time counts from the abandonment if that is earlier. Otherwise a queue of calls whose gateway has died would
+  block each server slot for 10 s per call.
+- **The gateway's memory.** It now keeps bodies while calls wait. Once it holds a quarter of `buffered_bytes`, new calls
+  are durable again, so a deep queue costs disk writes and causes no 503.
+- **Responses** stay durable, even with `store: false`. Their item references are read from the store, so the body alone
+  does not determine the prompt.
+
+## Checks
+
+`python -m tests.fault_simulation --server-fleet` runs the fleet simulation with the real adapter in front of standalone
+engines, and with caches of 0 bytes, 30 KB and the default. Besides the promises, it compares each prompt that a server
+received with the client's. 120 seeds passed, in which gateways supplied 3,955 prompts.
