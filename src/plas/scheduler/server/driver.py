@@ -21,6 +21,7 @@ from plas.protocol.calls import (
     Request,
     ShardStats,
     Submit,
+    SupplyPrompt,
     Unsubscribe,
 )
 from plas.protocol.engines import Hello, ReportFrame
@@ -59,6 +60,8 @@ MAX_SILENT_TICKS = 24
 MAX_SILENT_PING_INTERVALS = 3
 EXPIRY_INTERVAL_TICKS = 8
 STORE_STATUS_INTERVAL_S = 1.0
+FOLLOW_UP_TYPES = (Unsubscribe, SupplyPrompt)
+"""These requests have no reply, and their ID is that of a waiting request."""
 
 logger = logging.getLogger(__name__)
 _NO_PING = Ping()
@@ -229,13 +232,13 @@ class SchedulerServer:
                 continue
             shard = shards.get(message.shard)
             if shard is None:
-                if not isinstance(message, (ReportFrame, Hello, Unsubscribe)):
+                if not isinstance(message, (ReportFrame, Hello, *FOLLOW_UP_TYPES)):
                     text = f"scheduler {self._name} does not own shard {message.shard}"
                     connection.send(Error(message.request_id, "not_owner", text))
             elif isinstance(message, ReportFrame):
                 shard.handle_frame(message, now)
             elif isinstance(message, Request):
-                if pipeline.backlog_bytes < MAX_BACKLOG_BYTES or isinstance(message, Unsubscribe):
+                if pipeline.backlog_bytes < MAX_BACKLOG_BYTES or type(message) in FOLLOW_UP_TYPES:
                     pipeline.backlog_bytes += REQUEST_OVERHEAD_BYTES
                     if isinstance(message, Submit):
                         pipeline.backlog_bytes += len(message.content) + len(
