@@ -181,3 +181,37 @@ def test_token_limit_rejects_until_the_excess_is_amortized_or_the_limit_is_remov
     assert fleet.policy.check_admission("t", True, 30) is None
     fleet.policy.set_tenants({}, 1.0)
     assert get_reason(fleet, "t") is None
+
+
+def test_engines_that_attach_one_by_one_after_a_takeover_cause_no_overload():
+    fleet = PlasFleet(10)
+    for index in range(200):
+        fleet.serve_program(f"p{index}", "t", TYPICAL_PROGRAM_US)
+    fleet.run_pass(5)
+    successor = PlasFleet(0)
+    successor.policy.restore_state(fleet.policy.save_state(), 0)
+    successor.add_engine(0)
+    queue_calls(successor, "t", 80)
+    successor.run_pass(0.5)
+    for index in range(1, 10):
+        successor.add_engine(index)
+    successor.run_pass(5)
+    successor.run_pass(300)
+    assert get_reason(successor, "t") is None
+    call = successor.submit_call("new", 100)
+    assert successor.priorities[call].slowdown_target < 2.5
+
+
+def test_heaviest_tenant_is_rejected_while_a_lighter_one_is():
+    fleet, _ = build_full_fleet()
+    fleet.serve_program("first", "heavy", 300_000_000)
+    fleet.run_pass(100)
+    calls = queue_calls(fleet, "light", 60)
+    fleet.run_pass(105)
+    assert get_reason(fleet, "light") is not None
+    for call in calls:
+        fleet.policy.release_call(call, fleet.bound_engines.get(call), None, fleet.now)
+    fleet.run_pass(110)
+    assert (get_reason(fleet, "light"), get_reason(fleet, "heavy")) == (None, "tenant_share")
+    fleet.run_pass(125)
+    assert get_reason(fleet, "heavy") is None

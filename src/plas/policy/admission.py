@@ -10,6 +10,8 @@ therefore follows the highest foreground load since the backlog was last small. 
 has what each rule gains.
 """
 
+import math
+
 from plas.policy.interface import Rejection
 from plas.policy.slots import RETRY_AFTER_S
 from plas.policy.tenants import RECENT_S, Tenant, Tenants
@@ -20,7 +22,7 @@ MIN_RETRY_QUEUE_LOAD = 0.02
 """The least limit for a retry, so that retries get the capacity that first requests leave."""
 BACKLOG_PER_SERVICE = 0.3
 """The backlog that admitting programs adds, per second of their expected service."""
-USAGE_EXPONENT = 8
+USAGE_EXPONENT = 4
 """A tenant's load includes the heaviest tenant's, times this power of the ratio of their usage."""
 
 
@@ -30,22 +32,27 @@ class Admission:
         self.total_speed = 1.0
         """The owner keeps both values current."""
         self.queue_load = 0.0
-        self.peak_foreground_load = 0.0
-        """The highest share of engine time that foreground calls have taken, over `RECENT_S`, since
-        `queue_load` was last at most `MIN_QUEUE_LOAD`."""
+        self.peak_foreground_rate = 0.0
+        """The most seconds of service per second that foreground calls have taken, over `RECENT_S`,
+        since `queue_load` was last at most `MIN_QUEUE_LOAD`."""
+        self._heaviest_yields_until = -math.inf
         self._drain_time_s = drain_time_s
         self._tenants = tenants
 
-    def check_new_program(self, tenant: Tenant, is_retry: bool) -> Rejection | None:
+    def check_new_program(self, tenant: Tenant, is_retry: bool, now: float) -> Rejection | None:
         tenants = self._tenants
         heaviest_share = tenants.compute_usage_ratio(tenant) ** USAGE_EXPONENT
-        if self._has_capacity(tenant, heaviest_share, is_retry):
+        must_yield = heaviest_share == 1 and now < self._heaviest_yields_until
+        if not must_yield and self._has_capacity(tenant, heaviest_share, is_retry):
             tenants.record_admission(tenant, is_retry)
             return None
         if not is_retry:
             tenants.record_rejection(tenant)
-        admits_others = len(tenants.by_name) > 1 and self._has_capacity(tenant, 0.0, is_retry)
-        return Rejection("tenant_share" if admits_others else "backlog", RETRY_AFTER_S)
+            if heaviest_share < 1:
+                self._heaviest_yields_until = now + RETRY_AFTER_S
+        if must_yield or (len(tenants.by_name) > 1 and self._has_capacity(tenant, 0.0, is_retry)):
+            return Rejection("tenant_share", RETRY_AFTER_S)
+        return Rejection("backlog", RETRY_AFTER_S)
 
     def delays_others(self, tenant: Tenant) -> bool:
         """Return whether `tenant` has a large backlog, while other tenants start most programs."""
@@ -59,13 +66,14 @@ class Admission:
         total = self._tenants.total
         self.queue_load = self._compute_queue_load(total.backlog_us)
         if self.queue_load <= MIN_QUEUE_LOAD:
-            self.peak_foreground_load = 0.0
-        foreground_load = total.foreground_us / 1e6 / RECENT_S / self.total_speed
-        self.peak_foreground_load = max(self.peak_foreground_load, foreground_load)
+            self.peak_foreground_rate = 0.0
+        foreground_rate = total.foreground_us / 1e6 / RECENT_S
+        self.peak_foreground_rate = max(self.peak_foreground_rate, foreground_rate)
 
     def compute_limit(self) -> float:
         """Return the highest forecast queue load at which a first request is admitted."""
-        return max(self.max_queue_load * (1 - self.peak_foreground_load), MIN_QUEUE_LOAD)
+        peak_foreground_load = self.peak_foreground_rate / self.total_speed
+        return max(self.max_queue_load * (1 - peak_foreground_load), MIN_QUEUE_LOAD)
 
     def _compute_queue_load(self, backlog_us: float) -> float:
         return backlog_us / 1e6 / self._drain_time_s / self.total_speed

@@ -2,7 +2,7 @@
 
 Engines keep their steps short enough to hold foreground programs at their slowdown target, and
 defer background prefills to do so. The shard keeps that deferred work from overflowing the caches:
-it holds calls in its own queue, and rejects new programs when that queue takes too long to drain.
+it holds calls in its own queue, and rejects new programs before their recomputes grow too costly.
 """
 
 import math
@@ -10,22 +10,17 @@ from collections.abc import Mapping
 
 import msgspec
 
-from plas.policy.admission import Admission
 from plas.policy.batching import SHORT_PREFILL_TOKENS
 from plas.policy.call_queue import CallQueue
 from plas.policy.contexts import ContextTracker, ProgramState, get_binding, get_program_state
-from plas.policy.demand import DemandAverages, DemandEstimator
 from plas.policy.engines import EngineLoad, EnginePool
 from plas.policy.interface import Dispatcher, Rejection
+from plas.policy.load_monitor import LoadMonitor
 from plas.policy.migration import plan_returns
 from plas.policy.parameters import TIERED_DEFAULTS, PlasParameters
 from plas.policy.placement import DEADLINE_SLACK_S, Placement
 from plas.policy.priority import (
-    HISTORY_S,
-    SavedScale,
-    ServiceScale,
     compute_priority,
-    update_relaxation,
 )
 from plas.policy.promotion import (
     DISPATCH_WINDOW_S,
@@ -36,7 +31,6 @@ from plas.policy.promotion import (
     estimate_promotion_us,
 )
 from plas.policy.slots import ActiveSlots, count_slots
-from plas.policy.tenants import SavedTenant, Tenants
 from plas.policy.tiers import TieredPlacement
 from plas.policy.views import EngineHandle, OpenCall, Program
 from plas.protocol.cost_model import ENGINE_PRESETS
@@ -52,23 +46,8 @@ from plas.protocol.priority import (
 from plas.protocol.settings import Limits, PolicySettings, TenantSettings
 
 SCHEDULE_INTERVAL_S = 0.4
-MEASURE_INTERVAL_S = 4.0
-SCALE_INTERVAL_S = 10.0
 ASSUMED_SPEC = EngineSpec(0, "", ENGINE_PRESETS["small-cache"])
 """A shard without engines estimates costs and limits as if it had this one."""
-
-
-class SavedState(msgspec.Struct):
-    """The measurements that a shard's next owner gets, even if it runs a later version.
-
-    Every field therefore has a default. No field holds a time, because the clocks differ.
-    """
-
-    scale: SavedScale | None = None
-    tenants: dict[str, SavedTenant] = {}
-    relaxation: float = 0.0
-    peak_foreground_load: float = 0.0
-    demand: DemandAverages = msgspec.field(default_factory=DemandAverages)
 
 
 class PlasPolicy:
@@ -83,15 +62,11 @@ class PlasPolicy:
             self._build_costs(), self._slots, settings.promotion_threshold_s
         )
         self._queue = CallQueue(self._promotions)
-        self._tenants = Tenants()
-        self._scale = ServiceScale(PlasParameters().foreground_share)
-        self._admission = Admission(0.0, settings.get_drain_time_s(), self._tenants)
-        self._relaxation = 0.0
+        self._monitor = LoadMonitor(PlasParameters(), settings.get_drain_time_s())
+        self._tenants, self._admission = self._monitor.tenants, self._monitor.admission
         self._configure(has_host_tier=False)
-        self._demand = DemandEstimator()
         self._overdue_wait_s = compute_overdue_wait_s(settings)
-        self._next_schedule_at = self._next_measure_at = self._next_scale_at = -math.inf
-        self._measured_at: float | None = None
+        self._next_schedule_at = -math.inf
         self._timed_out_call: OpenCall | None = None
         """A call that `release_call` found to be past the threshold. `enqueue_call` follows."""
 
@@ -120,11 +95,11 @@ class PlasPolicy:
         if (rejection := self._tenants.check_limits(state, now)) is not None:
             return rejection
         rejection = self._slots.check_new_program(tenant)
-        rejection = rejection or self._admission.check_new_program(state, is_retry)
+        rejection = rejection or self._admission.check_new_program(state, is_retry, now)
         if rejection is None:
-            self._demand.admitted_count += 1
+            self._monitor.demand.admitted_count += 1
         elif not is_retry:
-            self._demand.rejected_count += 1
+            self._monitor.demand.rejected_count += 1
         return rejection
 
     def check_call(self, program: Program, prompt_tokens: int, now: float) -> float | None:
@@ -144,8 +119,8 @@ class PlasPolicy:
         tenant = self._tenants.ensure_tenant(program.tenant)
         tenant.program_count += 1
         self._contexts.add_program(program, tenant)
-        if program.attained_service_us and self._scale.scale_us == math.inf:
-            self._scale.add_restored_program(program.attained_service_us)
+        if program.attained_service_us and self._monitor.scale.scale_us == math.inf:
+            self._monitor.scale.add_restored_program(program.attained_service_us)
 
     def remove_program(self, program: Program, now: float) -> None:
         state = get_program_state(program)
@@ -228,7 +203,7 @@ class PlasPolicy:
         else:
             for engine, command in plan_returns(self._pool, self._parameters.restore_watermark):
                 self._dispatcher.send_command(engine, command)
-        if now >= self._next_measure_at:
+        if now >= self._monitor.next_measure_at:
             self._measure_load(now)
 
     def get_worst_case_bound_s(self, prompt_tokens: int | None = None) -> float:
@@ -236,34 +211,23 @@ class PlasPolicy:
         return self._promotions.costs.compute_bound_s(self._settings, self._slots, prompt_tokens)
 
     def save_state(self) -> bytes:
-        state = SavedState(
-            scale=self._scale.save_state(),
-            tenants=self._tenants.save_state(),
-            relaxation=self._relaxation,
-            peak_foreground_load=self._admission.peak_foreground_load,
-            demand=self._demand.averages,
-        )
-        return msgspec.msgpack.encode(state)
+        return self._monitor.save_state()
 
     def restore_state(self, state: bytes, now: float) -> None:
-        saved = msgspec.msgpack.decode(state, type=SavedState)
-        if saved.scale is not None:
-            self._scale.restore_state(saved.scale)
-        self._tenants.restore_state(saved.tenants)
-        self._relaxation = saved.relaxation
-        self._admission.peak_foreground_load = saved.peak_foreground_load
-        self._demand.averages = saved.demand
+        self._monitor.restore_state(state, now)
 
     def get_desired_engine_count(self) -> float:
         total_speed = self._promotions.costs.total_speed
-        desired_speed = self._demand.compute_desired_speed(
+        desired_speed = self._monitor.demand.compute_desired_speed(
             self._parameters.slowdown_target, total_speed
         )
         return desired_speed / total_speed * max(len(self._pool.loads), 1)
 
     def add_demand(self, engine_count: float) -> None:
         mean_speed = self._promotions.costs.total_speed / max(len(self._pool.loads), 1)
-        self._demand.add_desired_speed(self._parameters.slowdown_target, engine_count * mean_speed)
+        self._monitor.demand.add_desired_speed(
+            self._parameters.slowdown_target, engine_count * mean_speed
+        )
 
     def _configure(self, has_host_tier: bool) -> None:
         """Create the components whose default parameters depend on `has_host_tier`."""
@@ -274,9 +238,7 @@ class PlasPolicy:
         self._parameters = parameters
         self._contexts.idle_grace_s = parameters.idle_grace_s
         self._placement = (TieredPlacement if has_host_tier else Placement)(parameters, self._pool)
-        self._scale.foreground_share = parameters.foreground_share
-        self._admission.max_queue_load = parameters.max_queue_load
-        self._slowdown_target = parameters.compute_slowdown_target(self._relaxation)
+        self._monitor.set_parameters(parameters)
 
     def _build_costs(self) -> PromotionCosts:
         specs = [load.spec for load in self._pool.loads] or [ASSUMED_SPEC]
@@ -291,7 +253,7 @@ class PlasPolicy:
         self._slots.engine_count = len(specs)
         self._promotions.costs = self._build_costs()
         self._admission.total_speed = self._promotions.costs.total_speed
-        self._next_schedule_at = self._next_measure_at = now
+        self._next_schedule_at = now
 
     def _raise_slots(self, program: Program, slot_count: float) -> None:
         """Make `program`, which has a queued or bound call, take at least `slot_count` slots."""
@@ -313,8 +275,8 @@ class PlasPolicy:
         return state
 
     def _compute_priority(self, call: OpenCall, now: float) -> Priority:
-        target = self._slowdown_target
-        scale_us = self._scale.scale_us * get_program_state(call.program).tenant.scale_ratio
+        target = self._monitor.slowdown_target
+        scale_us = self._monitor.scale.scale_us * get_program_state(call.program).tenant.scale_ratio
         return compute_priority(call, target, scale_us, self._overdue_wait_s, now)
 
     def _update_priority(self, call: OpenCall, queued_class: PriorityClass, now: float) -> Priority:
@@ -325,17 +287,17 @@ class PlasPolicy:
 
     def _count_service(self, program: Program, priority_class: PriorityClass) -> None:
         state = get_program_state(program)
-        self._scale.add_service(state.counted_service_us, program.attained_service_us)
-        service_us = program.attained_service_us - state.counted_service_us
-        state.counted_service_us += service_us
-        self._demand.service_us += service_us
-        state.tenant.add_service(service_us, priority_class)
+        attained_us = program.attained_service_us
+        self._monitor.add_service(
+            state.tenant, state.counted_service_us, attained_us, priority_class
+        )
+        state.counted_service_us = attained_us
 
     def _discount_recompute(self, call: OpenCall, engine: EngineHandle, report: Finished) -> None:
         """Exclude from the demand the context that a program recomputes after it has moved here."""
         if (tokens := min(call.parent_tokens - report.cached_tokens, report.prefill_tokens)) > 0:
             cost_us = engine.spec.cost_model.compute_prefill_us(report.cached_tokens, tokens)
-            self._demand.service_us -= min(cost_us, report.service_us)
+            self._monitor.demand.service_us -= min(cost_us, report.service_us)
 
     def _handle_incomplete_attempt(
         self, call: OpenCall, report: Finished | None, now: float
@@ -408,25 +370,9 @@ class PlasPolicy:
             self._bind_call(call, load, cached, priority, now)
 
     def _measure_load(self, now: float) -> None:
-        elapsed_s = 0.0 if self._measured_at is None else now - self._measured_at
-        self._measured_at = now
-        self._next_measure_at = now + MEASURE_INTERVAL_S
-        total_speed = self._promotions.costs.total_speed
-        overflow_us = sum(map(estimate_overflow_us, self._pool.loads))
-        self._tenants.update(elapsed_s, overflow_us, self._scale.mean_us, now)
-        self._tenants.share_foreground(self._parameters.foreground_share * total_speed)
-        self._admission.update()
-        queue_load = self._admission.queue_load
-        limit_share = queue_load / self._admission.compute_limit()
-        self._relaxation = update_relaxation(self._relaxation, limit_share, elapsed_s)
-        self._slowdown_target = self._parameters.compute_slowdown_target(self._relaxation)
-        self._demand.update(elapsed_s, queue_load * total_speed)
+        self._monitor.measure_load(sum(map(estimate_overflow_us, self._pool.loads)), now)
+        self._contexts.decay_counts(self._monitor.update_scale(now))
         self._placement.queued_count = self._queue.call_count
-        if now >= self._next_scale_at:
-            self._next_scale_at = now + SCALE_INTERVAL_S
-            decay = math.exp(-SCALE_INTERVAL_S / HISTORY_S)
-            self._scale.update(decay)
-            self._contexts.decay_counts(decay)
 
     def _bind_call(
         self,

@@ -159,6 +159,8 @@ class Tenants:
 
     def compute_usage_ratio(self, tenant: Tenant) -> float:
         """Return the weighted usage of `tenant` over that of the heaviest tenant, at most 1."""
+        if tenant is self._heaviest:
+            return 1.0
         usage = tenant.compute_weighted_usage()
         return usage / self._max_usage if usage < self._max_usage else 1.0
 
