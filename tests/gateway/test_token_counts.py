@@ -21,9 +21,9 @@ def server():
         yield server
 
 
-@pytest.fixture(scope="module")
-def client(server, tmp_path_factory):
-    arguments = ("--server-url", server.url, "--server-kind=vllm")
+@pytest.fixture(scope="module", params=["vllm", "generic"])
+def client(server, tmp_path_factory, request):
+    arguments = ("--server-url", server.url, f"--server-kind={request.param}")
     with (
         LocalCluster(tmp_path_factory.mktemp("cluster"), *arguments) as cluster,
         anthropic.Anthropic(base_url=cluster.url, api_key="unused", max_retries=0) as client,

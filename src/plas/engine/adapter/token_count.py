@@ -75,8 +75,6 @@ class TokenCounter:
         self, conversation: Conversation, tenant_salt: str | None
     ) -> int | None:
         """Return None if the server has no route for this. Raises `ServerError`."""
-        if self._info.kind == "generic":
-            return None
         request, client = Request(conversation, None, is_streamed=False), self._client
         body = encode_request(request, self._info, tenant_salt)
         try:
@@ -91,7 +89,12 @@ class TokenCounter:
         except ServerError as error:
             # Some versions of SGLang accept only text, and reject the format of the request.
             is_unsupported = self._info.kind != "vllm" and error.is_invalid_request()
-            if is_unsupported or error.status in MISSING_ROUTE_STATUSES:
+            # A proxy can refuse an unknown route with any status, or close the connection.
+            if (
+                is_unsupported
+                or self._info.kind == "generic"
+                or error.status in MISSING_ROUTE_STATUSES
+            ):
                 return None
             raise
         return result.count or len(result.tokens) or None
