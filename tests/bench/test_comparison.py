@@ -57,7 +57,7 @@ def test_page_starts_with_the_best_policy_and_the_engines_that_each_needs(tmp_pa
     assert re.findall(r"Short p99 on (\d+)", top) == ["4", "6", "10"]
     assert re.findall(r"<h2>steady on (\d+) ", page) == ["4", "6", "10"]
     [ranking] = rank_policies(read_comparison([tmp_path]), 1.05)
-    assert re.fullmatch("No policy .* Closest policy: fcfs.", ranking.describe_verdict())
+    assert re.fullmatch("No policy .* Closest policy: fcfs.", ranking.describe_conclusion())
 
 
 def test_ranking_counts_the_worst_seed_and_unfinished_programs(tmp_path, report):

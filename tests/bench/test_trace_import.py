@@ -120,7 +120,7 @@ def test_mooncake_requests_form_programs_by_their_block_hashes(tmp_path):
 
 
 def write_mooncake_trace(path, prompts, block_tokens, timestamps=None):
-    """Each prompt is a list of hash IDs, of which the last stands for half a block."""
+    """Each prompt is a list of hash IDs, of which the last covers half a block."""
     path.parent.mkdir(exist_ok=True)
     rows = [
         {

@@ -42,7 +42,7 @@ def render_page(comparison: Comparison, max_slowdown: float) -> str:
     parts = [_HEAD]
     for ranking in rank_policies(comparison, max_slowdown):
         parts.append(f"<h2>{escape(ranking.title)}</h2>")
-        parts.append(f"<p><strong>{escape(ranking.describe_verdict())}</strong></p>")
+        parts.append(f"<p><strong>{escape(ranking.describe_conclusion())}</strong></p>")
         parts += _format_table(*ranking.build_rows())
         if len(ranking.list_engine_counts()) > 1:
             parts.append(plot_ranking(ranking))

@@ -34,15 +34,15 @@ class Ranking:
 
         return sorted(self.slowdowns, key=build_key)
 
-    def describe_verdict(self) -> str:
+    def describe_conclusion(self) -> str:
         best = self.rank_labels()[0]
         count, largest_count = self.find_needed_engines(best), max(self.slowdowns[best])
         target = f"short programs' p99 slowdown within {self.max_slowdown:g}"
         if count is not None:
             return f"Best policy: {best}, which keeps {target} on {count} engines."
-        verdict = f"No policy keeps {target} on up to {self.list_engine_counts()[-1]} engines."
+        conclusion = f"No policy keeps {target} on up to {self.list_engine_counts()[-1]} engines."
         is_finite = math.isfinite(self.slowdowns[best][largest_count])
-        return f"{verdict} Closest policy: {best}." if is_finite else verdict
+        return f"{conclusion} Closest policy: {best}." if is_finite else conclusion
 
     def build_rows(self) -> list[list[str]]:
         """The first row is the header."""

@@ -103,7 +103,7 @@ def _build_setup(run: Run, known_workloads: dict[Hashable, list[Hashable]]) -> S
 
 
 def read_comparison(paths: Iterable[Path]) -> Comparison:
-    """A directory stands for its JSON files. A file that is named twice counts once."""
+    """A directory is expanded to its JSON files. A file that is named twice counts once."""
     files = {
         file.resolve(): file
         for path in paths

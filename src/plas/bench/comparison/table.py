@@ -38,7 +38,7 @@ def build_rows(runs_by_label: dict[str, list[Run]]) -> list[list[str]]:
 
 def format_comparison(comparison: Comparison, max_slowdown: float) -> str:
     rankings = [
-        f"{ranking.title}\n{ranking.describe_verdict()}\n{format_table(ranking.build_rows())}"
+        f"{ranking.title}\n{ranking.describe_conclusion()}\n{format_table(ranking.build_rows())}"
         for ranking in rank_policies(comparison, max_slowdown)
     ]
     tables = [f"{setup}\n{format_table(build_rows(runs))}" for setup, runs in comparison.items()]

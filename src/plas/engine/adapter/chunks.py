@@ -35,7 +35,7 @@ class Choice(msgspec.Struct, gc=False):
     stop_reason: Any = None
     matched_stop: Any = None
     message: Delta | None = None
-    """An unstreamed response has this in place of `delta`."""
+    """An unstreamed response has this instead of `delta`."""
 
 
 class Usage(msgspec.Struct, gc=False):

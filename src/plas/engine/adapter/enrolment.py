@@ -225,8 +225,8 @@ class Enrolment:
         if not (can_retry and is_full and requests.by_attempt):
             is_healthy = await self._breaker.check_health()
             if not (can_retry and is_healthy):
-                is_blameless = error.status == 429 or (is_full and not is_rejection)
-                outcome: Outcome = "errored" if is_healthy and not is_blameless else "aborted"
+                is_load_error = error.status == 429 or (is_full and not is_rejection)
+                outcome: Outcome = "errored" if is_healthy and not is_load_error else "aborted"
                 self._end_attempt(attempt_id, outcome, f"the server failed: {error}", error.status)
                 return
             await asyncio.sleep(BUSY_RETRY_INTERVAL_S)

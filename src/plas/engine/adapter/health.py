@@ -1,6 +1,6 @@
 """The circuit breaker of one enrolment of a server.
 
-A failed request, a failed probe of `/v1/models` or silence only raises a suspicion. The canary then
+A failed request, a failed probe of `/v1/models` or silence only triggers a canary, which then
 finds the server working, slow, full or faulty. No client's request can therefore remove a healthy
 server, and no probe aborts a request that gets tokens.
 """
@@ -55,7 +55,7 @@ class CircuitBreaker:
         self._is_open = False
         self._healthy_until = 0.0
         self._has_failure = asyncio.Event()
-        self._verdict: asyncio.Future[bool] = asyncio.Future()
+        self._check_result: asyncio.Future[bool] = asyncio.Future()
 
     async def check_health(self) -> bool:
         """Return whether the server answers a canary, so that a failure was the request's own.
@@ -63,17 +63,17 @@ class CircuitBreaker:
         Does not return if `wait_for_fault` does.
         """
         self._has_failure.set()
-        return await asyncio.shield(self._verdict)
+        return await asyncio.shield(self._check_result)
 
     async def wait_for_fault(self) -> ServerError:
         """Return the fault once the server has one, and none of its requests makes progress."""
         while True:
             try:
-                await self._wait_for_suspicion()
+                await self._wait_for_check_trigger()
             except ModelMismatchError as error:
                 return error
             self._has_failure.clear()
-            verdict, self._verdict = self._verdict, asyncio.Future()
+            check_result, self._check_result = self._check_result, asyncio.Future()
             try:
                 is_answered, self._is_open = await self._test_server(), False
             except ServerError as fault:
@@ -83,9 +83,9 @@ class CircuitBreaker:
                     logger.warning("%s gets no new requests: %s", self._engine.spec.name, fault)
                 is_answered, self._is_open = False, True
             self._host.update_engine(self._engine, partial(self._engine.set_faulty, self._is_open))
-            verdict.set_result(is_answered)
+            check_result.set_result(is_answered)
 
-    async def _wait_for_suspicion(self) -> None:
+    async def _wait_for_check_trigger(self) -> None:
         while True:
             started_at = self._host.clock.get_time()
             with contextlib.suppress(TimeoutError):

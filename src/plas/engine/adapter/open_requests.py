@@ -229,7 +229,7 @@ class OpenRequests:
         ]
 
     def get_queue_timeout_s(self, attempt: Attempt) -> float:
-        """The timeout doubles with each attempt, so a call does not circle among full servers."""
+        """The timeout doubles with each attempt, which limits the moves between full servers."""
         return math.ldexp(QUEUE_TIMEOUT_S * self._time_scale, min(attempt.dispatch.attempt - 1, 6))
 
     def predict_decode_step_s(self) -> float:

@@ -54,7 +54,7 @@ class ItemReferences:
             raise MissingInputError(self._read_outputs)
 
     def _count_bytes(self, byte_count: int) -> None:
-        """A short reference can stand for a long output, any number of times."""
+        """A short reference can expand to a long output, any number of times."""
         self._resolved_bytes += byte_count
         if self._resolved_bytes > (limit := self._gateway.config.limits.body_bytes):
             message = f"the referenced items exceed the limit of {limit} bytes"
@@ -83,7 +83,7 @@ class ItemReferences:
 
 
 def _select_item(call: Call, response_id: ResponseId, kind: str, index: int) -> InputItem | None:
-    """If a stream has split the text or the reasoning, its first item stands for all of it."""
+    """If a stream has split the text or the reasoning, its first item resolves to all of it."""
     if kind == "msg":
         return None if index else InputItem(role="assistant", content=call.text)
     if kind == "rs":

@@ -19,8 +19,8 @@ class Renderer(ABC):
 
     program_id = ""
     is_inferred = False
+    """If true, the IDs of tool calls carry `program_id`."""
     model_index = 0
-    """The IDs of tool calls then carry `program_id`."""
     _channel: int | None = None
     """The channel of the last delta."""
 
