@@ -128,3 +128,13 @@ def test_idle_programs_leave_memory_least_recently_used_first(build_harness):
     assert list(harness.shard.programs.live) == [build_program_key("t", name) for name in "cda"]
     harness.program_id = "b"
     assert harness.get_service_us() == 1000
+
+
+def test_programs_with_open_calls_do_not_evict_every_program_between_calls(build_harness):
+    harness = build_harness(Limits(live_programs_per_engine=8))
+    submit(harness, "p", "c0")
+    harness.host.complete_next()
+    for index in range(10):
+        submit(harness, f"active-{index}", f"a{index}")
+    harness.advance(8, harness.host)
+    assert submit(harness, "new", "c1", alias=REPLY_ALIAS).program_id == "p"

@@ -20,6 +20,9 @@ from plas.store.interface import ProgramStatus, StoredProgram
 
 MEAN_IDLE_HISTORY_BYTES = 64 << 10
 """Idle programs' histories may take this much memory per program of the shard's capacity."""
+MIN_IDLE_SHARE = 1 / 8
+"""Idle programs keep this share of that capacity, which programs with open calls can exceed. An
+eviction drops the aliases by which a stock client's next call finds its program."""
 
 decode_snapshot = msgspec.msgpack.Decoder(ProgramSnapshot).decode
 
@@ -149,7 +152,10 @@ class Programs:
             program = next(iter(self.idle.values()))
             is_due = (
                 now - program.last_active_at >= self._idle_timeout_s
-                or len(self.live) > max_live_count
+                or (
+                    len(self.live) > max_live_count
+                    and len(self.idle) > MIN_IDLE_SHARE * max_live_count
+                )
                 or self.idle_bytes > max_live_count * MEAN_IDLE_HISTORY_BYTES
             )
             if not (is_due and self._prepare_eviction(program)):
