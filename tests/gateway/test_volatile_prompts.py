@@ -5,8 +5,10 @@ from contextlib import ExitStack
 
 import pytest
 
+from plas.gateway.compatible.volatility import can_keep_body
 from plas.protocol import calls
 from plas.protocol.chat import decompress_content
+from plas.protocol.routing import SUCCESSOR_SEPARATOR
 from plas.runtime.config import GatewaySettings
 from tests.gateway.scripted import ScriptedCluster
 from tests.http.background import wait_until
@@ -23,7 +25,7 @@ BODY_BYTES = len(json.dumps(BODY))
 @pytest.fixture
 def fleet():
     with ExitStack() as stack:
-        yield ScriptedCluster(stack, gateway=GatewaySettings(buffered_bytes=6 * BODY_BYTES))
+        yield ScriptedCluster(stack, gateway=GatewaySettings(buffered_bytes=8 * BODY_BYTES))
 
 
 def admit_call(scheduler, request, is_volatile=True):
@@ -84,3 +86,15 @@ def test_calls_become_durable_instead_of_filling_the_buffer(fleet):
         admit_call(fleet.owner, submit, submit.is_volatile)
         wait_until(lambda: fleet.gateway.owners.buffered_bytes == sum(flags) * BODY_BYTES)
     assert flags == [True] * 2 + [False] * 8
+
+
+def test_few_programs_change_their_durability_with_the_buffer_share():
+    def list_volatile_roots(buffer_share, suffix):
+        return {root for root in range(1000) if can_keep_body(buffer_share, f"{root}{suffix}")}
+
+    earlier, later = (
+        list_volatile_roots(0.185, SUCCESSOR_SEPARATOR + "first"),
+        list_volatile_roots(0.19, SUCCESSOR_SEPARATOR + "second"),
+    )
+    assert later < earlier and len(earlier - later) < 100 and 400 < len(later) < 600
+    assert len(list_volatile_roots(0.125, "")) == 1000 and not list_volatile_roots(0.26, "")

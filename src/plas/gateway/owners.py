@@ -27,8 +27,6 @@ UNAVAILABLE_RETRY_AFTER_S = 0.5
 REDIRECT_DELAY_S = 0.02
 """The pause before a resend while this gateway and a shard have different slot maps."""
 CLOCK_RESOLUTION_S = 0.002
-MAX_VOLATILE_BUFFER_SHARE = 0.25
-"""Half of the share of `buffered_bytes` that one cell or one tenant can use."""
 
 
 class Owners:
@@ -63,10 +61,6 @@ class Owners:
             request.tenant, request.program_id, model_index
         )
         return cell
-
-    def can_keep_bodies(self) -> bool:
-        """Return whether a further call may be volatile, without denying buffers to any request."""
-        return self.buffered_bytes < self.settings.buffered_bytes * MAX_VOLATILE_BUFFER_SHARE
 
     def start(
         self,

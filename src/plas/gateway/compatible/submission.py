@@ -30,6 +30,7 @@ from plas.gateway.compatible.requests import (
     Parent,
     RequestDecoder,
 )
+from plas.gateway.compatible.volatility import can_keep_body
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
 from plas.gateway.hashing import KEY_BYTES, KEY_ID_BYTES
@@ -174,8 +175,7 @@ class _Submission(msgspec.Struct):
             scope = f"{self.tenant}\n{program_id or (self.session and self.session.root)}".encode()
             submit.retry_key = prompts.hash.compute_digest(data, submit.body_mac + scope)
             submit.is_retry, submit.is_first_send = self.is_retry, True
-            if not request.requires_stored_text:
-                submit.is_volatile = self.gateway.owners.can_keep_bodies()
+            submit.is_volatile = not request.requires_stored_text
         if parent is not None:
             self._submit_to_parent(parent, request.call)
         elif program_id is None:
@@ -259,6 +259,10 @@ class _Submission(msgspec.Struct):
             submit.ends_program &= not session.is_subagent
 
     def _send_submit(self) -> None:
+        if self.submit.is_volatile:
+            owners = self.gateway.owners
+            buffer_share = owners.buffered_bytes / owners.settings.buffered_bytes
+            self.submit.is_volatile = can_keep_body(buffer_share, self.submit.program_id)
         operation_type = StreamedCompletion if self.submit.wait is _STREAM else Completion
         encode_prompt = partial(_encode_whole_prompt, self.gateway.prompts, self.decode, self.body)
         operation = operation_type(
