@@ -182,6 +182,20 @@ def test_retry_continues_a_checkpoint_that_the_server_contradicts(choice):
     assert result.service_us < bound_us < result.service_us + result.unconfirmed_service_us
 
 
+def test_continuation_that_is_parsed_as_reasoning_is_discarded():
+    harness = Harness()
+    harness.dispatch_call(0, resumed_text="a b", resumed_tokens=2)
+    for delta in (Delta("other"), Delta(reasoning=" c")):
+        harness.send_delta(0, delta)
+        harness.advance_time(0.0)
+    body = harness.open_requests[0]
+    assert (len(body["messages"]), body["max_tokens"]) == (1, 1000)
+    harness.send_delta(0, Delta("new"))
+    assert take_progress(harness) == ("", [OutputDelta(TEXT_CHANNEL, 0, "new")])
+    result = harness.complete_request(0)
+    assert (result.text, result.reasoning, result.output_tokens) == ("new", "", 1)
+
+
 @settings(derandomize=True, deadline=None)
 @given(st.lists(st.lists(st.sampled_from(["a", "b", " ", "ab "]), max_size=5), max_size=5))
 def test_reported_text_is_a_prefix_of_the_result_after_any_failures(outputs):

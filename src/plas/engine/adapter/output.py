@@ -36,7 +36,7 @@ class Output:
     def contradicts_checkpoint(self) -> bool:
         expected_text, completion = self._expected_text, self.completion
         if not expected_text:
-            return False
+            return self._is_misparsed_continuation()
         if not expected_text.startswith(completion.text[: len(expected_text)]):
             return True
         has_ended = completion.finish_reason is not None or not completion.is_continuable
@@ -44,7 +44,10 @@ class Output:
 
     def truncate_to_checkpoint(self) -> None:
         """Prepare for another request."""
-        if self.contradicts_checkpoint():
+        if self._is_misparsed_continuation():
+            self.earlier_text, self.earlier_tokens = "", 0
+            self.disable_continuation()
+        elif self.contradicts_checkpoint():
             self.earlier_text, self.earlier_tokens = self._expected_text, self._expected_tokens
             self._expected_text, self._expected_tokens = "", 0
         elif self.earlier_text:
@@ -109,6 +112,10 @@ class Output:
             if delta.text:
                 deltas.append(delta)
         return deltas
+
+    def _is_misparsed_continuation(self) -> bool:
+        """Some reasoning parsers take all output for reasoning until they see its end marker."""
+        return bool(self.earlier_text and self.completion.reasoning)
 
     def _take_delta(self, channel: int, text: str, min_offset: int = 0) -> OutputDelta:
         offset = self._streamed_lengths.get(channel, min_offset)
