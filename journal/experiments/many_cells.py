@@ -10,6 +10,7 @@ import argparse
 import asyncio
 import itertools
 import multiprocessing
+import operator
 import random
 import tempfile
 import time
@@ -87,11 +88,10 @@ async def measure_cpu(urls, processes, directory, polls_bounds):
             await asyncio.sleep(due_at - time.monotonic())
             tasks.add(asyncio.create_task(send()))
 
-    def read_counters():
-        return {
-            role: (sum(psutil.Process(processes[role, 0].pid).cpu_times()[:2]), count)
-            for role, count in call_counts.items()
-        }
+    def read_counters(role):
+        process = psutil.Process(processes[role, 0].pid)
+        system_call_count = sum(process.io_counters()[:2])
+        return call_counts[role], sum(process.cpu_times()[:2]), system_call_count
 
     jobs = [
         repeat(NATIVE_CALLS_PER_S, send_native),
@@ -105,12 +105,12 @@ async def measure_cpu(urls, processes, directory, polls_bounds):
     await asyncio.sleep(3 + len(urls) / 20)
     tasks.update(map(asyncio.create_task, jobs))
     await asyncio.sleep(WARM_UP_S)
-    before = read_counters()
+    before = {role: read_counters(role) for role in call_counts}
     await asyncio.sleep(WINDOW_S)
-    for role, (cpu_s, count) in read_counters().items():
-        call_count = count - before[role][1]
-        cpu_us = 1e6 * (cpu_s - before[role][0]) / call_count
-        print(f"{len(urls)} cells, {role}: {call_count} calls, {cpu_us:.0f} us each", flush=True)
+    for role in call_counts:
+        call_count, cpu_s, system_call_count = map(operator.sub, read_counters(role), before[role])
+        cpu_us, io_count = 1e6 * cpu_s / call_count, system_call_count / call_count
+        print(f"{len(urls)} cells, {role}: {cpu_us:.0f} us, {io_count:.1f} reads and writes a call")
     for task in tasks:
         task.cancel()
     await asyncio.gather(session.close(), *(client.close() for client in clients))

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 
-from plas.client import AsyncClient, router
+from plas.client import AsyncClient, channel, router
 from plas.protocol.routing import locate_program
 from tests.client.test_resubmission import CALL_REQUEST, start_gateway, wait_until
 
@@ -30,6 +30,8 @@ def test_discovery_reuses_the_connection_to_a_cell(monkeypatch):
 
 
 def test_client_returns_to_the_gateway_of_a_cell_that_was_unreachable(monkeypatch):
+    monkeypatch.setattr(channel, "RETURN_INTERVAL_S", 0.1)
+
     async def run_test():
         async with start_gateway() as given, start_gateway() as own:
             given.cluster = {"cells": [{"gateways": [given.url]}, {"gateways": [own.url]}]}
@@ -39,7 +41,6 @@ def test_client_returns_to_the_gateway_of_a_cell_that_was_unreachable(monkeypatc
                 assert (len(given.requests), own.requests) == (1, [])
                 own.is_paused = False
                 own.drop_connections()
-                monkeypatch.setattr(router, "DISCOVERY_INTERVAL_S", 0.0)
                 while not own.requests:
                     await client.run_call(find_program_id(1, 2), "c", CALL_REQUEST)
 

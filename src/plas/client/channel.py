@@ -9,7 +9,6 @@ reports a degraded link, and returns to its first endpoint once that is as good 
 import asyncio
 import itertools
 import ssl
-from collections.abc import Collection
 
 from plas.client.connection import CONNECT_TIMEOUT_S, Connection, Endpoint
 from plas.client.errors import ApiError, PlasError, UnavailableError
@@ -67,14 +66,6 @@ class Channel:
         if self._timer is None:
             self._tick()
         return future
-
-    def prefer_endpoints(self, endpoints: Collection[Endpoint]) -> None:
-        """If the connection is to none of `endpoints`, replace it with one to any that answers."""
-        if self._connection is not None and self._connection.endpoint not in endpoints:
-            for endpoint in set(endpoints) - self._attempts.keys():
-                self._attempts[endpoint] = self._loop.create_task(
-                    self._connect(endpoint, replaced=self._connection)
-                )
 
     async def close(self) -> None:
         self._fail_pending(PlasError("the client is closed"))

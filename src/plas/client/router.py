@@ -115,7 +115,6 @@ class Router:
             # Any gateway forwards, so the given ones serve a cell whose own are unreachable.
             channel = self._get_channel(endpoints + self._endpoints)
             channel.cell_count = len(self._cluster.cells)
-            channel.prefer_endpoints(endpoints)
             self.cell_channels.append(channel)
 
     def _get_channel(self, endpoints: list[Endpoint]) -> Channel:

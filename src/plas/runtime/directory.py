@@ -104,8 +104,12 @@ class Directory:
         return version is not None and version <= self._slot_maps.current.version
 
     def send_slot_map(self, slot_map: SlotMap) -> None:
-        """Offer `slot_map` to the cell, which stores it unless it has that version already."""
-        for connection in filter(None, self._connections.values()):
+        """Offer `slot_map` to the cell, which stores it unless it has that version already.
+
+        A scheduler without a shard gets it from the cell's own nodes.
+        """
+        owners = {owner.connection for owner in self.owners if owner.connection}
+        for connection in owners or filter(None, self._connections.values()):
             connection.send(slot_map)
 
     def exchange_slot_map(self) -> None:
