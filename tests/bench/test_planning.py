@@ -72,9 +72,9 @@ def test_plan_of_a_large_workload_samples_it_and_stops_fleets_that_miss(
     assert best["p99_slowdown"] == best_p99 <= 1.3 < smaller_p99
 
 
-def test_search_from_an_estimate_is_exact_and_simulates_two_rounds_if_that_is_within_20_percent():
+def test_search_from_an_estimate_is_exact_and_simulates_two_rounds_if_that_is_within_14_percent():
     for expected_count in range(1, 1100):
-        results, sizes, simulated_sizes, round_count = {}, [170, 180, 190], set(), 0
+        results, sizes, simulated_sizes, round_count = {}, [170, 180], set(), 0
         while sizes:
             shard_sizes = {size // 10 for size in sizes} | {-(-size // 10) for size in sizes}
             round_count += not shard_sizes <= simulated_sizes
@@ -83,8 +83,8 @@ def test_search_from_an_estimate_is_exact_and_simulates_two_rounds_if_that_is_wi
             sizes = choose_next_multiples(results, 1000, shard_count=10)
         answer = min((size for size, is_met in results.items() if is_met), default=None)
         assert answer == (max(expected_count, 10) if expected_count <= 1000 else None)
-        if 140 < expected_count <= 220:
-            assert round_count == (1 if 170 < expected_count <= 190 else 2)
+        if 150 < expected_count <= 200:
+            assert round_count == (1 if 170 < expected_count <= 180 else 2)
 
 
 @pytest.mark.parametrize("failures", [(), (EngineFailure(5.0, 20.0, 0.3),)])

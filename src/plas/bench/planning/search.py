@@ -25,16 +25,14 @@ FIRST_LOADS = (0.5, 0.7, 0.35, 0.25)
 MAX_PARALLEL_SIZES = 4
 MIN_LOAD = 0.01
 """The search gives up at the fleet that runs at this mean load."""
-MAX_CALLS_PER_SHARD = 300_000
-MIN_ENGINES_PER_SHARD = 16
+MAX_CALLS_PER_SHARD = 220_000
+MIN_ENGINES_PER_SHARD = 10
 LARGE_CALL_COUNT = 500_000
 LARGE_ENGINE_COUNT = 50
 """A workload is large if it has more calls than the first, and needs at least the second."""
 SAMPLE_LOADS = np.geomspace(0.75, 0.25, 28).tolist()
 SAMPLE_ENGINE_COUNTS = (8, 9, 10)
-SAMPLE_BIAS = 1.03
-"""The samples' small shards need this many times the engines of larger ones."""
-SHARD_SIZES_PER_ROUND = 3
+SHARD_SIZES_PER_ROUND = 2
 
 
 class Demand(msgspec.Struct):
@@ -121,7 +119,7 @@ class FleetSearch:
             needed_count = math.ceil(demand.call_count / MAX_CALLS_PER_SHARD)
             shard_count = min(needed_count, estimate // MIN_ENGINES_PER_SHARD)
             shard_count = max(shard_count, choose_shard_count(estimate))
-            first_size = max(1, round(estimate / shard_count) - SHARD_SIZES_PER_ROUND // 2)
+            first_size = max(1, (estimate - 1) // shard_count)
             sizes = [(first_size + index) * shard_count for index in range(SHARD_SIZES_PER_ROUND)]
         results: dict[int, bool] = {}
         while sizes:
@@ -142,7 +140,7 @@ class FleetSearch:
         sizes = [self._demand.service_rate / load for load in SAMPLE_LOADS]
         scores = self._score_trials(list(map(self._build_sample_trial, sizes)))
         miss_count = sum(not score.meets_target(self._max_slowdown) for score in scores)
-        estimate: int = round(sizes[min(miss_count, len(sizes) - 1)] / SAMPLE_BIAS)
+        estimate: int = round(sizes[min(miss_count, len(sizes) - 1)])
         self._log(f"the samples suggest about {estimate} engines")
         return estimate
 
