@@ -75,6 +75,20 @@ def test_read_of_a_call_id_that_two_models_have_needs_the_model(fleet, monkeypat
         fleet.client.get_call("p", "c0")
 
 
+def test_cancellation_reaches_only_the_one_model_that_it_identifies(fleet):
+    fleet.start()
+    for name, server in fleet.servers.items():
+        server.token_limit = 0
+        fleet.client.submit_call("p", "shared", build_call(name))
+    fleet.client.submit_call("p", "unique", build_call("small"))
+    with pytest.raises(ApiError, match="model_required"):
+        fleet.client.cancel_call("p", "shared")
+    assert fleet.client.cancel_call("p", "unique").status == "cancelled"
+    assert fleet.http.post("/v1/programs/p/calls/absent/cancel").status_code == 404
+    assert fleet.http.post("/v1/programs/p/calls/shared/cancel?model=small").status_code == 200
+    assert fleet.http.get("/v1/programs/p/calls/shared?model=large").status_code == 202
+
+
 def test_repointed_alias_cancels_no_call_and_runs_none_twice(fleet):
     fleet.start(ALIASES)
     session, keyed_messages = {"X-Session-Id": "session"}, build_messages()

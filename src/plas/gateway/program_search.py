@@ -1,6 +1,7 @@
 """Sends a request for a program to several models, any of which can have a program of that ID."""
 
 import asyncio
+import math
 from copy import copy
 
 from plas.gateway.http.exchange import HttpError
@@ -15,10 +16,11 @@ _SUMMED_FIELDS = ("call_count", "prefill_tokens", "decode_tokens", "service_us",
 
 
 class _Branch(Operation):
-    __slots__ = ("_search", "has_call")
+    __slots__ = ("_search", "has_call", "model_index")
 
-    def __init__(self, search: "ProgramSearch") -> None:
+    def __init__(self, search: "ProgramSearch", model_index: int) -> None:
         self._search = search
+        self.model_index = model_index
         self.has_call = False
 
     def handle_progress(self, reply: calls.Admitted | calls.TextDelta) -> None:
@@ -36,7 +38,8 @@ class ProgramSearch:
     """Passes one combined outcome to `receiver`, which is not started itself.
 
     A request for a call waits only briefly once a model has answered with it. Other requests wait
-    for every model, so that a deletion is complete, and a total is not too low.
+    for every model, so that a deletion is complete, and a total is not too low. A cancellation is
+    sent only after a search has found its call in exactly one model.
     """
 
     def __init__(self, owners: Owners, receiver: Operation) -> None:
@@ -46,11 +49,17 @@ class ProgramSearch:
         self._replies: list[calls.AnyReply] = []
         self._errors: list[HttpError] = []
         self._timer: asyncio.TimerHandle | None = None
+        self._cancellation: calls.CancelCall | None = None
 
     def start(self, request: calls.Request, model_indexes: list[int], wait_s: float) -> None:
+        if isinstance(request, calls.CancelCall) and len(model_indexes) > 1:
+            self._cancellation = request
+            request = calls.GetCall(
+                0, 0, request.tenant, request.program_id, request.call_id, calls.Wait.NONE
+            )
         try:
             for index in model_indexes:
-                branch, branch_request = _Branch(self), copy(request)
+                branch, branch_request = _Branch(self, index), copy(request)
                 cell = self._owners.locate(branch_request, index)
                 self._owners.start(branch, cell, branch_request, wait_s)
                 self._branches.append(branch)
@@ -84,14 +93,25 @@ class ProgramSearch:
             self._receiver.handle_error(select_error(self._errors))
         elif states:
             self._receiver.handle_reply(_combine_states(states))
-        elif max(len(self._replies), call_count) == 1:
-            self._receiver.handle_reply(self._replies[0])
-        else:
+        elif max(len(self._replies), call_count) > 1:
             message = (
                 "several models match the request, each with its own call IDs and sequence "
                 "numbers; name one model in the query parameter `model`"
             )
             self._receiver.handle_error(HttpError(400, "model_required", message))
+        elif self._cancellation is not None:
+            self._send_cancellation(self._cancellation)
+        else:
+            self._receiver.handle_reply(self._replies[0])
+
+    def _send_cancellation(self, request: calls.CancelCall) -> None:
+        indexes = [branch.model_index for branch in self._branches if branch.has_call]
+        self._branches, self._replies, self._errors = [], [], []
+        self._cancellation = self._timer = None
+        try:
+            self.start(request, indexes, math.inf)
+        except HttpError as error:
+            self._receiver.handle_error(error)
 
 
 def select_error(errors: list[HttpError]) -> HttpError:
