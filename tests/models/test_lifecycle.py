@@ -66,8 +66,10 @@ def test_call_that_named_a_model_before_it_was_added_is_not_run_again(fleet):
 
 def test_server_that_is_down_at_a_start_keeps_or_gets_its_model(fleet):
     fleet.servers["small"].stop()
-    fleet.start()
-    assert fleet.list_models() == ["large"]
+    for _ in range(2):
+        fleet.start()
+        assert fleet.list_models() == ["large"]
+        assert fleet.send_chat("small").status_code == 404
     fleet.servers["small"].start()
     wait_until(lambda: fleet.send_chat("small").json().get("model") == "small")
     fleet.servers["large"].stop()
@@ -75,6 +77,19 @@ def test_server_that_is_down_at_a_start_keeps_or_gets_its_model(fleet):
     assert fleet.list_models() == ["large", "small"]
     assert fleet.send_chat("large").status_code == 429
     assert fleet.get_answering_model("small") == "small"
+
+
+def test_any_name_is_accepted_from_the_time_that_all_servers_have_reported_one_model(fleet):
+    fleet.servers["small"].model["id"] = "large"
+    fleet.servers["small"].stop()
+    fleet.start()
+    assert fleet.send_chat("any").status_code == 404
+    fleet.servers["small"].start()
+    wait_until(lambda: fleet.send_chat("any").status_code == 200)
+    fleet.start(names=["large"])
+    fleet.servers["small"].stop()
+    fleet.start()  # An added server that is still starting must not interrupt the clients.
+    assert fleet.get_answering_model("any") == "large"
 
 
 def test_only_model_is_replaced_once_the_operator_names_the_new_one(fleet):

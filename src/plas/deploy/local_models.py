@@ -35,12 +35,14 @@ def assign_models(
     the running cluster has reported the stored one.
     """
     cells = identity.cell_sizes
+    identity.accepts_any_name &= not is_new
     if options.server_urls:
         _check_server_cells(cells, len(options.server_urls))
     previous_names = [
         *dict.fromkeys(c.model for c in cells if c.shard_count and not c.is_model_retired)
     ]
     identity.server_models = _select_server_models(identity, options)
+    unidentified_urls = [url for url in options.server_urls if url not in identity.server_models]
     names = _list_served_names(identity, options)
     is_unnamed = previous_names == [""]
     if is_unnamed and not (options.server_model or (is_new and names)):
@@ -53,15 +55,19 @@ def assign_models(
         _report_missing_models(previous_names, names, options)
         identity.server_models, names = {}, previous_names
     elif is_replacement and len({cell.model for cell in cells}) == 1:
+        identity.accepts_any_name = False
         for cell in cells:
             cell.model = names[0]
     _add_cells(identity, names, is_new)
     for cell in cells:
         cell.is_model_retired = cell.model not in names
     _size_cells(identity, options)
-    return dict(options.listed_models) | {
-        cell.model: ModelSettings(retired=True) for cell in cells if cell.is_model_retired
-    }
+    models = dict(options.listed_models)
+    models |= {cell.model: ModelSettings(retired=True) for cell in cells if cell.is_model_retired}
+    if len(names) == 1 and names[0] not in models and not identity.accepts_any_name:
+        models |= _restrict_model_name(names[0], unidentified_urls)
+    identity.accepts_any_name = len(names) == 1 and names[0] not in models
+    return models
 
 
 def group_servers(identity: Identity, urls: list[str]) -> dict[str, list[str]]:
@@ -72,6 +78,19 @@ def group_servers(identity: Identity, urls: list[str]) -> dict[str, list[str]]:
         name = identity.server_models.get(url)
         urls_by_model[name if name in urls_by_model else served_names[0]].append(url)
     return urls_by_model
+
+
+def _restrict_model_name(name: str, unidentified_urls: list[str]) -> dict[str, ModelSettings]:
+    """List the only known model while another name can belong to one of `unidentified_urls`."""
+    if not unidentified_urls:
+        return {}
+    logger.warning(
+        "only the model name %r is accepted until the servers %s report their models; "
+        "--server-model states that all servers have one model",
+        name,
+        unidentified_urls,
+    )
+    return {name: ModelSettings()}
 
 
 def _check_server_cells(cells: list[CellSize], server_count: int) -> None:
