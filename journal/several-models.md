@@ -55,9 +55,11 @@ the next change of any alias returns a long session to its former model.
 
 ## A stale file
 
-A scheduler cannot tell from a file's content whether it is stale or a deliberate rollback. Never applying
-a former table at a start would ignore "stop, revert the file, start". A start therefore ignores a former
-table only if the file is also older than the table's publication. SIGHUP always applies the file.
+A scheduler cannot tell from a file's content whether it is stale or a deliberate rollback. The first rule
+compared the file's modification time with the table's publication. It failed both ways: a container copies
+its stale file at each start, so a crash moved an alias back, and `mv` of a saved file keeps its old time.
+A start now never applies a former table, and SIGHUP always does. `plas up` has only one file, so it passes
+`--allow-model-rollback`, and "stop, revert the file, start" works there.
 
 ## Measurements
 
@@ -82,5 +84,9 @@ These ran on one busy 32-core machine, with `plas up` on SQLite.
   waits up to 0.25 s for the others, and gets 400 if two have the call.
 - The lookup of a Responses call in another model first read its parent's text, which a finished program
   no longer has. A resubmission after a repoint then got 400.
+- While one of two servers was down at the first start, the other looked like the only model and answered
+  every name. A fleet now begins to accept any name only once all of its servers have reported. One that
+  already does continues, or adding a server that is still loading would interrupt every client.
+- A cancellation without `?model=` reached both models before its 400. It now looks the call up first.
 - `plas up` cannot group servers before it knows which model an older directory has stored. It starts
   such a directory as one model, reads the name from the running cluster, and then adds the others.

@@ -39,6 +39,7 @@ def test_scheduler_that_restarts_with_a_stale_file_keeps_the_aliases(fleet, tmp_
     fleet.start(ALIASES)
     stale_path = shutil.copy(fleet.cluster.config_path, tmp_path / "stale.toml")
     assert fleet.reload(REPOINTED_ALIASES).returncode == 0
+    stale_path.touch()  # A container's file is copied at each start.
     port = fleet.enter_context(PortReservations()).allocate_port("127.0.0.1")
     arguments = ("scheduler", "--config", stale_path, "--listen", f"127.0.0.1:{port}")
     process = start_process(fleet, *arguments, stderr=subprocess.PIPE, text=True)
@@ -47,6 +48,13 @@ def test_scheduler_that_restarts_with_a_stale_file_keeps_the_aliases(fleet, tmp_
     assert fleet.get_answering_model("agent") == "small"
     process.send_signal(signal.SIGHUP)
     wait_until(lambda: fleet.send_chat("agent").json().get("model") == "large")
+
+
+def test_up_applies_a_file_that_was_reverted_while_it_was_stopped(fleet):
+    fleet.start(ALIASES)
+    assert fleet.reload(REPOINTED_ALIASES).returncode == 0
+    fleet.start(ALIASES)
+    assert fleet.get_answering_model("agent") == "large"
 
 
 def test_second_cell_cannot_choose_another_model(fleet, tmp_path):

@@ -59,19 +59,17 @@ def test_added_model_moves_no_program_and_uses_all_of_its_cells():
     assert two_models.assignment == apply_config(build_config("aabbb")).assignment
 
 
-def test_restart_returns_to_former_aliases_only_with_a_file_that_was_changed_since():
+def test_former_aliases_return_only_if_a_rollback_is_allowed():
     former_config = build_config("ab", a=["x"])
     slot_map = apply_config(build_config("ab", b=["x"]), apply_config(former_config))
 
-    def propose_slot_map(config, offset_s):
-        publisher = ModelPublisher(0, config, slot_map.model_table.published_at + offset_s)
+    def propose_slot_map(config, allows_rollback=False):
+        publisher = ModelPublisher(0, config, allows_rollback)
         return publisher.propose_slot_map(slot_map, [build_shard()])
 
-    assert propose_slot_map(former_config, -1) is None
-    assert find_model(propose_slot_map(former_config, 1).model_table.models, "x") == 0
-    assert (
-        find_model(propose_slot_map(build_config("ab", a=["y"]), -1).model_table.models, "y") == 0
-    )
+    assert propose_slot_map(former_config) is None
+    assert find_model(propose_slot_map(former_config, True).model_table.models, "x") == 0
+    assert find_model(propose_slot_map(build_config("ab", a=["y"])).model_table.models, "y") == 0
 
 
 @pytest.mark.parametrize("cell_models", ["aa", "abb", "aaa", "bba"])

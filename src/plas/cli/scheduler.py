@@ -40,6 +40,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="address by which other nodes reach this one (default: --listen, with the host name "
         "in place of 0.0.0.0 or ::)",
     )
+    parser.add_argument(
+        "--allow-model-rollback",
+        action="store_true",
+        help="apply the file's models at the start even if the fleet has replaced them, as SIGHUP "
+        "does; use it only if the file cannot be stale",
+    )
 
 
 def run(arguments: argparse.Namespace) -> int:
@@ -103,8 +109,9 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     address = resolve_advertised_address(arguments.advertise or arguments.listen)
     name = arguments.name or address
     store = create_store(config, arguments.cell)
-    modified_at = arguments.config.stat().st_mtime
-    server = SchedulerServer(config, name, store, create_policy, arguments.cell, modified_at)
+    server = SchedulerServer(
+        config, name, store, create_policy, arguments.cell, arguments.allow_model_rollback
+    )
     reload_on_hangup(
         config, lambda: load_node_config(arguments.config, arguments.cell), server.apply_config
     )

@@ -255,7 +255,9 @@ class ClusterPlan:
 
     def _add_scheduler(self, name: str, cell: int) -> str:
         address = join_address(LOOPBACK, self._allocate_port(name))
-        self._add_process("scheduler", name, cell, ["--name", name, "--listen", address], address)
+        # All processes read one configuration file, so it is never stale.
+        arguments = ["--name", name, "--listen", address, "--allow-model-rollback"]
+        self._add_process("scheduler", name, cell, arguments, address)
         return address
 
     def _add_engine_hosts(self, cell: int) -> None:

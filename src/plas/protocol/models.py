@@ -48,8 +48,6 @@ class ModelTable(msgspec.Struct, array_like=True, frozen=True):
     """The earlier values of `models`, oldest first. Programs that began under them remain."""
     model_indexes: dict[int, int] = {}
     """By cell. The other cells serve the first model."""
-    published_at: float = 0.0
-    """The Unix time at which a scheduler derived `models` from its configuration."""
 
     def get_model_index(self, cell: int) -> int:
         return self.model_indexes.get(cell, 0)

@@ -49,7 +49,7 @@ def plan_model_table(slot_map: SlotMap, config: ClusterConfig, stored_name: str 
     former_models = table.former_models
     if previous_models[0].name and previous_models not in (models, *former_models):
         former_models += (previous_models,)
-    planned = ModelTable(table.version, models, former_models, model_indexes, table.published_at)
+    planned = ModelTable(table.version, models, former_models, model_indexes)
     return table if planned == table else replace(planned, version=table.version + 1)
 
 

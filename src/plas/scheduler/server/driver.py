@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 import secrets
 import time
 from collections.abc import Iterator
@@ -75,7 +74,7 @@ class SchedulerServer:
         store: Store,
         create_policy: PolicyFactory,
         cell: int = 0,
-        config_modified_at: float = math.inf,
+        allows_model_rollback: bool = False,
     ) -> None:
         self.shards: dict[int, Shard] = {}
         self.scheduler_addresses: list[str] = []
@@ -98,7 +97,7 @@ class SchedulerServer:
         self._unflushed_connections: set[rpc.Connection] = set()
         self._announced_change: tuple[int, int] | None = None
         self.slot_maps = StoredSlotMap(store, cell, config, self._apply_slot_map)
-        self._model_publisher = ModelPublisher(cell, config, config_modified_at)
+        self._model_publisher = ModelPublisher(cell, config, allows_model_rollback)
         self._peer_ids = count()
         self._has_events = asyncio.Event()
         self._pipeline = CommitPipeline(store, self._apply_outcomes)

@@ -1,11 +1,7 @@
 """Publishes the models of the configuration, which is the only way in which they change."""
 
 import logging
-import math
-import time
 from collections.abc import Collection
-
-from msgspec.structs import replace
 
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ClusterConfig, ConfigError
@@ -18,13 +14,13 @@ logger = logging.getLogger(__name__)
 class ModelPublisher:
     """Applies one loaded configuration at most once, so that schedulers whose files differ settle.
 
-    `modified_at` is the Unix time of the file's last change, or infinite if the operator has asked
-    for a reload. A restart with a file that a later one has superseded then changes no model.
+    A stale file has the same content as a deliberate rollback. A table that the fleet has replaced
+    therefore applies only with `allows_rollback`, which a restart after a fault does not set.
     """
 
-    def __init__(self, cell: int, config: ClusterConfig, modified_at: float = math.inf) -> None:
+    def __init__(self, cell: int, config: ClusterConfig, allows_rollback: bool = True) -> None:
         self._pending_config: ClusterConfig | None = config
-        self._modified_at = modified_at
+        self._allows_rollback = allows_rollback
         self._cell = cell
 
     def propose_slot_map(self, slot_map: SlotMap, shards: Collection[Shard]) -> SlotMap | None:
@@ -46,10 +42,10 @@ class ModelPublisher:
             logger.error("keeping the previous models: %s", error)
             table = current_table
         is_rollback = table.models in current_table.former_models and table is not current_table
-        if is_rollback and self._modified_at < current_table.published_at:
+        if is_rollback and not self._allows_rollback:
             logger.warning(
-                "keeping the fleet's models, which are newer than the configuration file; update "
-                "the file, or send SIGHUP to apply it"
+                "keeping the fleet's models, which have replaced those of the configuration file; "
+                "update the file, or send SIGHUP to apply it"
             )
             table = current_table
         if table is current_table:
@@ -57,4 +53,4 @@ class ModelPublisher:
             return None
         if slot_map.resize is not None and len(table.models) > len(current_table.models):
             return None
-        return apply_model_table(slot_map, replace(table, published_at=time.time()), config)
+        return apply_model_table(slot_map, table, config)
