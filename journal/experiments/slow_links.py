@@ -1,4 +1,4 @@
-"""Measure the added latency while one of two gateways, or engine hosts, has a slow link.
+"""Measure the latency while one of two gateways, or engine hosts, has a slow link.
 
 Run as root: python journal/experiments/slow_links.py gateway|nginx|engine|all-engines
 Everything runs in a new network namespace. See journal/slow-links.md.
