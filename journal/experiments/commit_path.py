@@ -21,7 +21,7 @@ BENCH_OPTIONS = (
     "--warmup-s=6 --duration-s=10"
 )
 DRIVER, PIPELINE = "scheduler/server/driver.py", "scheduler/server/pipeline.py"
-INTERVAL = "MAX_COMMIT_INTERVAL_S = 0.003"
+INTERVAL = "BUSY_COMMIT_INTERVAL_S = 0.003"
 SLEEP = "                await asyncio.sleep(deadline - time.monotonic())\n"
 BLOCKING_SLEEP = """\
                 if self._pipeline._commits:
@@ -33,10 +33,10 @@ BLOCKING_SLEEP = """\
 """
 VARIANTS = {
     "shipped": (PIPELINE, INTERVAL, INTERVAL),
-    "interval-6ms": (PIPELINE, INTERVAL, "MAX_COMMIT_INTERVAL_S = 0.006"),
-    "interval-2ms": (PIPELINE, INTERVAL, "MAX_COMMIT_INTERVAL_S = 0.002"),
-    "interval-2.5ms": (PIPELINE, INTERVAL, "MAX_COMMIT_INTERVAL_S = 0.0025"),
-    "fixed-interval": (PIPELINE, "RATIO = 2 / 3", "RATIO = 1"),
+    "interval-6ms": (PIPELINE, INTERVAL, "BUSY_COMMIT_INTERVAL_S = 0.006"),
+    "interval-2ms": (PIPELINE, INTERVAL, "BUSY_COMMIT_INTERVAL_S = 0.002"),
+    "interval-2.5ms": (PIPELINE, INTERVAL, "BUSY_COMMIT_INTERVAL_S = 0.0025"),
+    "fixed-interval": (PIPELINE, " * (2 + len(self._commits)) / 3", ""),
     "no-lookups": (PIPELINE, "MAX_LOOKUPS_IN_FLIGHT = 4", "MAX_LOOKUPS_IN_FLIGHT = 0"),
     "no-early-flush": (DRIVER, ".pop().flush()", ".pop()"),
     "no-yield": (DRIVER, 2 * "                await asyncio.sleep(0)\n", ""),

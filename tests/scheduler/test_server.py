@@ -13,8 +13,14 @@ from plas.protocol.settings import Limits, TenantSettings
 from plas.runtime.config import CellSettings, ClusterConfig
 from plas.scheduler.server import driver as server_module
 from plas.scheduler.server.driver import SchedulerServer
-from plas.scheduler.server.pipeline import choose_commit_interval_s
-from plas.store.interface import CommitStatus, Layout, StorePermanentError, StoreUnavailableError
+from plas.scheduler.server.pipeline import CommitPipeline, choose_commit_interval_s
+from plas.store.interface import (
+    Batch,
+    CommitStatus,
+    Layout,
+    StorePermanentError,
+    StoreUnavailableError,
+)
 from tests.store.memory_store import MemoryStore
 from tests.store.servers import wait_until
 
@@ -178,3 +184,29 @@ def test_reload_reaches_the_shard_and_its_policy(store):
 @pytest.mark.parametrize(("messages_per_s", "expected_s"), [(100, 0), (600, 0.0015), (9000, 0.003)])
 def test_commit_interval_grows_with_the_load(messages_per_s, expected_s):
     assert choose_commit_interval_s(messages_per_s) == expected_s
+
+
+def test_commit_interval_grows_with_the_commits_in_flight(store):
+    async def start_commits():
+        pipeline, intervals_s = CommitPipeline(store, lambda: None), []
+        for number in range(1, 4):
+            intervals_s.append(pipeline.scale_interval_s(3))
+            pipeline.start_commit({None: Batch(0, 1, number)})
+        pipeline.cancel_tasks()
+        return intervals_s
+
+    assert asyncio.run(start_commits()) == [2, 3, 4]
+
+
+def test_commit_reads_a_new_program_if_its_lookup_gets_no_answer(monkeypatch, store):
+    async def submit_calls():
+        lookups = []
+        store.are_keys_absent = lambda lookup: lookups.append(lookup) or asyncio.Event().wait()
+        server, connection, _ = start_server(store)
+        await submit_in_turn(server, connection, range(2))
+        store.is_available = True
+        await wait_until(lambda: len(connection.error_codes) == 2)
+        assert [len(lookup.program_keys) for lookup in lookups] == [1]
+
+    monkeypatch.setattr("plas.scheduler.server.pipeline.LOOKUP_TIMEOUT_S", 0.01)
+    asyncio.run(submit_calls())

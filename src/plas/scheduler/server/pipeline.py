@@ -15,8 +15,7 @@ from plas.store.interface import Batch, Lookup, Outcome, Store, StoreUnavailable
 MAX_COMMITS_IN_FLIGHT = 6
 # Each commit has a fixed cost in CPU and disk flushes, so a busy scheduler spaces its commits.
 # journal/commit-path.md has the measurements.
-MAX_COMMIT_INTERVAL_S = 0.003
-IDLE_STORE_INTERVAL_RATIO = 2 / 3
+BUSY_COMMIT_INTERVAL_S = 0.003
 BUSY_MESSAGES_PER_S = 1200
 IDLE_MESSAGES_PER_S = 200
 RETRY_INTERVAL_S = 0.05
@@ -27,10 +26,10 @@ logger = logging.getLogger(__name__)
 
 
 def choose_commit_interval_s(messages_per_s: float) -> float:
-    """Return the least time between the starts of two commits."""
+    """Return the time between the starts of two commits, for `CommitPipeline.scale_interval_s`."""
     if messages_per_s < IDLE_MESSAGES_PER_S:
         return 0.0  # Waiting would rarely gather a second message.
-    return MAX_COMMIT_INTERVAL_S * min(1.0, messages_per_s / BUSY_MESSAGES_PER_S)
+    return BUSY_COMMIT_INTERVAL_S * min(1.0, messages_per_s / BUSY_MESSAGES_PER_S)
 
 
 class CommitPipeline:
@@ -55,8 +54,11 @@ class CommitPipeline:
         return len(self._commits) < MAX_COMMITS_IN_FLIGHT and not self._repeated_count
 
     def scale_interval_s(self, interval_s: float) -> float:
-        """Return the interval after the next commit, which is shorter if the store is idle."""
-        return interval_s if self._commits else interval_s * IDLE_STORE_INTERVAL_RATIO
+        """Return `interval_s` for one commit in flight, and a third of it more for each other one.
+
+        A slow store thus gets fewer and larger commits, evenly spaced, instead of a full pipeline.
+        """
+        return interval_s * (2 + len(self._commits)) / 3
 
     def start_commit(self, batches: dict[Shard, Batch]) -> None:
         if batches:
