@@ -94,6 +94,19 @@ def test_call_without_a_supplier_is_cancelled(harness):
     assert prompts[0].code == "call_not_found" and harness.host.take_commands(Abort)
 
 
+def test_stall_of_the_store_does_not_count_against_the_supplier(harness):
+    submit(harness, "c0")
+    harness.restart()
+    replies = harness.send(calls.GetCall, "c0", WAIT)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(harness, "commit", lambda: None)
+        prompts = harness.send(calls.GetPrompt, "c0")
+        harness.advance(2 * SUPPLY_TIMEOUT_S, harness.host)
+    harness.advance(SUPPLY_TIMEOUT_S - 1, harness.host)
+    supply_prompt(harness, replies)
+    assert prompts[0].parts == [PromptPart(b"whole", None)]
+
+
 def test_timeout_of_an_abandoned_call_counts_from_its_abandonment(harness):
     submit(harness, "c0")
     harness.restart()

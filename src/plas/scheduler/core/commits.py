@@ -93,7 +93,7 @@ class CommitQueue:
 
     def __init__(self, last_commit_number: int) -> None:
         self.transaction = Transaction(last_commit_number + 1)
-        self._completed_number = last_commit_number
+        self.completed_number = last_commit_number
         self._messages: Messages = []
         self.in_flight: deque[Transaction] = deque()
         """The transactions whose batches the store is committing, oldest first."""
@@ -196,7 +196,7 @@ class CommitQueue:
 
     def add_preview(self, waiter: Waiter, delta: TextDelta) -> None:
         """A preview waits only to stay behind an earlier reply to `waiter`."""
-        if waiter.commit_number <= self._completed_number:
+        if waiter.commit_number <= self.completed_number:
             self._messages.append((waiter.peer, delta))
         else:
             waiter.commit_number = self.transaction.number
@@ -204,12 +204,12 @@ class CommitQueue:
 
     def add_frame(self, peer: int, frame: CommandFrame, commit_number: int = 0) -> None:
         """Send `frame`. If it has commands, `commit_number` is that of their transaction."""
-        assert not frame.commands or 0 < commit_number <= self._completed_number
+        assert not frame.commands or 0 < commit_number <= self.completed_number
         self._messages.append((peer, frame))
 
     def release_replies(self, transaction: Transaction) -> None:
         """Call this once `transaction` is committed."""
-        self._completed_number = transaction.number
+        self.completed_number = transaction.number
         self._messages += transaction.replies
 
     def take_messages(self) -> Messages:

@@ -30,6 +30,8 @@ class _Entry(msgspec.Struct, gc=False):
 
 class _Miss(msgspec.Struct, gc=False):
     started_at: float
+    commit_number: int
+    """The commit that releases the first `PromptNeeded`. The timeout starts after it."""
     readers: list[Waiter] = []
     """The unanswered `GetPrompt` requests."""
 
@@ -74,7 +76,7 @@ class VolatilePrompts:
             self._send_prompt(reader, parts)
             return
         if call not in self._misses:
-            self._misses[call] = _Miss(now)
+            self._misses[call] = _Miss(now, self._commits.transaction.number)
             for waiter in call.waiters:
                 self.request_if_missing(call, waiter)
         self._misses[call].readers.append(reader)
@@ -96,6 +98,8 @@ class VolatilePrompts:
         for call, miss in list(self._misses.items()):
             program, call_id = call.program, call.record.call_id
             if program.is_live and program.open_calls.get(call_id) is call:
+                if miss.commit_number > self._commits.completed_number:
+                    miss.started_at = now
                 started_at = min(miss.started_at, self._abandoned.get_abandonment_time(call))
                 if now - started_at < self._timeout_s:
                     continue
