@@ -9,11 +9,18 @@ import time
 from collections import Counter
 from dataclasses import replace
 
-from tests.acceptance.digest_server import Json, build_tool_call_id, build_words, compute_digest
+from tests.acceptance.digest_server import (
+    DigestServer,
+    Json,
+    build_tool_call_id,
+    build_words,
+    compute_digest,
+)
 from tests.acceptance.programs import Program
 from tests.acceptance.recorder import API_KEYS, Exchange, Recorder
 from tests.acceptance.sdk_clients import CLIENT_TYPES, ChainedResponsesClient, Reply, Sdks, Turn
 
+ALIAS = "any"
 SDK_TIMEOUT_S = 25.0
 TURN_TIMEOUT_S = 300.0
 REREAD_CONCURRENCY = 64
@@ -27,8 +34,12 @@ _TRANSIENT_ERROR = re.compile(
 class AgentLoad:
     """Runs agents, and keeps what the checks need."""
 
-    def __init__(self, recorder: Recorder, urls: list[str]) -> None:
+    def __init__(
+        self, recorder: Recorder, urls: list[str], servers: dict[str, DigestServer] | None = None
+    ) -> None:
+        """With `servers`, by model, half of the agents name a model, and the others `ALIAS`."""
         self.recorder = recorder
+        self.servers = servers or {}
         self.sdks = {
             tenant: [Sdks(url, key, SDK_TIMEOUT_S) for url in urls]
             for tenant, key in API_KEYS.items()
@@ -106,6 +117,8 @@ class Agent:
         headers = {"session-id": self.name} if rng.random() < 0.4 else {}
         tool_names = ["run"] if rng.random() < 0.8 else []
         self._turn = Turn("Follow the user. " * rng.choice([1, 900]), tool_names, headers, False)
+        if load.servers and rng.random() < 0.5:
+            self._turn.model = rng.choice(list(load.servers))
         self._messages: list[Json] = []
         """The history as the server must receive it."""
         self._has_failed = False
@@ -137,6 +150,7 @@ class Agent:
         if (reply := await self._send_until_answered(turn)) is None:
             return False
         self._check_reply(reply, *shape)
+        self._check_model(reply)
         await self._check_program(reply)
         if self._sends_keys and rng.random() < 0.5:
             await asyncio.sleep(rng.choice([0, 0, 3]))
@@ -223,6 +237,20 @@ class Agent:
         if head in load.heads:
             self._report(f"the output {head} was delivered to two requests")
         load.heads.add(head)
+
+    def _check_model(self, reply: Reply) -> None:
+        """The named model has answered, and a tool loop keeps its model when its alias moves."""
+        if not (servers := self._load.servers):
+            return
+        self._load.counts[f"calls of {self._turn.model} on {reply.model}"] += 1
+        if self._turn.model not in (ALIAS, reply.model):
+            self._report(f"{reply.model} answered a request for {self._turn.model}")
+        elif reply.text[:29] not in servers[reply.model].heads:
+            self._report(f"no server of {reply.model} has produced {reply.text[:29]}")
+        for previous in self.replies[-1:]:
+            is_same_program = previous.headers["X-Program-Id"] == reply.headers["X-Program-Id"]
+            if is_same_program and previous.model != reply.model:
+                self._report(f"the program of {reply.headers} has left {previous.model}")
 
     async def _check_program(self, reply: Reply) -> None:
         turn, load, program_id = self._turn, self._load, reply.headers["X-Program-Id"]

@@ -89,6 +89,7 @@ class DigestServer:
     def __init__(self, model: str = "digest", fault_rate: float = 0.0) -> None:
         self.model, self.fault_rate = model, fault_rate
         self.last_body: Json = {}
+        self.heads: set[str] = set()
         self.word_interval_s = WORD_INTERVAL_S
 
     async def list_models(self, _: web.Request) -> web.Response:
@@ -110,6 +111,9 @@ class DigestServer:
             deltas = list(_iterate_deltas(body))
         except (ValueError, LookupError, TypeError, AttributeError) as error:
             return web.json_response({"error": {"message": repr(error)}}, status=400)
+        self.heads.update(
+            delta["content"] for delta in deltas if len(delta.get("content", "")) == 29
+        )
         has_fault = not is_probe and random.random() < self.fault_rate
         fault = random.choice(FAULT_KINDS) if has_fault else ""
         if fault.startswith("status"):

@@ -80,15 +80,13 @@ class Cluster:
 
     def kill_processes(self) -> None:
         """Kill every process, as a crash of the machine does."""
-        _send_signal(_list_process_tree(self.process.pid), signal.SIGKILL)
+        send_signal(list_process_tree(self.process.pid), signal.SIGKILL)
         if self.last_command is not None:
             self.last_command.kill()
         self.process.communicate()
 
     def list_logged_exceptions(self) -> list[str]:
-        paths = self._log_path.parent.glob("*/logs/*.log")
-        lines = ((p.name, line) for p in paths for line in p.read_text("latin-1").splitlines())
-        return [f"{name}: {line[-400:]}" for name, line in lines if "Traceback" in line]
+        return list_logged_exceptions(self._log_path.parent)
 
     def stop(self) -> None:
         self.process.terminate()
@@ -113,7 +111,7 @@ class Cluster:
     def list_running_engine_hosts(self) -> list[dict]:
         """Unlike cluster.json, include the hosts that a resize has removed and that still drain."""
         hosts = []
-        for process in _list_process_tree(self.process.pid):
+        for process in list_process_tree(self.process.pid):
             with contextlib.suppress(psutil.NoSuchProcess):
                 if "engine" in (command := process.cmdline()):
                     hosts.append({"role": "engine", "name": command[command.index("--name") + 1]})
@@ -124,20 +122,26 @@ class Cluster:
         return [address if "://" in address else f"http://{address}" for address in addresses]
 
 
-def _list_process_tree(pid: int | None) -> list[psutil.Process]:
+def list_logged_exceptions(directory: Path) -> list[str]:
+    paths = directory.glob("*/logs/*.log")
+    lines = ((p.name, line) for p in paths for line in p.read_text("latin-1").splitlines())
+    return [f"{name}: {line[-400:]}" for name, line in lines if "Traceback" in line]
+
+
+def list_process_tree(pid: int | None) -> list[psutil.Process]:
     with contextlib.suppress(psutil.NoSuchProcess):
         if pid:
             return [root := psutil.Process(pid), *root.children(recursive=True)]
     return []
 
 
-def _send_signal(processes: list[psutil.Process], signal_number: int) -> None:
+def send_signal(processes: list[psutil.Process], signal_number: int) -> None:
     for process in processes:
         with contextlib.suppress(psutil.NoSuchProcess):
             process.send_signal(signal_number)
 
 
-async def _wait_until_serving(urls: list[str]) -> None:
+async def wait_until_serving(urls: list[str]) -> None:
     """Return once every gateway has had an answer from the store for programs of every shard."""
     headers, timeout = {"x-api-key": API_KEYS["red"]}, aiohttp.ClientTimeout(total=1)
     async with (
@@ -182,21 +186,21 @@ async def inject_faults(cluster: Cluster, path: Path, duration_s: float, seed: i
             faults = faults or rng.sample(FAULTS, len(FAULTS))
             action, *roles = faults.pop()
             targets = [rng.choice(cluster.list_processes(role)) for role in roles]
-            processes = [p for target in targets for p in _list_process_tree(target["pid"])]
+            processes = [p for target in targets for p in list_process_tree(target["pid"])]
             started_at = time.time()
             if action == "restart-all":
                 targets = cluster.list_running_engine_hosts()
                 cluster.kill_processes()
                 await asyncio.to_thread(cluster.start)
             elif action == "pause":
-                _send_signal(processes, signal.SIGSTOP)
+                send_signal(processes, signal.SIGSTOP)
                 await asyncio.sleep(rng.choice([0.8, 2.8, 3.8, 4.3, 8]))
-                _send_signal(processes, signal.SIGCONT)
+                send_signal(processes, signal.SIGCONT)
             elif action == "terminate":
-                _send_signal(processes[:1], signal.SIGTERM)
+                send_signal(processes[:1], signal.SIGTERM)
             else:
-                _send_signal(processes, signal.SIGKILL)
-            await _wait_until_serving(urls)
+                send_signal(processes, signal.SIGKILL)
+            await wait_until_serving(urls)
             fault = {"kind": "-".join([action, *roles]), "started_at": started_at}
             fault["ended_at"] = time.time()
             # A drain must lose no attempt.

@@ -15,6 +15,7 @@ SCHEMA = {"type": "object", "properties": {"head": {"type": "string"}}}
 @dataclass
 class Reply:
     headers: Any
+    model: str
     text: str
     reasoning: str
     tool_calls: list[tuple[str, str, Json]]
@@ -31,6 +32,7 @@ class Turn:
     tool_names: list[str]
     headers: dict[str, str]
     is_streaming: bool
+    model: str = "any"
 
 
 class ChatClient:
@@ -50,7 +52,7 @@ class ChatClient:
     async def send_turn(self, sdks: "Sdks", turn: Turn) -> Reply:
         functions = [{"name": name, "parameters": SCHEMA} for name in turn.tool_names]
         response = await sdks.openai.chat.completions.with_raw_response.create(
-            model="any",
+            model=turn.model,
             messages=[{"role": "system", "content": turn.instructions}, *self.history],
             tools=[{"type": "function", "function": f} for f in functions] or openai.omit,
             extra_headers=turn.headers,
@@ -67,6 +69,7 @@ class ChatClient:
         message = completion.choices[0].message
         return Reply(
             response.headers,
+            completion.model,
             message.content or "",
             getattr(message, "reasoning_content", None) or "",
             [
@@ -88,7 +91,7 @@ class MessagesClient(ChatClient):
 
     async def send_turn(self, sdks: "Sdks", turn: Turn) -> Reply:
         tools = [{"name": name, "input_schema": SCHEMA} for name in turn.tool_names]
-        options: Json = {"model": "any", "max_tokens": 8000, "system": turn.instructions}
+        options: Json = {"model": turn.model, "max_tokens": 8000, "system": turn.instructions}
         options |= {"messages": self.history, "tools": tools or anthropic.omit}
         options["extra_headers"] = turn.headers
         if turn.is_streaming:
@@ -101,6 +104,7 @@ class MessagesClient(ChatClient):
         blocks = message.content
         return Reply(
             response.headers,
+            message.model,
             "".join(block.text for block in blocks if block.type == "text"),
             "".join(block.thinking for block in blocks if block.type == "thinking"),
             [(block.id, block.name, block.input) for block in blocks if block.type == "tool_use"],
@@ -121,7 +125,7 @@ class ResponsesClient(ChatClient):
 
     async def send_turn(self, sdks: "Sdks", turn: Turn) -> Reply:
         raw_response = await sdks.openai.responses.with_raw_response.create(
-            model="any",
+            model=turn.model,
             instructions=turn.instructions,
             input=self.history,
             tools=[{"type": "function", "name": n, "parameters": SCHEMA} for n in turn.tool_names],
@@ -140,6 +144,7 @@ class ResponsesClient(ChatClient):
         items = response.output
         return Reply(
             raw_response.headers,
+            response.model,
             text if turn.is_streaming else response.output_text,
             "".join(p.text for i in items if i.type == "reasoning" for p in i.content or i.summary),
             [
