@@ -1,4 +1,5 @@
 import json
+import os
 import re
 
 import pytest
@@ -6,6 +7,7 @@ import pytest
 from plas.bench.comparison.ranking import rank_policies
 from plas.bench.comparison.runs import read_comparison
 from plas.cli.main import main
+from tests.operations.helpers import run_plas
 
 
 def run_command(*arguments):
@@ -74,6 +76,15 @@ def test_live_reports_with_one_name_are_separate_rows(tmp_path, report):
     paths = [write_report(tmp_path / name, report, policy=None) for name in names]
     expected = [{"new/report": 1, "old/report": 1, "other": 1}]
     assert count_runs(*paths, tmp_path / "old", tmp_path / "old/../new") == expected
+
+
+def test_accented_names_survive_an_ascii_locale(tmp_path, report):
+    write_report(tmp_path / "é.json", report.replace('"steady"', '"café"'), policy="")
+    environment = os.environ | {"LC_ALL": "C", "PYTHONUTF8": "0"}
+    result = run_plas("compare", tmp_path, "--html", tmp_path / "page", env=environment)
+    assert result.returncode == 0, result.stderr
+    assert re.match(r"café.*\n.*\né ", result.stdout)
+    assert "<td>é</td>" in (tmp_path / "page").read_text("utf-8")
 
 
 def test_only_runs_with_equal_settings_share_a_row(tmp_path, report):

@@ -2,6 +2,7 @@
 
 import argparse
 import importlib
+import io
 import os
 import resource
 import signal
@@ -57,6 +58,8 @@ def build_parser(argv: list[str]) -> argparse.ArgumentParser:
 
 def main(argv: list[str] | None = None) -> int:
     argv = sys.argv[1:] if argv is None else argv
+    if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.encoding == "ascii":
+        sys.stdout.reconfigure(encoding="utf-8", errors="surrogateescape")  # Names can be any text.
     arguments = build_parser(argv).parse_args(argv)
     if arguments.command in SERVER_COMMANDS:
         os.umask(0o077)  # Data files hold prompts, results and credentials.

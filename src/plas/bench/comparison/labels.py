@@ -44,10 +44,13 @@ def _label_simulation(settings: SimulationSettings, others: list[SimulationSetti
 def _label_file(path: Path, paths: list[Path]) -> str:
     """Return the shortest end of `path` that no other of `paths` has."""
     parts = path.absolute().parts
+    label = str(path)
     for length in range(1, len(parts)):
         if sum(item.absolute().parts[-length:] == parts[-length:] for item in paths) == 1:
-            return "/".join(parts[-length:]).removesuffix(".json")
-    return str(path)
+            label = "/".join(parts[-length:]).removesuffix(".json")
+            break
+    # Bytes of a file name that the locale cannot decode are surrogates, which UTF-8 cannot encode.
+    return label.encode(errors="surrogateescape").decode(errors="backslashreplace")
 
 
 def build_labels(settings_by_path: dict[Path, SimulationSettings | None]) -> dict[Path, str]:
