@@ -105,7 +105,7 @@ def test_the_loss_of_a_server_or_a_store_member_is_shown_and_alerted(
 
         servers[1].stop()
         expect(health).to_have_text("1 of 2 engines missing")
-        expect(get_cells(page, "engines", "missing").first).to_have_text("engine-0/1")
+        expect(get_cells(page, "engines", "missing").first).to_have_text(servers[1].url)
         wait_until(lambda: "PlasEnginesMissing" in list_alerts())
         assert run_chain(client, "after", 2)[-1].status == "completed"
         servers[1].start()

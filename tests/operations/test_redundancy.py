@@ -2,6 +2,7 @@
 
 import re
 import signal
+import time
 import tomllib
 from contextlib import ExitStack
 from types import SimpleNamespace
@@ -9,6 +10,8 @@ from types import SimpleNamespace
 import pytest
 
 from plas.bench.chaos.nodes import Nodes
+from plas.client import Client
+from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.wire import HostSummary
 from plas.scheduler.server.roster import MISSING_HOST_RETENTION_S, HostRoster
 from tests.engine.helpers import wait_until
@@ -16,8 +19,10 @@ from tests.engine.mock_server import run_mock_server
 from tests.models.fleet import ModelFleet
 from tests.operations.helpers import (
     DEPLOY_DIRECTORY,
+    PLAS,
     get_status,
     read_metrics,
+    run_chain,
     run_plas,
     signal_process,
 )
@@ -36,7 +41,7 @@ def test_status_reports_one_of_two_servers_until_it_returns(start_cluster):
         cluster = start_cluster(*(f"--server-url={server.url}" for server in servers))
         wait_until(lambda: read_problems(cluster) == [])
         servers[1].stop()
-        expected = ["1 of the engines should serve, and do not: 1 on engine-0"]
+        expected = [f"1 of the engines should serve, and do not: {servers[1].url} on engine-0"]
         wait_until(lambda: read_problems(cluster) == expected)
         assert read_metrics(cluster.url)["plas_missing_engines", "0"] == 1
         signal_process(cluster, "scheduler", signal.SIGKILL)
@@ -72,6 +77,27 @@ def test_status_reports_a_killed_host_but_not_a_drained_one(start_cluster):
     wait_until(lambda: read_problems(cluster) == [])
 
 
+def test_lost_host_outlasts_a_restart_of_the_only_scheduler(start_cluster, start_process):
+    cluster = start_cluster("--engines", 4, "--engine-hosts", 2, "--schedulers", 1)
+    arguments = ("--config", cluster.config_path, "--name", "added", "--engines", 3)
+    with Client(cluster.url) as client:
+        for is_killed in (True, False):
+            host = start_process(*PLAS, "engine", *arguments)
+            wait_until(lambda: get_status(cluster.url)["engine_count"] == 7)
+            assert read_problems(cluster) == []
+            host.send_signal(signal.SIGKILL if is_killed else signal.SIGTERM)
+            host.wait()
+            expected = {"added": 3} if is_killed else {}
+            wait_until(lambda: get_status(cluster.url)["engine_count"] == 4)
+            wait_until(lambda: get_status(cluster.url)["missing_engines"] == expected)  # noqa: B023
+            time.sleep(2 * HEARTBEAT_INTERVAL_S)  # The next tick logs the change.
+            run_chain(client, f"commit-{is_killed}", 1)
+            epoch = get_status(cluster.url)["shards"][0]["epoch"]
+            signal_process(cluster, "scheduler", signal.SIGKILL)
+            wait_until(lambda: get_status(cluster.url)["shards"][0]["epoch"] > epoch)  # noqa: B023
+            assert get_status(cluster.url)["missing_engines"] == expected
+
+
 def test_first_status_after_a_store_member_stops_reports_it(start_cluster):
     cluster = start_cluster("--engines", 1, "--store", "postgres")
     wait_until(lambda: read_problems(cluster) == [])
@@ -85,12 +111,17 @@ def test_first_status_after_a_store_member_stops_reports_it(start_cluster):
 
 def test_roster_forgets_a_lost_host_but_not_for_the_drain_of_its_predecessor():
     roster, connection = HostRoster(), SimpleNamespace(is_open=True, silent_ticks=0)
-    roster.record_ping(HostSummary("gpu", 2, 4, 1), connection, 0.0)
-    roster.record_ping(HostSummary("gpu", 1, 0, 0), connection, 0.0)
-    assert roster.count_missing_engines(0.0) == {"gpu": 1}
+    roster.record_ping(HostSummary("gpu", 2, 4, ["http://gpu:8000"]), connection, 0.0)
+    roster.record_ping(HostSummary("gpu", 1, 0), connection, 0.0)
+    assert roster.count_missing_engines() == {"gpu": 1}
     connection.silent_ticks = 20
-    assert roster.count_missing_engines(MISSING_HOST_RETENTION_S) == {"gpu": 4}
-    assert roster.count_missing_engines(MISSING_HOST_RETENTION_S + 1) == {}
+    successor = HostRoster()
+    successor.add_lost_hosts(roster.list_lost_hosts())
+    for item in (roster, successor):
+        item.expire_hosts(MISSING_HOST_RETENTION_S)
+        assert item.count_missing_engines() == {"gpu": 4}
+        item.expire_hosts(MISSING_HOST_RETENTION_S + 1)
+        assert item.count_missing_engines() == {}
 
 
 def test_documented_fleet_needs_only_one_engine():

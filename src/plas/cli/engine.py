@@ -129,7 +129,14 @@ def _build_spec(
 
 async def _run_host(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     engine_count = len(arguments.server_url) or arguments.engines
-    host = EngineHost(config, arguments.cell, arguments.name, engine_count, arguments.ledger_dir)
+    host = EngineHost(
+        config,
+        arguments.cell,
+        arguments.name,
+        engine_count,
+        arguments.ledger_dir,
+        arguments.server_url,
+    )
     shard_count = config.get_shard_count(arguments.cell) or 1
     services = [host.run()]
     if arguments.server_url:

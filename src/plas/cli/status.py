@@ -81,7 +81,11 @@ def iterate_problems(status: dict[str, Any]) -> Iterator[str]:
             )
     if count := status.get("missing_engine_count"):
         hosts = Counter(status["missing_engines"]).most_common(MAX_LISTED_HOSTS)
-        details = ", ".join(f"{host_count} on {name}" for name, host_count in hosts)
+        urls_by_host = status["missing_servers"]
+        details = ", ".join(
+            f"{' '.join(urls_by_host.get(name, ())) or host_count} on {name}"
+            for name, host_count in hosts
+        )
         yield f"{count} of the engines should serve, and do not{details and f': {details}'}"
     for store in status.get("replicated_stores", ()):
         if (count := store["unready_member_count"]) is None:

@@ -151,6 +151,8 @@ class ShardLoad(msgspec.Struct, gc=False):
     """Wall seconds since the last successful read of the store's status began."""
     missing_engine_counts: dict[str, int] = {}
     """By host, the engines of the whole cell that should serve, and do not."""
+    missing_server_urls: dict[str, list[str]] = {}
+    """By host, the servers of those engines. A lost host has no entry."""
 
 
 class ShardActivity(msgspec.Struct, gc=False):

@@ -19,8 +19,8 @@ class HostSummary(msgspec.Struct, array_like=True, gc=False):
     incarnation: int
     engine_count: int
     """The engines that the host should have, which is 0 once it drains in order to stop."""
-    missing_count: int
-    """Those of them whose server does not serve."""
+    missing_server_urls: list[str] = []
+    """Of those engines whose server does not serve."""
 
 
 class Ping(Message):

@@ -6,7 +6,7 @@ import logging
 import random
 import secrets
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -44,11 +44,13 @@ class EngineHost:
         name: str,
         engine_count: int,
         ledger_directory: Path | None = None,
+        server_urls: Sequence[str] = (),
     ) -> None:
-        """`engine_count` includes the servers that are down."""
+        """`engine_count` includes the servers that are down. Engine i has `server_urls[i]`."""
         incarnation = secrets.randbits(63)
         self._create_summary = partial(HostSummary, name, incarnation)
         self._engine_count = engine_count
+        self._server_urls = server_urls
         self.is_draining = False
         self.clock = ModelClock(config.time_scale)
         self._alarm = Alarm(self.clock, self._advance_groups, FLUSH_INTERVAL_S)
@@ -201,8 +203,10 @@ class EngineHost:
 
     def _send_summary(self) -> None:
         engine_count = 0 if self.is_draining else self._engine_count
-        missing_count = max(0, engine_count - len(self._group_by_engine))
-        self._directory.set_host_summary(self._create_summary(engine_count, missing_count))
+        missing_urls = [
+            url for index, url in enumerate(self._server_urls) if index not in self._group_by_engine
+        ]
+        self._directory.set_host_summary(self._create_summary(engine_count, missing_urls))
 
     def _schedule_flush(self) -> None:
         self._alarm.bring_forward(self.clock.get_time())

@@ -17,6 +17,7 @@ from plas.gateway.operations.redundancy import (
     StoreRedundancy,
     list_store_redundancy,
     merge_missing_engines,
+    merge_missing_servers,
 )
 from plas.gateway.operations.shard_states import (
     UNAVAILABLE_STATES,
@@ -93,9 +94,11 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     running_call_count: int
     waiter_count: int
     shards: list[ShardStatus]
-    """For operators only, like `missing_engines` and `counters`."""
+    """For operators only, like the following fields."""
     missing_engines: dict[str, int]
     """The counts by engine host."""
+    missing_servers: dict[str, list[str]]
+    """By responsive engine host, the URLs of its servers that do not serve."""
     counters: dict[str, int]
     """Sums of each shard's totals since its last takeover."""
 
@@ -160,6 +163,7 @@ def build_cluster_status(
         waiter_count=sum(shard.waiter_count for shard in shards),
         shards=shards if is_operator else [],
         missing_engines=dict(missing_engines) if is_operator else {},
+        missing_servers=merge_missing_servers(answers) if is_operator else {},
         counters=dict(counters) if is_operator else {},
     )
 

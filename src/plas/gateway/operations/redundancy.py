@@ -18,11 +18,18 @@ class StoreRedundancy(msgspec.Struct):
 
 
 def merge_missing_engines(answers: Iterable[ShardStats]) -> Counter[str]:
-    """Return the missing engines by host. A scheduler knows the losses since its own start."""
+    """Return the missing engines by host. Schedulers notice a loss at different times."""
     counts: Counter[str] = Counter()
     for stats in answers:
         counts |= Counter(stats.load.missing_engine_counts)
     return counts
+
+
+def merge_missing_servers(answers: Iterable[ShardStats]) -> dict[str, list[str]]:
+    """Return, by responsive host, the URLs of its servers that do not serve."""
+    return {
+        host: urls for stats in answers for host, urls in stats.load.missing_server_urls.items()
+    }
 
 
 def list_store_redundancy(stats_by_shard: StatsByShard) -> list[StoreRedundancy]:

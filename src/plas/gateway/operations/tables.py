@@ -10,7 +10,7 @@ from typing import Any
 import msgspec
 
 from plas.gateway.operations.events import CellObserver
-from plas.gateway.operations.redundancy import merge_missing_engines
+from plas.gateway.operations.redundancy import merge_missing_engines, merge_missing_servers
 from plas.gateway.operations.shard_states import ObservedShard, group_by_cell, list_answers
 from plas.protocol.settings import TenantSettings
 from plas.protocol.statistics import (
@@ -89,10 +89,12 @@ def _list_engine_rows(
         for shard, engine in sorted(engines, key=lambda item: item[1].state == "serving")
         if engine.state != "unresponsive"
     }
-    missing_rows = []
+    missing_rows, urls_by_host = [], merge_missing_servers(answers)
     for host, count in sorted(merge_missing_engines(answers).items()):
-        names = sorted(observer.engine_names.get(host, set()) - rows.keys())
-        if len(names) == count <= MAX_BUSY_ENGINES:
+        names = urls_by_host.get(host) or sorted(
+            observer.engine_names.get(host, set()) - rows.keys()
+        )
+        if host in urls_by_host or len(names) == count <= MAX_BUSY_ENGINES:
             missing_rows += [EngineRow(name, "missing", cell) for name in names]
         else:
             missing_rows.append(EngineRow(f"{count} of host {host}", "missing", cell, count))

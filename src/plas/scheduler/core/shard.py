@@ -52,7 +52,7 @@ from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.log.clocks import compute_clock_shift_s, shift_times
 from plas.scheduler.log.compaction import LogLimits
-from plas.scheduler.log.records import ProgramSnapshot, ShardRecord
+from plas.scheduler.log.records import LostHost, ProgramSnapshot, ShardRecord
 from plas.scheduler.log.replay import Replay
 from plas.scheduler.log.writer import LogWriter
 from plas.scheduler.resize.demand_transfer import DemandTransfer
@@ -109,6 +109,9 @@ class Shard:
         replay = Replay(acquisition.records if acquisition else ())
         if replay.shard is not None:
             usage_origin, hosts.model = replay.shard.usage_origin, replay.shard.model
+        self.lost_hosts: tuple[LostHost, ...] = replay.shard.lost_hosts if replay.shard else ()
+        """The driver sets this. The log keeps it for an owner that has never seen those hosts."""
+        self._logged_lost_hosts = self.lost_hosts
         self._usage = usage = UsageTotals(usage_origin, replay.usage, commits)
         self._log: LogWriter | None = None
         has_store = acquisition is not None
@@ -337,13 +340,17 @@ class Shard:
 
     def _start_commit(self, log: LogWriter, now: float) -> Batch | None:
         wall_time = now / self._time_scale
-        if not (self._commits.needs_commit() or log.needs_commit(wall_time)):
+        is_due = self._commits.needs_commit() or log.needs_commit(wall_time)
+        if not is_due and self.lost_hosts == self._logged_lost_hosts:
             return None
+        self._logged_lost_hosts = self.lost_hosts
         transaction = self._commits.take_transaction()
         transaction.started_at = now
         self._commits.in_flight.append(transaction)
         self.statistics.commit_started_at = self._commits.in_flight[0].started_at
-        shard_record = ShardRecord(self._usage.origin, self.hosts.model, has_call_index=True)
+        shard_record = ShardRecord(
+            self._usage.origin, self.hosts.model, has_call_index=True, lost_hosts=self.lost_hosts
+        )
         return log.build_batch(transaction, self.programs.live, shard_record, wall_time)
 
     def complete_batch(self, results: list[ReadResult], now: float) -> None:

@@ -171,6 +171,15 @@ class CompactionStart(Record):
     """The size of all earlier commits, less what a former owner wrote after its last start."""
 
 
+class LostHost(Record):
+    """An engine host that has stopped answering without a drain."""
+
+    name: str
+    engine_count: int
+    last_ping_at: float
+    """In Unix time."""
+
+
 class ShardRecord(Record):
     usage_origin: int
     """The `UsageRecord.origin` of this shard's own work."""
@@ -178,6 +187,7 @@ class ShardRecord(Record):
     """The model of the shard's engines, or empty if no engine has ever enrolled."""
     has_call_index: bool = False
     """False until the live programs of store schema 6 to 9 have their index rows."""
+    lost_hosts: tuple[LostHost, ...] = ()
 
 
 class CommitRecord(Record, Generic[State]):

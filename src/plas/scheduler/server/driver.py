@@ -109,7 +109,10 @@ class SchedulerServer:
         self._clock_offset_s = time.time() - time.monotonic()
 
     def read_clock(self) -> float:
-        return (time.monotonic() + self._clock_offset_s) * self._config.time_scale
+        return self._read_wall_clock() * self._config.time_scale
+
+    def _read_wall_clock(self) -> float:
+        return time.monotonic() + self._clock_offset_s
 
     def add_shard(self, index: int, acquisition: Acquisition) -> None:
         config = self._config
@@ -125,6 +128,7 @@ class SchedulerServer:
             usage_origin=secrets.randbits(63),
             guard=SlotGuard((self._cell, index), self.slot_maps),
         )
+        self._roster.add_lost_hosts(self.shards[index].lost_hosts)
         self._configure_shards()
         logger.info(
             "acquired shard %d at epoch %d with %d live programs",
@@ -281,7 +285,10 @@ class SchedulerServer:
     def _tick_shards(self, expires_programs: bool) -> None:
         now, retention_s = self.read_clock(), self._config.retention_s
         self._slow_peers = self._round_trips.find_slow_peers()
+        self._roster.expire_hosts(self._read_wall_clock())
+        lost_hosts = self._roster.list_lost_hosts()
         for shard in self.shards.values():
+            shard.lost_hosts = lost_hosts
             shard.hosts.mark_slow_links(self._slow_peers)
             shard.tick(now)
             self._send_output(shard)
@@ -376,7 +383,8 @@ class SchedulerServer:
             store_status=self.store_status,
         )
         stats.load.store_age_s = time.monotonic() - self._store_status_at
-        stats.load.missing_engine_counts = self._roster.count_missing_engines(time.monotonic())
+        stats.load.missing_engine_counts = self._roster.count_missing_engines()
+        stats.load.missing_server_urls = self._roster.list_missing_servers()
         return stats
 
     def _build_announcement(self) -> Announcement:
@@ -406,7 +414,7 @@ class SchedulerServer:
             round_trip_s = time.monotonic() - ping.echoed_at
             self._round_trips.add_sample(self._peers[connection], ping.role, round_trip_s)
         if ping.host is not None:
-            self._roster.record_ping(ping.host, connection, time.monotonic())
+            self._roster.record_ping(ping.host, connection, self._read_wall_clock())
         if ping.map_version < self.slot_maps.current.version:
             connection.send(self.slot_maps.current)
         if ping.role == "remote":

@@ -1,36 +1,69 @@
-"""Counts the engines that a cell has lost, as opposed to those that an operator has removed."""
+"""Tracks the engines that a cell has lost, as opposed to those that an operator has removed."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
 
 from plas.protocol import rpc
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S, HOST_TIMEOUT_S
 from plas.protocol.wire import HostSummary
+from plas.scheduler.log.records import LostHost
 
 MISSING_HOST_RETENTION_S = 1800.0
 """Wall seconds after its last ping for which a host counts as missing, unless it returns."""
 
 
+class _Entry(NamedTuple):
+    summary: HostSummary
+    connection: rpc.Connection | None
+    """None for a host that only a shard's log names."""
+    last_ping_at: float
+
+    def is_lost(self) -> bool:
+        if self.connection is None or not self.connection.is_open:
+            return True
+        return self.connection.silent_ticks * HEARTBEAT_INTERVAL_S > HOST_TIMEOUT_S
+
+
 class HostRoster:
-    """Every host pings every scheduler of its cell, so the roster outlasts a takeover."""
+    """Every host pings every scheduler of its cell. Times are Unix times."""
 
     def __init__(self) -> None:
-        self._hosts: dict[str, tuple[HostSummary, rpc.Connection, float]] = {}
-        """By name: the host's last summary, its connection, and the time of that ping."""
+        self._entries: dict[str, _Entry] = {}
 
     def record_ping(self, summary: HostSummary, connection: rpc.Connection, now: float) -> None:
-        previous = self._hosts.get(summary.name)
+        previous = self._entries.get(summary.name)
         if summary.engine_count:
-            self._hosts[summary.name] = summary, connection, now
-        elif previous and previous[0].incarnation == summary.incarnation:
-            del self._hosts[summary.name]
+            self._entries[summary.name] = _Entry(summary, connection, now)
+        elif previous and previous.summary.incarnation == summary.incarnation:
+            del self._entries[summary.name]
 
-    def count_missing_engines(self, now: float) -> dict[str, int]:
-        """Return, by host, the engines whose server is down or whose host is silent."""
-        counts = {}
-        for name, (summary, connection, received_at) in list(self._hosts.items()):
-            silence_s = connection.silent_ticks * HEARTBEAT_INTERVAL_S
-            if now - received_at > MISSING_HOST_RETENTION_S:
-                del self._hosts[name]
-            elif not connection.is_open or silence_s > HOST_TIMEOUT_S:
-                counts[name] = summary.engine_count
-            elif summary.missing_count:
-                counts[name] = summary.missing_count
-        return counts
+    def add_lost_hosts(self, hosts: Iterable[LostHost]) -> None:
+        """Add those that have not pinged this scheduler, because it started after their loss."""
+        for host in hosts:
+            summary = HostSummary(host.name, 0, host.engine_count)
+            self._entries.setdefault(host.name, _Entry(summary, None, host.last_ping_at))
+
+    def expire_hosts(self, now: float) -> None:
+        for name, entry in list(self._entries.items()):
+            if now - entry.last_ping_at > MISSING_HOST_RETENTION_S:
+                del self._entries[name]
+
+    def list_lost_hosts(self) -> tuple[LostHost, ...]:
+        return tuple(
+            LostHost(name, entry.summary.engine_count, entry.last_ping_at)
+            for name, entry in self._entries.items()
+            if entry.is_lost()
+        )
+
+    def list_missing_servers(self) -> dict[str, list[str]]:
+        """Return, by responsive host, the URLs of its servers that do not serve."""
+        return {
+            name: entry.summary.missing_server_urls
+            for name, entry in self._entries.items()
+            if entry.summary.missing_server_urls and not entry.is_lost()
+        }
+
+    def count_missing_engines(self) -> dict[str, int]:
+        """Return, by host, the engines whose server is down or whose host is lost."""
+        counts = {name: len(urls) for name, urls in self.list_missing_servers().items()}
+        return counts | {host.name: host.engine_count for host in self.list_lost_hosts()}
