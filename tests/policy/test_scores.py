@@ -36,8 +36,11 @@ def test_flooding_tenant_does_not_get_other_tenants_rejected(policy):
     assert others.short_slowdown.p50 < 3
 
 
+@pytest.mark.parametrize("policy", [POLICY, PolicySettings()])
 @pytest.mark.parametrize("heavy_call_count", [2, 10])
-def test_overloaded_tenants_get_service_in_proportion_to_their_weights(tmp_path, heavy_call_count):
+def test_overloaded_tenants_get_service_in_proportion_to_their_weights(
+    tmp_path, heavy_call_count, policy
+):
     calls = [WorkloadCall("c0", (), None, 0.0, 6000, 200)]
     for index in range(1, 10):
         parent = calls[-1].call_id
@@ -51,7 +54,7 @@ def test_overloaded_tenants_get_service_in_proportion_to_their_weights(tmp_path,
     )
     write_workload(tmp_path / "tenants.jsonl", programs)
     settings = SimulationSettings(
-        engine_count=1, policy=POLICY, scoring=ScoringWindow(stop_s=2400), drops_refused=True
+        engine_count=1, policy=policy, scoring=ScoringWindow(stop_s=2400), drops_refused=True
     )
     simulation = ShardSimulation(tmp_path / "tenants.jsonl", settings, 0)
     simulation.shard.policy.set_tenants({"heavy": TenantSettings(weight=3)}, 1.0)
@@ -74,7 +77,10 @@ def test_promotions_of_long_outputs_leave_the_engine_time_to_decode(tmp_path):
     assert sum(outcome.prefill_tokens for outcome in simulation.run().outcomes) < 6 * 150 * 50_000
 
 
-def test_only_the_tenant_with_half_of_the_demand_is_rejected_in_an_overload():
-    probe = score_scenario("greedy-tenant", 2, 0.9, duration_s=1800, is_steady=True).probe
+@pytest.mark.parametrize(("policy", "duration_s"), [(POLICY, 1800), (PolicySettings(), 7200)])
+def test_only_the_tenant_with_half_of_the_demand_is_rejected_in_an_overload(policy, duration_s):
+    probe = score_scenario(
+        "greedy-tenant", 2, 0.9, policy, duration_s=duration_s, is_steady=True
+    ).probe
     assert probe.own.rejected_share > 0.1
     assert probe.others.rejected_share == 0

@@ -22,7 +22,7 @@ MIN_RETRY_QUEUE_LOAD = 0.02
 """The least limit for a retry, so that retries get the capacity that first requests leave."""
 BACKLOG_PER_SERVICE = 0.3
 """The backlog that admitting programs adds, per second of their expected service."""
-USAGE_EXPONENT = 4
+USAGE_EXPONENT = 2
 """A tenant's load includes the heaviest tenant's, times this power of the ratio of their usage."""
 
 

@@ -35,7 +35,6 @@ class PlasParameters(msgspec.Struct, frozen=True):
 TIERED_DEFAULTS: dict[str, float | str] = {
     "slowdown_target": 1.87,
     "overload_slowdown_target": 2.8,
-    "foreground_share": 0.47,
     "restore_watermark": 0.9,
     "pause_watermark": 0.95,
     "idle_grace_s": 0.0,

@@ -85,8 +85,8 @@ class Tenant(msgspec.Struct, gc=False, eq=False):
             self.load.foreground_us += service_us
 
     def compute_weighted_usage(self) -> float:
-        """Return its recent service and its backlog, per unit of weight."""
-        return (self.usage_us + self.load.backlog_us) / self.settings.weight
+        """Return its recent service, or its backlog if that is larger, per unit of weight."""
+        return max(self.usage_us, self.load.backlog_us) / self.settings.weight
 
 
 class Tenants:
