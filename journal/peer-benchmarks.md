@@ -172,3 +172,27 @@ On an idle 7-core VM, with alternating runs at 2k tokens, version 0.1.0 took 330
 and the code with program inference, usage and histograms took 437 to 478 µs, and 400 to 422 µs after further work. I did not isolate the causes. sglang-router
 took 641 µs there, against 1,204 µs on the 11 cores of the earlier table, whose ratios were 0.33 to 0.42.
 In one full run on that VM, the native API had ratios of 0.65, 0.35 and 0.41 at 2k, 60k and 250k, and streams had 0.67, 0.43 and 0.48.
+
+## The published runs of release 0.2.0
+
+Each run replays `swing` at load 0.55 on 8 engines, live: one warm-up period and one scored. The client
+sends chat completions with a session header and no `finish`. plas has default settings. Seeds are
+2001, 2002 and 2003, on AMD EPYC VMs. No program is rejected unless stated.
+
+| Engines | Router | Short p99 | Short p50 | Time scale |
+|---|---|---|---|---|
+| Standalone | **plas** | **2.70, 2.76, 2.79** | 2.0 | 6 |
+| | vllm-router 0.2.0 | 4.91, 5.58, 6.50 | 2.4 | 6 |
+| | Dynamo 1.6.1, KV router | 15.4, 17.4, 22.0 | 7.1 | 3 |
+| | sglang-router 0.3.2 | 64.7, 67.9, 73.8 | 24 | 6 |
+| | Dynamo, ThunderAgent | 110, 114, 107 | 6.0 | 3 |
+| Built-in | plas | 2.49, 2.51, 2.56 | 1.9 | 6 |
+| | plas, with `finish` | 2.48, 2.48, 2.47 | 1.9 | 6 |
+| | plas, `--no-session-id` | 2.87, 3.15, 9.80 (2.6% rejected) | 2.1 | 8 |
+
+`plas simulate --stock-engines --no-finish` predicts 2.64, 2.64 and 2.74 for the first row.
+Dynamo's runs stopped at 6,000 s and sglang-router's at 9,600 s, with programs unfinished.
+
+`--vllm PROGRAM` selects [vLLM with a sleeping worker](../docs/vllm.md#vllm-without-a-gpu). On 8
+servers at time scale 2, plas 0.2.0 scored 2.72 and 2.91 on two seeds. vllm-router scored 7.36 on one
+seed at time scale 3. Time scale 4 saturates 8 cores.

@@ -1,51 +1,43 @@
 #!/bin/sh
-# Reproduces the simulations of docs/policy-benchmarks.md, in about 20 core-hours.
-# Usage: scripts/policy-benchmarks.sh OUTPUT_DIRECTORY CLAUDE_CODE MINI_SWE_AGENT MOONCAKE
-# The last three arguments are recorded conversations, in any format of `plas workload import`.
+# Reproduces the simulations of docs/policy-benchmarks.md, in about 15 core-hours.
+# Usage: scripts/policy-benchmarks.sh OUTPUT_DIRECTORY [RECORDED_SWING...]
+# A recorded swing is a workload file, such as one from `plas workload import --swing`.
 set -eu
 output=$1
-seeds="2101 2102 2103"
+shift
+three_seeds="3101 3102 3103"
+six_seeds="$three_seeds 3104 3105 3106"
 
-import_swing() { # NAME SOURCE ENGINES LOAD
-  for seed in $seeds; do
-    plas workload import "$2" --swing --engines "$3" --load "$4" --seed "$seed" \
-      -o "$output/$1-$4-$seed.jsonl"
-  done
+run_sweep() { # NAME ARGUMENTS...
+  name=$1
+  shift
+  plas sweep "$@" --output-dir "$output/$name"
 }
 
-plas sweep swing --seeds $seeds --output-dir "$output/reference"
-plas sweep swing --seeds 2101 --loads 0.35 0.4 0.45 0.5 0.55 0.6 0.65 --output-dir "$output/curve"
-plas compare "$output/curve" --load-curve "$output/load-curve.svg"
+run_sweep loads swing one-tenant --policies plas --seeds $six_seeds --loads 0.55 0.6 0.65
+run_sweep capacity swing --policies plas --seeds $three_seeds --loads 0.6 0.62 --periods 12
+run_sweep overload swing --policies plas --seeds $six_seeds --loads 0.8 1.0
+
+run_sweep baselines swing --policies plas --seeds $three_seeds --promotion-thresholds-s 120
+run_sweep baselines swing --seeds $three_seeds --policies fcfs fcfs-admission autellix
+run_sweep baselines swing --seeds $three_seeds --loads 0.55 0.65 \
+  --policies thunderagent thunderagent-merged
 
 sweep_scenarios() {
-  plas sweep "$@" --seeds $seeds --periods 2 --policies plas --output-dir "$output/scenarios"
+  run_sweep scenarios "$@" --policies plas --seeds $three_seeds --periods 2
 }
-sweep_scenarios wide-fan-out long-pauses hour-long equal-length greedy-tenant mixed-speed
+sweep_scenarios equal-length greedy-tenant hour-long human-pauses long-pauses mixed-speed wide-fan-out
 sweep_scenarios flash-crowd --loads 0.6
 sweep_scenarios steady --loads 0.65
-sweep_scenarios swing --engine-presets large-cache
-
-for load in 0.15 0.2 0.3 0.35 0.4; do
-  import_swing claude-code "$2" 16 $load
-done
-import_swing mini-swe-agent "$3" 16 0.4
-import_swing mooncake "$4" 4 0.2
-plas sweep "$output"/claude-code-0.2-*.jsonl "$output"/m*.jsonl --output-dir "$output/recorded"
-
-sweep_tiers() {
-  plas sweep "$@" --engine-presets tiered-cache tiered-cache-slow --output-dir "$output/tier"
-}
-sweep_tiers swing --seeds $seeds --policies plas autellix:max_num_seqs=24:token_budget=1024 \
-  fcfs:token_budget=1024:balance_abs_threshold=4 thunderagent
-sweep_tiers "$output"/claude-code-*.jsonl --policies plas autellix:token_budget=2048 \
-  fcfs:token_budget=2048:balance_abs_threshold=6 thunderagent:token_budget=2048:cache_share=1
-plas sweep swing --seeds $seeds --loads 0.65 0.68 --periods 12 --engine-presets tiered-cache \
-  --policies plas autellix:max_num_seqs=36:token_budget=1024 --output-dir "$output/capacity"
+sweep_scenarios swing --loads 0.7 --engine-presets large-cache
+run_sweep tier swing --policies plas --seeds $three_seeds \
+  --engine-presets tiered-cache tiered-cache-slow
+if [ $# -gt 0 ]; then
+  run_sweep recorded "$@" --policies plas --engine-presets small-cache tiered-cache
+fi
 
 plas workload generate swing --seed 2101 -o "$output/swing.jsonl"
 plas simulate "$output/swing.jsonl" --autoscale 60
 plas workload generate swing --seed 2101 --engines 6 --period-s 21600 --periods 1 \
   -o "$output/slow-swing.jsonl"
-for option in --autoscale=60 --engines=9 --engines=10; do
-  plas simulate "$output/slow-swing.jsonl" $option
-done
+plas simulate "$output/slow-swing.jsonl" --autoscale 60
