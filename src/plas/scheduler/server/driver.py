@@ -282,9 +282,20 @@ class SchedulerServer:
         timeout_s = MAX_SILENT_PING_INTERVALS * self._pings.get(connection, _NO_PING).interval_s
         return connection.silent_ticks * HEARTBEAT_INTERVAL_S > timeout_s
 
+    def _update_slow_peers(self) -> None:
+        previous_peers, self._slow_peers = self._slow_peers, self._round_trips.find_slow_peers()
+        for peer in (previous_peers ^ self._slow_peers) & self._connections.keys():
+            connection = self._connections[peer]
+            logger.warning(
+                "the link to the %s at %s is %s",
+                self._pings[connection].role,
+                connection.get_peer_host(),
+                "slow" if peer in self._slow_peers else "no longer slow",
+            )
+
     def _tick_shards(self, expires_programs: bool) -> None:
         now, retention_s = self.read_clock(), self._config.retention_s
-        self._slow_peers = self._round_trips.find_slow_peers()
+        self._update_slow_peers()
         self._roster.expire_hosts(self._read_wall_clock())
         lost_hosts = self._roster.list_lost_hosts()
         for shard in self.shards.values():
