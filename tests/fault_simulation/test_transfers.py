@@ -23,7 +23,10 @@ def test_promises_hold_when_sources_of_transfers_die_or_stall(policy, monkeypatc
         return sequences
 
     monkeypatch.setattr(ContextLoader, "advance", advance_and_count)
-    for seed in range(100):
+    # About 3% of the seeds withdraw a transfer, so more run until each outcome has occurred.
+    for seed in range(400):
+        if seed >= 100 and len(+outcomes) == 3:
+            break
         print(f"seed {seed}")
         assert Cluster(seed, policy, HostTier(cache_tokens=300_000)).run().total() > 0
     assert outcomes["offered"] and outcomes["withdrawn"] and outcomes["timed out"], outcomes

@@ -52,6 +52,7 @@ def test_plain_and_namespaced_tools_are_offered_and_run(server, run_codex):
 
 
 def test_compaction_that_overflows_the_context_is_repeated_with_less(server, run_codex):
+    server.has_tokenizer = False  # The outputs overflow by their bytes, not by the mock's words.
     server.scripts = [
         build_tool_calls("exec_command", 4, cmd="seq 8000"),
         [{"content": "Summary of the count."}],
