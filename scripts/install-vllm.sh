@@ -2,7 +2,7 @@
 # Installs vLLM without its GPU libraries in a new virtual environment: scripts/install-vllm.sh DIRECTORY
 #
 # The result runs vLLM's API server, scheduler and prefix cache on the simulated platform of
-# plas.engine.vllm. It cannot run a model.
+# plas.bench.simulated_vllm. It cannot run a model.
 set -eu
 version=0.33.0
 python3 -m venv "$1"
