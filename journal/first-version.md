@@ -40,6 +40,6 @@ costs 7% more, probably because it now compacts the log and a faster store makes
 ## On two days
 
 At `d171570`, the p99 was 23 to 24 ms against 85 to 103, and a call cost 639 to 678 µs against 731 to 760. On a
-later day both versions were slower, and [the first version used less CPU](../docs/performance.md#the-benchmark).
+later day both versions were slower, and the first version used less CPU.
 Its latency was then 15 times as high, so its batches were probably much larger. `ea3fc45`, which has the call path of
 `d171570`, cost 974 to 998 µs on that day.

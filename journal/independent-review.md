@@ -386,7 +386,7 @@ they last 20 minutes. Every prompt arrived intact, and every restore was complet
 
 **The two runs with the default log failed the last check**, that retention removes all text: outputs
 of 43 and 48 programs, and one prompt, remained. The check searched 5.5 minutes after those programs'
-last calls, but the log [keeps text for about 20](../docs/store.md#deleted-text). In SQLite all of it
+last calls, but the log [keeps text for about 20](../docs/store.md#schema). In SQLite all of it
 was in the log; the query for PostgreSQL's tables gave no output. Both data directories were then
 restarted with the small log and no retention, and had no text left after 30 s. The check now waits
 for the log's lifetime, and passes with the default log at `14fc343`. Deleted text used to leave
