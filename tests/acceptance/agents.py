@@ -110,7 +110,7 @@ class Agent:
         self.rng = rng = random.Random(self.name)
         self.client = rng.choice(CLIENT_TYPES)()
         self.replies: list[Reply] = []
-        self.deleted_ids: set[str] = set()
+        self.deleted_keys: set[tuple[str, str]] = set()
         self.ended_at = 0.0
         self._load = load
         self._sends_keys = rng.random() < 0.25
@@ -166,12 +166,12 @@ class Agent:
             program = self._get_program(reply)
             exchange = await program.get_call(reply.headers["X-Call-Id"])
             self._load.counts["results read again"] += 1
-            if program.program_id in self.deleted_ids:
+            if reply.program_key in self.deleted_keys:
                 if exchange.status != 410:
                     self._report(f"deleted {program.program_id} gives {exchange.status}")
             elif exchange.status != 200 or exchange.body["output"]["content"] != reply.text:
                 self._report(f"the stored result of {program.program_id} is {exchange.body}")
-        is_chain_deleted = self.deleted_ids and isinstance(self.client, ChainedResponsesClient)
+        is_chain_deleted = self.deleted_keys and isinstance(self.client, ChainedResponsesClient)
         if self.replies and not (self._has_failed or is_chain_deleted):
             await self.run_turn()
 
@@ -239,7 +239,7 @@ class Agent:
         load.heads.add(head)
 
     def _check_model(self, reply: Reply) -> None:
-        """The named model has answered, and a tool loop keeps its model when its alias moves."""
+        """The reply names the model that has produced it, and that the request has named."""
         if not (servers := self._load.servers):
             return
         self._load.counts[f"calls of {self._turn.model} on {reply.model}"] += 1
@@ -247,10 +247,6 @@ class Agent:
             self._report(f"{reply.model} answered a request for {self._turn.model}")
         elif reply.text[:29] not in servers[reply.model].heads:
             self._report(f"no server of {reply.model} has produced {reply.text[:29]}")
-        for previous in self.replies[-1:]:
-            is_same_program = previous.headers["X-Program-Id"] == reply.headers["X-Program-Id"]
-            if is_same_program and previous.model != reply.model:
-                self._report(f"the program of {reply.headers} has left {previous.model}")
 
     async def _check_program(self, reply: Reply) -> None:
         turn, load, program_id = self._turn, self._load, reply.headers["X-Program-Id"]
@@ -260,9 +256,12 @@ class Agent:
             previous = self.replies[-1]
             previous_id = previous.headers["X-Program-Id"]
             has_ended = turn.tool_names and not previous.tool_calls
-            if has_ended or previous_id in self.deleted_ids:
-                if program_id == previous_id:
+            if has_ended or previous.program_key in self.deleted_keys:
+                if reply.program_key == previous.program_key:
                     self._report(f"program {program_id} continued after its end")
+            elif program_id == previous_id and reply.model != previous.model:
+                if not await self._has_lost_last_reply(previous, reply):
+                    self._report(f"program {program_id} moved from {previous.model}")
             elif program_id != previous_id:
                 load.counts["programs split"] += 1  # Aliases are soft state, but tags are not.
                 if previous.tool_calls and not await self._has_lost_last_reply(previous, reply):
@@ -270,8 +269,9 @@ class Agent:
 
     async def _has_lost_last_reply(self, previous: Reply, reply: Reply) -> bool:
         """Return whether an undelivered answer to this turn has ended the previous program."""
-        results = await self._get_program(previous).read_results(1000, wait_s=0, limit=1000)
-        outputs = [call["output"] for call in results if call["status"] == "completed"]
+        path = f"/results?limit=1000&model={previous.model}"
+        page = await self._get_program(previous).send("results", "GET", path)
+        outputs = [call["output"] for call in page.body["results"] if call["status"] == "completed"]
         return any(
             o["content"][:16] == reply.text[:16] and not o.get("tool_calls") for o in outputs
         )
@@ -281,7 +281,8 @@ class Agent:
         exchange = await program.send("delete", "DELETE", "")
         if exchange.status not in (200, 410):
             self._report(f"DELETE of {program.program_id} got {exchange.status}")
-        self.deleted_ids.add(program.program_id)
+        keys = {reply.program_key for reply in self.replies}
+        self.deleted_keys |= {key for key in keys if key[1] == program.program_id}
         self._load.counts["deletions"] += 1
 
     def _get_program(self, reply: Reply) -> Program:

@@ -25,10 +25,9 @@ def check_durability(program: ProgramEvidence, _: Environment) -> Violations:
         call_id = call["call_id"]
         if call["status"] in FINAL_STATUSES:
             final_at[call_id] = min(final_at.get(call_id, math.inf), exchange.ended_at)
+            result = results[call_id]
             # Releases before 0.3.0 do not send `model`.
-            if {"model": results[call_id].get("model")} | call != {"model": None} | results[
-                call_id
-            ]:
+            if call not in (result, {name: result[name] for name in result.keys() - {"model"}}):
                 yield f"{call_id} has two results"
         elif exchange.sent_at > final_at.get(call_id, math.inf):
             yield f"{call_id} is open after its result"

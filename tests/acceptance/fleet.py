@@ -46,6 +46,8 @@ ENGINES_PER_HOST = 4
 SHARD_COUNTS = ((2, 2), (3, 1), (1, 0), (2, 1), (2, 0))
 """Of the first and the last cell, after each resize."""
 ALIAS_INTERVAL_S = 20.0
+# Gateways then supply most prompts of calls without an ID.
+SMALL_CACHE_PATCH = ("scheduler/core/volatile_prompts.py", "BYTES = 128 << 20", "BYTES = 128 << 10")
 
 
 class Fleet:
@@ -178,7 +180,7 @@ async def check_native(network: Network, directory: Path, duration_s: float, see
 async def check_stock(network: Network, directory: Path, duration_s: float, seed: int) -> bool:
     cell_models = ["large", "small", "large"]
     fleet = Fleet(network, directory, stock_clients.SETTINGS, cell_models)
-    fleet.config["models"] = {"large": {"aliases": [ALIAS]}, "small": {}}
+    fleet.config["models"] = {"large": {"aliases": [ALIAS]}, "small": {"aliases": []}}
     fleet.config["auth"]["api_keys"][API_KEY] = TENANT
     fleet.config["auth"]["operator_keys"] = [OPERATOR_KEY]
     servers = {model: DigestServer(model, stock_clients.SERVER_FAULT_RATE) for model in cell_models}
@@ -201,6 +203,8 @@ async def check_stock(network: Network, directory: Path, duration_s: float, seed
                 fleet.move_alias(load, duration_s),
             )
             await asyncio.gather(load.check_stored_results(), sdk_load.check_stored_results())
+            [model] = (name for name, table in fleet.config["models"].items() if table["aliases"])
+            await sdk_load.check_alias(model)
         finally:
             load.violations += fleet.list_failures()
             is_correct = load.print_verdict()
@@ -218,7 +222,7 @@ def main() -> bool:
     arguments = parser.parse_args()
     directory, check = arguments.directory, {"native": check_native, "stock": check_stock}
     with Network(directory / "nodes") as network:
-        use_patched_source(directory, SMALL_LOG_PATCHES)
+        use_patched_source(directory, [*SMALL_LOG_PATCHES, SMALL_CACHE_PATCH])
         run = check[arguments.load](network, directory, arguments.duration_s, arguments.seed)
         return asyncio.run(run)
 

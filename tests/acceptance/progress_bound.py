@@ -18,7 +18,8 @@ from tests.acceptance.programs import Program
 from tests.acceptance.recorder import AUTH_SETTINGS, Exchange, open_recorder
 
 TIME_SCALE = 15
-DURATION_S = 1200
+DURATION_S = 2400
+"""Twice the bound, so that a starved program exceeds it before the load ends."""
 # Each group has a program count, and the prompt tokens, output tokens and number of parallel calls.
 PROBES = [(4, tokens, 20, 1) for tokens in (1900, 8000, 16_000, 61_000)]
 LOADS = {

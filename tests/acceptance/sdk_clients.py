@@ -25,6 +25,11 @@ class Reply:
     """What the client appends to its history."""
     response_id: str | None = None
 
+    @property
+    def program_key(self) -> tuple[str, str]:
+        """A program ID names one program in each model."""
+        return self.model, self.headers["X-Program-Id"]
+
 
 @dataclass
 class Turn:

@@ -53,6 +53,14 @@ class SdkLoad:
     async def check_stored_results(self) -> None:
         await asyncio.gather(*(self._run_checked(p, self._repeat_calls(p)) for p in self._programs))
 
+    async def check_alias(self, expected_model: str) -> None:
+        """New programs get the model that the operator has chosen last."""
+        request = CallRequest([{"role": "user", "content": "Hello."}], model=ALIAS)
+        for index in range(WORKER_COUNT):
+            call = await self._client.run_call(f"last-{index}", "c0", request)
+            if call.status == "completed" and call.model != expected_model:
+                self._load.violations.append(f"{ALIAS} means {call.model}, not {expected_model}")
+
     async def _run_checked(self, program: SdkProgram, job) -> None:
         try:
             await job
