@@ -1,13 +1,16 @@
 """Models are added, retired and replaced, and keep their data through resizes and backups."""
 
 import json
+import signal
+import time
 
 from plas.bench.workload import write_workload
 from plas.client import CallRequest, Simulation
+from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from tests.bench.test_live_stock_client import PROGRAM
 from tests.engine.helpers import wait_until
-from tests.models.fleet import ALIASES, build_messages
-from tests.operations.helpers import run_plas
+from tests.models.fleet import ALIASES, REPOINTED_ALIASES, build_messages
+from tests.operations.helpers import get_status, run_plas, signal_process, suspend_restarts
 from tests.operations.test_resize import resize_cluster
 
 SIMULATED_MODELS = "[models.large]\n[models.small]\n"
@@ -41,6 +44,28 @@ def test_one_model_becomes_two_and_then_the_other_one(fleet):
     assert (send_keyed_call(), fleet.client.get_call("p", "key").model) == ("large", "large")
     assert fleet.count_calls_by_model() == fleet.count_requests() == {"large": 2, "small": 3}
     assert run_plas("status", "--data-dir", fleet.data_dir).returncode == 0
+
+
+def test_status_needs_the_cell_of_a_retired_model_but_not_its_server(fleet):
+    def get_exit_code():
+        return run_plas("status", "--data-dir", fleet.data_dir).returncode
+
+    fleet.start(ALIASES)
+    for _ in range(2):
+        assert fleet.reload(f"{REPOINTED_ALIASES}[models.large]\nretired = true").returncode == 0
+    fleet.servers["large"].stop()
+    wait_until(lambda: get_status(fleet.cluster.url)["engine_count"] == 1)
+    time.sleep(4 * HEARTBEAT_INTERVAL_S)  # A new host would report the server as missing.
+    assert get_exit_code() == 0
+    states = [shard["state"] for shard in get_status(fleet.cluster.url)["shards"]]
+    assert states == ["retired", "serving"]
+    with suspend_restarts(fleet.cluster):
+        signal_process(fleet.cluster, "scheduler", signal.SIGKILL)
+        assert get_exit_code() == 1
+    fleet.servers["large"].start()
+    assert fleet.reload(ALIASES).returncode == 0
+    wait_until(lambda: fleet.send_chat("agent").json().get("model") == "large")
+    wait_until(lambda: get_exit_code() == 0)
 
 
 def test_call_that_named_a_model_before_it_was_added_is_not_run_again(fleet):

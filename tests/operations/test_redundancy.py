@@ -20,6 +20,7 @@ from tests.models.fleet import ModelFleet
 from tests.operations.helpers import (
     DEPLOY_DIRECTORY,
     PLAS,
+    get_response,
     get_status,
     read_metrics,
     run_chain,
@@ -63,6 +64,24 @@ def test_a_late_server_of_a_second_model_is_not_missing_from_the_first(tmp_path)
 
         wait_until(is_complete)
         assert fleet.get_answering_model("small") == "small"
+
+
+def test_shipped_scrape_sees_every_model_through_any_gateway(tmp_path):
+    [cell] = re.findall(
+        r"params: \{cell: \[(\w+)\]", (DEPLOY_DIRECTORY / "prometheus.yml").read_text()
+    )
+    with ModelFleet(tmp_path) as fleet:
+        fleet.start()
+        fleet.servers["small"].stop()
+        expected = {'plas_missing_engines{cell="0"} 0.0', 'plas_missing_engines{cell="1"} 1.0'}
+        for gateway in fleet.cluster.read_processes("gateway"):
+            url = f"http://{gateway['address']}/metrics"
+            wait_until(
+                lambda url=url: (
+                    expected <= set(get_response(f"{url}?cell={cell}").text.splitlines())
+                )
+            )
+            assert get_response(url).text.count("\nplas_missing_engines") == 1
 
 
 def test_status_reports_a_killed_host_but_not_a_drained_one(start_cluster):

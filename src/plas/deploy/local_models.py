@@ -37,7 +37,7 @@ def assign_models(
     cells = identity.cell_sizes
     identity.accepts_any_name &= not is_new
     if options.server_urls:
-        _check_server_cells(cells, len(options.server_urls))
+        _check_server_cells(identity, options.server_urls)
     previous_names = [
         *dict.fromkeys(c.model for c in cells if c.shard_count and not c.is_model_retired)
     ]
@@ -71,12 +71,13 @@ def assign_models(
 
 
 def group_servers(identity: Identity, urls: list[str]) -> dict[str, list[str]]:
-    """Return each model's servers. Those of no known model wait in the first model's host."""
+    """Return each served model's servers. Those of no known model wait in the first one's host."""
     served_names = [c.model for c in identity.cell_sizes if not c.is_model_retired]
+    retired_names = {cell.model for cell in identity.cell_sizes}.difference(served_names)
     urls_by_model: dict[str, list[str]] = {name: [] for name in served_names}
     for url in urls:
-        name = identity.server_models.get(url)
-        urls_by_model[name if name in urls_by_model else served_names[0]].append(url)
+        if (name := identity.server_models.get(url)) not in retired_names:
+            urls_by_model[name if name in urls_by_model else served_names[0]].append(url)
     return urls_by_model
 
 
@@ -93,9 +94,15 @@ def _restrict_model_name(name: str, unidentified_urls: list[str]) -> dict[str, M
     return {name: ModelSettings()}
 
 
-def _check_server_cells(cells: list[CellSize], server_count: int) -> None:
-    names = [cell.model for cell in cells if cell.shard_count]
-    if len(set(names)) < len(names) or sum(c.target_engine_count for c in cells) != server_count:
+def _check_server_cells(identity: Identity, urls: list[str]) -> None:
+    """The engine counts omit the servers of models that were retired at the last start."""
+    retired_names = {cell.model for cell in identity.cell_sizes if cell.is_model_retired}
+    served_count = len(urls) - sum(
+        name in retired_names for name in identity.server_models.values()
+    )
+    names = [cell.model for cell in identity.cell_sizes if cell.shard_count]
+    engine_count = sum(cell.target_engine_count for cell in identity.cell_sizes)
+    if len(set(names)) < len(names) or not served_count <= engine_count <= len(urls):
         raise ConfigError("with --server-url, the number of cells and engines cannot change")
 
 

@@ -23,6 +23,7 @@ from plas.gateway.operations.shard_states import (
     UNAVAILABLE_STATES,
     ObservedShard,
     ObservedState,
+    list_answers,
     observe_shards,
 )
 from plas.protocol.calls import GetStats
@@ -130,8 +131,10 @@ def build_cluster_status(
     gateway: Gateway, stats_by_shard: StatsByShard, tenant: str, is_operator: bool
 ) -> ClusterStatus:
     config, slot_map = gateway.config, gateway.owners.slot_map
-    answers = [stats for stats in stats_by_shard.values() if stats is not None]
-    shards = list(map(build_shard_status, observe_shards(slot_map, stats_by_shard)))
+    observed_shards = observe_shards(slot_map, stats_by_shard)
+    shards = list(map(build_shard_status, observed_shards))
+    answers = list_answers(observed_shards)
+    served_answers = list_answers(shard for shard in observed_shards if shard.state != "retired")
     cells = [slot_map.cells.get(cell, CellEntry(0)) for cell in range(max(slot_map.cells) + 1)]
     has_changed = slot_map.assignment != config.build_initial_map().assignment
     missing_engines = merge_missing_engines(answers)
@@ -145,7 +148,9 @@ def build_cluster_status(
         time_scale=config.time_scale,
         promotion_threshold_s=config.policy.promotion_threshold_s,
         progress_bound_s=config.policy.get_progress_bound_s(),
-        worst_case_bound_s=max((stats.worst_case_bound_s for stats in answers), default=None),
+        worst_case_bound_s=max(
+            (stats.worst_case_bound_s for stats in served_answers), default=None
+        ),
         grant_us=config.policy.grant_us,
         slot_map=hide_internal_addresses(slot_map) if has_changed else None,
         is_resizing=slot_map.resize is not None,

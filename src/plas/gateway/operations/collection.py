@@ -52,15 +52,16 @@ class QueryCoalescer(Generic[KeyT, ResultT]):
         return await self._run_query(key)
 
 
-def parse_cell(gateway: Gateway, exchange: Exchange) -> int | None:
-    """Return the query parameter `cell`, in which `local` stands for the gateway's own cell."""
+def parse_cell(gateway: Gateway, exchange: Exchange, default: int | None = None) -> int | None:
+    """Return the query parameter `cell`: the gateway's own cell for `local`, and None for `all`."""
     text, cells = exchange.get_query("cell"), gateway.owners.slot_map.cells
     if text is None:
-        return None
-    if text == "local":
-        return gateway.cell
+        return default
+    if text in ("local", "all"):
+        return gateway.cell if text == "local" else None
     if text not in map(str, cells):
-        raise HttpError(400, "invalid_cell", f"cell must be `local` or one of {sorted(cells)}")
+        message = f"cell must be `all`, `local` or one of {sorted(cells)}"
+        raise HttpError(400, "invalid_cell", message)
     return int(text)
 
 
@@ -93,13 +94,7 @@ async def query_shards(
 
 
 async def collect_stats(gateway: Gateway, cell: int | None, request: GetStats) -> StatsByShard:
-    """A shard of a retired model has no engines by design, so it is not reported."""
-    table = gateway.owners.slot_map.model_table
-    requests = (
-        (shard, request)
-        for shard in list_cell_shards(gateway, cell)
-        if not table.get_cell_model(shard[0]).is_retired
-    )
+    requests = ((shard, request) for shard in list_cell_shards(gateway, cell))
     return cast(StatsByShard, await query_shards(gateway, requests))
 
 

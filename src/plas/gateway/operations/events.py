@@ -46,7 +46,7 @@ class CellObserver:
                 description = STATE_DESCRIPTIONS[state]
                 if stats is not None and state == "overloaded":
                     description += f" ({stats.load.overload_reason})"
-                indexes_by_change[description, state != "serving"].append(index)
+                indexes_by_change[description, state not in ("serving", "retired")].append(index)
                 self._states[index] = state
         self._epochs = {
             index: self._epochs[index] for index in self._epochs.keys() & range(len(shards))

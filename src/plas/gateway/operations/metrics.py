@@ -1,4 +1,4 @@
-"""Prometheus metrics of one gateway and of its cell's shards. Durations are wall seconds.
+"""Prometheus metrics of one gateway and of the selected shards. Durations are wall seconds.
 
 No label takes its value from a client, so no client input adds a time series.
 """
@@ -21,11 +21,14 @@ from prometheus_client.utils import floatToGoString
 
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange
-from plas.gateway.operations.collection import StatsByShard, collect_stats
+from plas.gateway.operations.collection import StatsByShard, collect_stats, parse_cell
 from plas.gateway.operations.shard_states import (
     UNAVAILABLE_STATES,
+    ObservedShard,
     ObservedState,
     compute_utilization,
+    group_by_cell,
+    list_answers,
     observe_shards,
     summarize_shards,
 )
@@ -96,6 +99,21 @@ def add_histogram(family: HistogramMetricFamily, labels: list[str], histogram: H
     family.add_metric(labels, buckets, histogram.total)
 
 
+def _list_cell_gauges(shards: list[ObservedShard]) -> list[tuple[str, str, int | None]]:
+    """Return the name, description and value of each gauge of the cell that has `shards`."""
+    summary = summarize_shards(shards)
+    desired_count, missing_count = summary.desired_engine_count, summary.missing_engine_count
+    gauges = [
+        ("desired_engines", "Engines that the cell's recent demand needs", desired_count),
+        ("missing_engines", "Engines that should serve, and do not", missing_count),
+    ]
+    if store := next((item.load.store for item in list_answers(shards) if item.load.store), None):
+        for field, value in msgspec.structs.asdict(store).items():
+            # Prometheus reserves the suffix `_count` for histograms.
+            gauges.append((f"store_{field.replace('_count', 's')}", STORE_GAUGES[field], value))
+    return gauges
+
+
 class GatewayCollector(Collector):
     def __init__(self, gateway: Gateway, stats_by_shard: StatsByShard) -> None:
         self._gateway = gateway
@@ -131,29 +149,13 @@ class GatewayCollector(Collector):
         )
 
     def _collect_cell_metrics(self) -> Iterator[Metric]:
-        answers = [stats for _, stats in self._answers]
-        summary = summarize_shards(self._shards)
-        gauges = [
-            (
-                "desired_engines",
-                "Engines that the cell's recent demand needs",
-                summary.desired_engine_count,
-            ),
-            (
-                "missing_engines",
-                "Engines that should serve, and do not",
-                summary.missing_engine_count,
-            ),
-        ]
-        if store := next((stats.load.store for stats in answers if stats.load.store), None):
-            for field, value in msgspec.structs.asdict(store).items():
-                # Prometheus reserves the suffix `_count` for histograms.
-                gauges.append((f"store_{field.replace('_count', 's')}", STORE_GAUGES[field], value))
-        for name, description, value in gauges:
-            if value is not None:
-                gauge = GaugeMetricFamily(f"plas_{name}", description, labels=["cell"])
-                gauge.add_metric([str(self._gateway.cell)], value)
-                yield gauge
+        families: dict[str, GaugeMetricFamily] = {}
+        for cell, shards in group_by_cell(self._shards).items():
+            for name, description, value in _list_cell_gauges(shards):
+                if value is not None:
+                    family = GaugeMetricFamily(f"plas_{name}", description, labels=["cell"])
+                    families.setdefault(name, family).add_metric([str(cell)], value)
+        yield from families.values()
 
     def _collect_shard_states(self) -> Iterator[Metric]:
         availability = GaugeMetricFamily(
@@ -220,5 +222,6 @@ class GatewayCollector(Collector):
 
 async def get_metrics(gateway: Gateway, exchange: Exchange) -> None:
     gateway.authenticator.check_operator(exchange)
-    stats = await collect_stats(gateway, gateway.cell, GetStats(0, 0, include_engines=True))
+    cell = parse_cell(gateway, exchange, default=gateway.cell)
+    stats = await collect_stats(gateway, cell, GetStats(0, 0, include_engines=True))
     exchange.respond(200, generate_latest(GatewayCollector(gateway, stats)), CONTENT_TYPE)

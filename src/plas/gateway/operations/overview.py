@@ -82,13 +82,11 @@ class OverviewBuilder:
     async def build_overview(self, scope: Scope) -> JsonObject:
         gateway, history = self._gateway, self._history
         history.watched_at = time.time()
-        scopes = map_scopes_to_cells(gateway.owners.slot_map)
-        cells = scopes.get(scope, set())
+        cells = map_scopes_to_cells(gateway.owners.slot_map).get(scope, set())
         detailed_request = GetStats(0, 0, include_engines=True, include_activity=True)
         requests = [
             (address, detailed_request if address[0] in cells else GetStats(0, 0))
             for address in list_cell_shards(gateway, None)
-            if address[0] in scopes[FLEET]
         ]
         replies, usage = await asyncio.gather(
             query_shards(gateway, requests),

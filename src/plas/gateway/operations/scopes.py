@@ -18,13 +18,11 @@ FLEET = Scope("fleet")
 
 
 def map_scopes_to_cells(slot_map: SlotMap) -> dict[Scope, set[int]]:
-    """A retired model has no engines by design, so its cells are in no scope."""
     table = slot_map.model_table
     scopes: dict[Scope, set[int]] = {FLEET: set()}
     for cell in sorted(slot_map.cells):
-        if not table.get_cell_model(cell).is_retired:
-            for scope in (FLEET, Scope("model", table.get_model_index(cell)), Scope("cell", cell)):
-                scopes.setdefault(scope, set()).add(cell)
+        for scope in (FLEET, Scope("model", table.get_model_index(cell)), Scope("cell", cell)):
+            scopes.setdefault(scope, set()).add(cell)
     return scopes
 
 
@@ -36,6 +34,6 @@ def parse_scope(gateway: Gateway, exchange: Exchange) -> Scope:
         return FLEET
     table = gateway.owners.slot_map.model_table
     for index, model in enumerate(table.models):
-        if model.name == name and not model.is_retired:
+        if model.name == name:
             return Scope("model", index)
     raise HttpError(404, "model_not_found", f"model must be one of {table.list_served_names()}")

@@ -13,9 +13,10 @@ from plas.protocol.calls import ShardStats
 from plas.protocol.slots import SlotMap
 from plas.protocol.statistics import ShardState
 
-ObservedState = Literal[ShardState, "resizing", "unreachable"]
+ObservedState = Literal[ShardState, "retired", "resizing", "unreachable"]
 
 STATE_DESCRIPTIONS: dict[ObservedState, str] = {
+    "retired": "keeps a retired model's results",
     "serving": "serving",
     "resizing": "joining or leaving",
     "overloaded": "overloaded",
@@ -55,12 +56,17 @@ class Summary(msgspec.Struct, kw_only=True):
 
 
 def observe_shards(slot_map: SlotMap, stats_by_shard: StatsByShard) -> list[ObservedShard]:
-    """A shard that cannot serve is `resizing` if no program needs it to."""
+    """A shard that cannot serve is `resizing` if no program needs it to.
+
+    A shard of a retired model needs no engine. Call ID lookups and usage still need its store.
+    """
     slot_owners = set(slot_map.assignment.shards)
     former_owners = set(slot_map.resize.source.shards if slot_map.resize else ())
     shards = []
     for address, stats in stats_by_shard.items():
         state: ObservedState = "unreachable" if stats is None else stats.load.state
+        if state == "no_engines" and slot_map.model_table.get_cell_model(address[0]).is_retired:
+            state = "retired"
         # A former owner hands its programs over, for which it needs no engine.
         is_needed = address in slot_owners or (address in former_owners and state != "no_engines")
         if state in UNAVAILABLE_STATES and not is_needed:
@@ -93,10 +99,11 @@ def summarize_shards(shards: list[ObservedShard]) -> Summary:
     def sum_known(counts: Iterable[int]) -> int | None:
         return sum(counts) if answers else None
 
-    # Each shard needs at least one engine.
+    # Each shard of a served model needs at least one engine.
+    served_cells = group_by_cell(shard for shard in shards if shard.state != "retired").values()
     desired_count = sum_known(
         max(len(cell), math.ceil(sum(stats.load.desired_engine_count for stats in cell)))
-        for cell in cells
+        for cell in map(list_answers, served_cells)
     )
     return Summary(
         state=max(states, key=list(STATE_DESCRIPTIONS).index, default="unreachable"),

@@ -6,7 +6,7 @@ import {
 import { describeReason } from "./health.js";
 
 const MAX_TENANT_ROWS = 200;
-const SEVERITIES = { serving: "", resizing: "notice", draining: "notice", overloaded: "warning" };
+const SEVERITIES = { serving: "", retired: "", resizing: "notice", draining: "notice", overloaded: "warning" };
 
 const getSeverity = (row) => (SEVERITIES[row.state] ?? "failing") || (row.missing_engine_count ? "warning" : "");
 
