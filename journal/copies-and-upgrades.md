@@ -76,7 +76,9 @@ every scheduler's heartbeats trim it. The same run now ends with 22,848 KiB agai
 | The shard remembers its engines | Not built: a takeover forgets them, and rebalancing looks like a loss |
 | Each host states its engine count in its pings, and 0 once it drains | Chosen: every scheduler hears every host |
 
-A host that is lost while every scheduler restarts is forgotten, and any lost host is after 30 minutes.
+A restart of the only scheduler cleared the alert for a dead host, so each shard now logs the lost hosts. Logging all
+hosts was rejected: a fleet that restarts with fewer would report the others. A host that is lost while every scheduler
+is down is therefore forgotten, and any lost host is after 30 minutes.
 
 Schedulers read the store's status every 5 s, so the command could still count a member that had just been stopped. They
 now read it every second, and the command waits for a reading that began after its own start.

@@ -61,6 +61,13 @@ its stale file at each start, so a crash moved an alias back, and `mv` of a save
 A start now never applies a former table, and SIGHUP always does. `plas up` has only one file, so it passes
 `--allow-model-rollback`, and "stop, revert the file, start" works there.
 
+## Tenant limits
+
+`concurrent_programs` and `tokens_per_minute` apply to each model. The alternatives were weighed by argument.
+An equal split between models gives a tenant that uses one model only a part of its limit. A shared count
+needs an exchange between cells, and the open calls of a stalled model would then fill the tenant's limit
+and reject its programs on the healthy one.
+
 ## Measurements
 
 These ran on one busy 32-core machine, with `plas up` on SQLite.
@@ -88,5 +95,8 @@ These ran on one busy 32-core machine, with `plas up` on SQLite.
   every name. A fleet now begins to accept any name only once all of its servers have reported. One that
   already does continues, or adding a server that is still loading would interrupt every client.
 - A cancellation without `?model=` reached both models before its 400. It now looks the call up first.
+- Monitoring omitted a retired model's cell, although call ID lookups and usage need it, and `plas up` gave
+  that model's servers to another model's host, where they counted as missing. A scrape of the shared port
+  saw one cell, and so one model; the shipped Prometheus file now asks for all.
 - `plas up` cannot group servers before it knows which model an older directory has stored. It starts
   such a directory as one model, reads the name from the running cluster, and then adds the others.

@@ -61,7 +61,7 @@ class Policy(Protocol):
         """
 
     def set_tenants(self, tenants: Mapping[str, TenantSettings], shard_share: float) -> None:
-        """Replace all tenants' settings. The shard gets `shard_share` of the fleet's programs."""
+        """Replace all tenants' settings. The shard gets `shard_share` of its model's programs."""
 
     def add_program(self, program: Program, now: float) -> None:
         """The program became live: it was admitted, taken over, or has returned from idle."""

@@ -135,7 +135,7 @@ class Tenants:
             tenant.token_bucket_full_at = max(tenant.token_bucket_full_at, now) + token_count / rate
 
     def check_limits(self, tenant: Tenant, now: float) -> Rejection | None:
-        """Check the shard's share of the tenant's fleet-wide limits for a new program."""
+        """Check the shard's share of the tenant's limits for a new program."""
         settings = tenant.settings
         if tenant.active_count >= (settings.concurrent_programs or math.inf) * self._shard_share:
             return Rejection("tenant_program_limit", RETRY_AFTER_S)

@@ -53,7 +53,7 @@ class Limits(Settings, frozen=True):
 
 
 class TenantSettings(Settings, frozen=True):
-    """A tenant's share and limits. The limits are fleet-wide, and reject new programs only."""
+    """A tenant's share and limits. The limits apply to each model, and reject new programs only."""
 
     weight: PositiveFloat = 1.0
     """In an overload, tenants get service in proportion to their weights."""
