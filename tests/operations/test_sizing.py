@@ -12,16 +12,16 @@ from plas.store.postgres.replication import choose_first_primary
 
 def test_fleet_size_follows_the_call_rate():
     assert choose_fleet_size(1) == FleetSize(1, 1, 1, 1)
-    assert choose_fleet_size(20_000) == FleetSize(3, 18, 10, 9)
+    assert choose_fleet_size(20_000) == FleetSize(3, 18, 14, 12)
     assert choose_fleet_size(1, cell_count=2) == FleetSize(2, 2, 2, 2)
 
 
 @pytest.mark.parametrize(
     ("options", "expected_counts"),
     [
-        ("--call-rate 20000 --engines 400", (3, 6, 18, 10, 9)),
-        ("--call-rate 20000 --engines 400 --cells 2 --schedulers 4", (2, 4, 4, 10, 8)),
-        ("--call-rate 20000 --engines 2", (2, 1, 2, 10, 8)),
+        ("--call-rate 20000 --engines 400", (3, 6, 18, 14, 12)),
+        ("--call-rate 20000 --engines 400 --cells 2 --schedulers 4", (2, 4, 4, 14, 10)),
+        ("--call-rate 20000 --engines 2", (2, 1, 2, 14, 10)),
         ("--call-rate 100 --engines 400", (1, 8, 1, 1, 1)),
     ],
 )

@@ -7,8 +7,8 @@ CALLS_PER_S_PER_CELL = 7000
 """One replication stream carries all commits of a cell."""
 CALLS_PER_S_PER_SCHEDULER = 1200
 """A scheduler that takes over a peer's shard carries twice this rate."""
-CALLS_PER_S_PER_GATEWAY = 2000
-CALLS_PER_S_PER_ENGINE_HOST = 2500
+CALLS_PER_S_PER_GATEWAY = 1500
+CALLS_PER_S_PER_ENGINE_HOST = 2000
 
 
 @dataclass(frozen=True)
