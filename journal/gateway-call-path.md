@@ -91,3 +91,25 @@ The older versions saturated their store, which batched the scheduler's work at 
 **Long prompts cost the scheduler little in themselves.** Its CPU per call rises with their size mainly because those
 runs have lower rates. At 2k tokens, rates of 1,126 and 2,246 calls/s fit 107 µs per call plus 0.24 of a core for commits,
 heartbeats and the reports of 400 engines.
+
+## Release 0.3.0
+
+**The goal of 0.5 is missed by more than before.** These are µs per call in gateway plus scheduler, from three alternating
+runs of `plas peers cpu --load 2000@2500 --duration-s 10` on 7 cores of an otherwise idle VM. The ratios use the median of
+the peer's six runs, which ranged from 575 to 716.
+
+| Version | Runs | Median | Ratio | Store |
+|---|---|---|---|---|
+| sglang-router | | 694 | | |
+| 0.2.0 | 576, 534, 565 | 565 | 0.81 | 168 |
+| 0.3.0 | 635, 646, 626 | 635 | 0.91 | 269 |
+| `--variant stock`: no IDs, no `finish`, no stored text | 658, 627, 667 | 658 | 0.95 | 242 |
+| A commit interval of 10 ms instead of 3 | 527, 606, 612 | 606 | 0.87 | 173 |
+| `batch_pause_s = 0.008` | 566, 571, 515 | 566 | 0.82 | 205 |
+
+The rise is in the scheduler, from 283 to 344 µs. The shorter commit interval explains about half of it.
+
+The goal would take a cut of 45%, and the profiles have no such part. Of the gateway's samples, 19% are in the event loop
+with its reads, 13% in socket writes, 8% in HTTP parsing, 5% in hashing and 5% in JSON decoding. Of the scheduler's, 15%
+are in socket writes, 13% in reports, 10% in requests, 9% in building batches and 9% in the event loop. No code was changed
+for this goal. The two settings above cost latency, and neither comes near it.

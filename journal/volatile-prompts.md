@@ -39,4 +39,36 @@ same body, so it can supply the text too. Simulated engines cause neither cachin
 
 `python -m tests.fault_simulation --server-fleet` runs the fleet simulation with the real adapter in front of standalone
 engines, and with caches of 0 bytes, 30 KB and the default. Besides the promises, it compares each prompt that a server
-received with the client's. 120 seeds passed, in which gateways supplied 3,955 prompts.
+received with the client's. 180 seeds passed, in which gateways supplied 5,863 prompts.
+
+## Disk writes
+
+The target was 12 KB per call over three members. **It is missed:** short runs write 14.6 KB, and a long one 18 KB.
+These three pairs of runs alternated on an otherwise idle 32-core VM. They are too short to contain a checkpoint.
+
+```sh
+plas bench --store postgres --api chat --no-finish --rate 6700 --schedulers 3 --gateways 5 --engine-hosts 3 \
+  --workers 6 --duration-s 20 --warmup-s 6
+```
+
+| | KB per call | Store CPU per call, µs | Added p50, ms | Added p99, ms | Gateways' memory, MB |
+|---|---|---|---|---|---|
+| Text stored | 38.8, 39.6, 39.7 | 581, 438, 438 | 38, 25, 25 | 395, 69, 45 | 340, 280, 279 |
+| Text not stored | 14.6, 14.6, 14.9 | 356, 347, 348 | 26, 25, 22 | 74, 163, 75 | 349, 356, 345 |
+
+One run of each version had a stall of about 5 s, whose cause we did not find. The next rows are single runs with one
+scheduler, on a machine that other work overloaded.
+
+| Calls | Calls/s | Seconds | KB per call |
+|---|---|---|---|
+| Chat with IDs | 2,500 | 30 | 39.2 |
+| Native | 2,500 | 30 | 33.3 |
+| Chat without IDs | 2,500 | 30 | 14.7 |
+| The same, for longer than `checkpoint_timeout` | 2,436 | 400 | 18.3 |
+| The same, with few calls per commit | 600 | 25 | 25.3 |
+| The same, compacting at a quarter of the rate | 2,500 | 30 | 12.7 |
+
+Each remaining byte is still written six times. Compressed, a call has 835 bytes of result, 390 of log entries, and 465
+of snapshots, because a compaction copies as many bytes as the entries hold. Partial WAL pages add about 800 bytes per
+member. Slower compaction was not adopted: it misses the target too, and by calculation makes the log that a takeover
+replays 2.5 times as long.
