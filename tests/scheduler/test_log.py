@@ -11,7 +11,7 @@ from plas.scheduler.core import commits, reads, submission
 from plas.scheduler.log import compaction
 from plas.scheduler.log import writer as log
 from plas.scheduler.log.compaction import LogLimits
-from plas.store.sqlite import database as sqlite
+from plas.store.sqlite import reads as sqlite
 from tests.scheduler.shard_harness import build_finished
 
 SMALL_LIMITS = LogLimits(

@@ -25,7 +25,8 @@ from plas.store.interface import (
     StoreUnavailableError,
 )
 from plas.store.sqlite.client import SqliteClient
-from plas.store.sqlite.database import CHUNK_BYTES, SqliteDatabase
+from plas.store.sqlite.database import SqliteDatabase
+from plas.store.sqlite.reads import CHUNK_BYTES
 from plas.store.sqlite.server import DATABASE_FILE_NAME, serve_sqlite
 from tests.store.memory_store import MemoryStore
 from tests.store.servers import HOST, LAYOUT, StoreProcess, StoreServers, write_config

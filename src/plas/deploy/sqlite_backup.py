@@ -8,7 +8,7 @@ from plas.protocol.slots import SlotMap
 from plas.runtime.config import ConfigError
 from plas.scheduler.log.redaction import LogRedactor
 from plas.store.interface import ProgramStatus
-from plas.store.sqlite.database import CHUNK_BYTES, RECORD_CHUNK
+from plas.store.sqlite.reads import CHUNK_BYTES, RECORD_CHUNK
 from plas.store.sqlite.server import DATABASE_FILE_NAME
 
 
