@@ -69,7 +69,7 @@ class CallIndex:
             self._commits.add_call_keys(program.key, program.unstored_call_keys)
             program.unstored_call_keys = []
 
-    def forget_stored(self, stored_keys: dict[str, list[bytes]]) -> None:
+    def discard_stored_entries(self, stored_keys: dict[str, list[bytes]]) -> None:
         """Drop the entries whose rows a completed commit has written."""
         for keys in stored_keys.values():
             for key in keys:

@@ -28,31 +28,29 @@ from plas.protocol.moves import (
     ResizeRequest,
 )
 from plas.protocol.settings import Limits, PolicySettings
-from plas.scheduler.core.abandoned import AbandonedCalls, Abandonment
+from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.admission import Admission
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.attempts import Attempts
 from plas.scheduler.core.call_index import CallIndex
 from plas.scheduler.core.commits import CommitQueue, Ready, Transaction
 from plas.scheduler.core.enrolment import Enrolment
-from plas.scheduler.core.history import decode_summary
 from plas.scheduler.core.hosts import EPOCH_SHIFT, HostLinks
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.loader import ProgramLoader
 from plas.scheduler.core.lookups import Lookups, PendingLookup
-from plas.scheduler.core.programs import Programs, restore_dormant_program, restore_program
+from plas.scheduler.core.programs import Programs, restore_dormant_program
 from plas.scheduler.core.reads import PendingRead
 from plas.scheduler.core.reports import ReportHandler
 from plas.scheduler.core.requests import RequestHandler
-from plas.scheduler.core.state import Attempt, CallPhase, OpenCall, Program
 from plas.scheduler.core.statistics import Statistics
+from plas.scheduler.core.takeover import ProgramTakeover
 from plas.scheduler.core.token_counts import TokenCounts
 from plas.scheduler.core.usage import UsageTotals
 from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from plas.scheduler.core.waiters import Waiters
-from plas.scheduler.log.clocks import compute_clock_shift_s, shift_times
 from plas.scheduler.log.compaction import LogLimits
-from plas.scheduler.log.records import LostHost, ProgramSnapshot, ShardRecord
+from plas.scheduler.log.records import LostHost, ShardRecord
 from plas.scheduler.log.replay import Replay
 from plas.scheduler.log.writer import LogWriter
 from plas.scheduler.resize.demand_transfer import DemandTransfer
@@ -126,7 +124,7 @@ class Shard:
                 now / time_scale,
                 lambda: self.policy.save_state(),
             )
-        self._aliases = aliases = Aliases()
+        aliases = Aliases()
         self._abandoned = abandoned = AbandonedCalls(time_scale)
         self.waiters = waiters = Waiters(commits, hosts, abandoned)
         self.volatile_prompts = prompts = VolatilePrompts(commits, abandoned, time_scale)
@@ -211,15 +209,25 @@ class Shard:
             guard=guard,
             serve_request=requests.serve_request,
         )
+        takeover = ProgramTakeover(
+            commits=commits,
+            programs=programs,
+            lifecycle=lifecycle,
+            hosts=hosts,
+            call_index=call_index,
+            aliases=aliases,
+            abandoned=abandoned,
+            time_scale=time_scale,
+        )
         self._guard = guard
         if guard is not None:
             self._demand_transfer = DemandTransfer(guard, policy)
             self._exporter = Exporter(guard, commits, call_index, programs, lifecycle)
-            self._importer = Importer(guard, commits, programs, self._take_over_program)
+            self._importer = Importer(guard, commits, programs, takeover.take_over_program)
         if replay.snapshots:
             lifecycle.held_calls = {}
         for key, snapshot in replay.snapshots.items():
-            program = self._take_over_program(key, snapshot, replay.written_at, now)
+            program = takeover.take_over_program(key, snapshot, replay.written_at, now)
             if not (replay.shard and replay.shard.has_call_index):
                 id_hashes = map(hash_id, (*program.history, *program.open_calls))
                 commits.add_call_keys(key, build_migrated_keys(key, id_hashes))
@@ -365,7 +373,7 @@ class Shard:
         self._commits.reads.requeue(transaction.reads[len(results) :])
         for pending, result in zip(transaction.reads, results, strict=False):
             pending.on_result(result, now)
-        self.call_index.forget_stored(transaction.call_keys)
+        self.call_index.discard_stored_entries(transaction.call_keys)
         self._release_messages(transaction)
 
     def close(self) -> None:
@@ -396,46 +404,3 @@ class Shard:
     def _release_messages(self, committed: Transaction) -> None:
         self._commits.release_replies(committed)
         self.hosts.send_commands(committed)
-
-    def _take_over_program(
-        self, key: str, snapshot: ProgramSnapshot, written_at: float | None, now: float
-    ) -> Program:
-        """`written_at` is the last known time of the clock that the snapshot's times are on."""
-        shift_s = compute_clock_shift_s(written_at, now, self._time_scale)
-        shift_times(snapshot.record, shift_s)
-        summaries, record = list(map(decode_summary, snapshot.summaries)), snapshot.record
-        program = restore_program(key, snapshot, summaries, now)
-        if digests := [summary.digest for summary in summaries if summary.digest]:
-            self.call_index.add_calls(program, digests)
-        self.programs.mark_active(program, now)
-        if shift_s:
-            self._commits.mark_changed(program)  # The next commit changes the log's clock.
-        for call_record in record.calls:
-            call = OpenCall(program, call_record, runnable_at=min(call_record.admitted_at, now))
-            call.wait_started_at = min(call_record.wait_started_at, now)
-            self.lifecycle.open_call(call)
-            self._abandoned.add(call, Abandonment.TAKEOVER, now)
-        # The wait since then counts towards the program's delay.
-        wait_starts = (call.wait_started_at for call in program.open_calls.values())
-        program.last_active_at = max(wait_starts, default=now)
-        if program.session_alias:
-            self._aliases.register_session(program)
-        elif program.is_inferred and not record.calls:
-            last_call = summaries[-1]
-            self._aliases.register_reply(program, last_call.segments, last_call.output_segment)
-        for attempt_record in record.attempts:
-            attempt = Attempt(None, program, attempt_record, started_at=now)
-            attempt.call = program.open_calls.get(attempt_record.call_id)
-            if attempt.call is not None:
-                attempt.call.attempt, attempt.call.phase = attempt, CallPhase.BOUND
-                self.lifecycle.resolve_prompt(attempt.call)
-            link = self.hosts.get_or_create(attempt_record.host, attempt_record.incarnation)
-            link.attempts[attempt_record.attempt_id] = attempt
-            program.attempts[attempt_record.attempt_id] = attempt
-            program.scheduled_count += 1
-        unbound = [
-            c for c in program.open_calls.values() if not c.blocker_count and c.attempt is None
-        ]
-        self.lifecycle.start_calls(unbound, now)
-        self.programs.retire_if_done(program, now)
-        return program

@@ -1,0 +1,79 @@
+"""Rebuilds a live program from its snapshot, after a change of owner or a move in a resize."""
+
+from plas.scheduler.core.abandoned import AbandonedCalls, Abandonment
+from plas.scheduler.core.aliases import Aliases
+from plas.scheduler.core.call_index import CallIndex
+from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.history import decode_summary
+from plas.scheduler.core.hosts import HostLinks
+from plas.scheduler.core.lifecycle import Lifecycle
+from plas.scheduler.core.programs import Programs, restore_program
+from plas.scheduler.core.state import Attempt, CallPhase, OpenCall, Program
+from plas.scheduler.log.clocks import compute_clock_shift_s, shift_times
+from plas.scheduler.log.records import ProgramSnapshot
+
+
+class ProgramTakeover:
+    def __init__(
+        self,
+        *,
+        commits: CommitQueue,
+        programs: Programs,
+        lifecycle: Lifecycle,
+        hosts: HostLinks,
+        call_index: CallIndex,
+        aliases: Aliases,
+        abandoned: AbandonedCalls,
+        time_scale: float,
+    ) -> None:
+        self._commits = commits
+        self._programs = programs
+        self._lifecycle = lifecycle
+        self._hosts = hosts
+        self._call_index = call_index
+        self._aliases = aliases
+        self._abandoned = abandoned
+        self._time_scale = time_scale
+
+    def take_over_program(
+        self, key: str, snapshot: ProgramSnapshot, written_at: float | None, now: float
+    ) -> Program:
+        """`written_at` is the last known time of the clock that the snapshot's times are on."""
+        shift_s = compute_clock_shift_s(written_at, now, self._time_scale)
+        shift_times(snapshot.record, shift_s)
+        summaries, record = list(map(decode_summary, snapshot.summaries)), snapshot.record
+        program = restore_program(key, snapshot, summaries, now)
+        if digests := [summary.digest for summary in summaries if summary.digest]:
+            self._call_index.add_calls(program, digests)
+        self._programs.mark_active(program, now)
+        if shift_s:
+            self._commits.mark_changed(program)  # The next commit changes the log's clock.
+        for call_record in record.calls:
+            call = OpenCall(program, call_record, runnable_at=min(call_record.admitted_at, now))
+            call.wait_started_at = min(call_record.wait_started_at, now)
+            self._lifecycle.open_call(call)
+            self._abandoned.add(call, Abandonment.TAKEOVER, now)
+        # The wait since then counts towards the program's delay.
+        wait_starts = (call.wait_started_at for call in program.open_calls.values())
+        program.last_active_at = max(wait_starts, default=now)
+        if program.session_alias:
+            self._aliases.register_session(program)
+        elif program.is_inferred and not record.calls:
+            last_call = summaries[-1]
+            self._aliases.register_reply(program, last_call.segments, last_call.output_segment)
+        for attempt_record in record.attempts:
+            attempt = Attempt(None, program, attempt_record, started_at=now)
+            attempt.call = program.open_calls.get(attempt_record.call_id)
+            if attempt.call is not None:
+                attempt.call.attempt, attempt.call.phase = attempt, CallPhase.BOUND
+                self._lifecycle.resolve_prompt(attempt.call)
+            link = self._hosts.get_or_create(attempt_record.host, attempt_record.incarnation)
+            link.attempts[attempt_record.attempt_id] = attempt
+            program.attempts[attempt_record.attempt_id] = attempt
+            program.scheduled_count += 1
+        unbound = [
+            c for c in program.open_calls.values() if not c.blocker_count and c.attempt is None
+        ]
+        self._lifecycle.start_calls(unbound, now)
+        self._programs.retire_if_done(program, now)
+        return program
