@@ -162,7 +162,7 @@ class Channel:
     async def _connect(
         self, endpoint: Endpoint, replaced: Connection | None, timeout_s: float = CONNECT_TIMEOUT_S
     ) -> None:
-        """`replaced` is a connection that still works, so a degraded gateway may refuse."""
+        """`replaced` still works, so a degraded gateway may reject the new connection."""
         connection = Connection(endpoint, self._resolve_responses, self._handle_close)
         try:
             await connection.open(self._api_key, self._tls_context, replaced is not None, timeout_s)

@@ -89,7 +89,7 @@ class TokenCounter:
         except ServerError as error:
             # Some versions of SGLang accept only text, and reject the format of the request.
             is_unsupported = self._info.kind != "vllm" and error.is_invalid_request()
-            # A proxy can refuse an unknown route with any status, or close the connection.
+            # A proxy can reject an unknown route with any status, or close the connection.
             if (
                 is_unsupported
                 or self._info.kind == "generic"

@@ -6,7 +6,7 @@ from plas.protocol.call_keys import get_root
 
 MIN_THRESHOLD = 0.125
 MAX_THRESHOLD = 0.25
-"""Shares of `buffered_bytes`. One cell or one tenant can use half, so no request is refused."""
+"""Shares of `buffered_bytes`. One cell or one tenant can use half, so no request is rejected."""
 
 
 def can_keep_body(buffer_share: float, program_id: str) -> bool:
