@@ -6,6 +6,8 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from plas.deploy.data_directory import CellSize, Identity
+from plas.deploy.local_models import ModelOptions, assign_models
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.model_routes import ModelRoutes
 from plas.protocol.models import ModelEntry, find_model
@@ -45,6 +47,15 @@ def test_only_the_deciding_cell_names_the_model_and_only_once():
     named_map = publisher.propose_slot_map(slot_map, [build_shard("", "a")])
     assert named_map.model_table.get_cell_model(1).name == "a"
     assert ModelPublisher(0, config).propose_slot_map(named_map, [build_shard("", "b")]) is None
+
+
+def test_first_engine_names_a_model_that_accepts_no_other_name_while_a_server_is_unknown():
+    identity = Identity(1, 1, "sqlite", "", "", cell_sizes=[CellSize("sqlite", 1, 2, 2)])
+    assert assign_models(identity, ModelOptions(["a", "b"], None, {}, {}), is_new=True) == {}
+    config = ClusterConfig([CellSettings()], accepts_any_model_name=identity.accepts_any_name)
+    shards = [build_shard("", "a")]
+    slot_map = ModelPublisher(0, config).propose_slot_map(config.build_initial_map(), shards)
+    assert [find_model(slot_map.model_table.models, name) for name in "ab"] == [0, None]
 
 
 def test_added_model_moves_no_program_and_uses_all_of_its_cells():

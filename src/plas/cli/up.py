@@ -285,6 +285,7 @@ def build_config(
         initial_cell_count=identity.cell_count,
         secret=identity.secret,
         fleet_id=identity.fleet_id,
+        accepts_any_model_name=identity.accepts_any_name,
         time_scale=arguments.time_scale,
         retention_s=arguments.retention_s,
         **msgspec.structs.asdict(msgspec.structs.replace(settings, auth=auth, policy=policy)),

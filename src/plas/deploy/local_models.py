@@ -47,6 +47,7 @@ def assign_models(
     is_unnamed = previous_names == [""]
     if is_unnamed and not (options.server_model or (is_new and names)):
         _size_cells(identity, options)
+        _allow_any_name(identity, options.server_urls, unidentified_urls)
         return {}
     is_replacement = is_unnamed or not set(previous_names).intersection(names)
     is_stated = options.server_model or options.listed_models
@@ -64,9 +65,10 @@ def assign_models(
     _size_cells(identity, options)
     models = dict(options.listed_models)
     models |= {cell.model: ModelSettings(retired=True) for cell in cells if cell.is_model_retired}
-    if len(names) == 1 and names[0] not in models and not identity.accepts_any_name:
-        models |= _restrict_model_name(names[0], unidentified_urls)
-    identity.accepts_any_name = len(names) == 1 and names[0] not in models
+    if len(names) == 1 and names[0] not in models:
+        _allow_any_name(identity, options.server_urls, unidentified_urls)
+    else:
+        identity.accepts_any_name = False
     return models
 
 
@@ -81,17 +83,15 @@ def group_servers(identity: Identity, urls: list[str]) -> dict[str, list[str]]:
     return urls_by_model
 
 
-def _restrict_model_name(name: str, unidentified_urls: list[str]) -> dict[str, ModelSettings]:
-    """List the only known model while another name can belong to one of `unidentified_urls`."""
-    if not unidentified_urls:
-        return {}
-    logger.warning(
-        "only the model name %r is accepted until the servers %s report their models; "
-        "--server-model states that all servers have one model",
-        name,
-        unidentified_urls,
-    )
-    return {name: ModelSettings()}
+def _allow_any_name(identity: Identity, urls: list[str], unidentified_urls: list[str]) -> None:
+    """Begin to accept any name, unless one can belong to a server that has never answered."""
+    identity.accepts_any_name |= len(urls) < 2 or not unidentified_urls
+    if not identity.accepts_any_name:
+        logger.warning(
+            "unknown model names get 404 until the servers %s report their models; "
+            "--server-model states that all servers have one model",
+            unidentified_urls,
+        )
 
 
 def _check_server_cells(identity: Identity, urls: list[str]) -> None:

@@ -146,6 +146,8 @@ class ClusterConfig(Settings, frozen=True):
     auth: AuthSettings = AuthSettings()
     tenants: dict[str, TenantSettings] = {}
     models: dict[ModelName, ModelSettings] = {}
+    accepts_any_model_name: bool = True
+    """Whether an only model that `models` omits answers every name. `plas up` sets this."""
     tls: TlsSettings | None = None
     postgres_parameters: dict[str, str | int] = {}
     """PostgreSQL settings of the replicated store, such as `shared_buffers`."""

@@ -19,6 +19,7 @@ def plan_model_table(slot_map: SlotMap, config: ClusterConfig, stored_name: str 
         previous_models = (ModelEntry(stored_name),)
     cells_by_name = config.group_cells_by_model()
     served_count = sum(not config.models.get(n, ModelSettings()).retired for n in cells_by_name)
+    accepts_any_name = served_count == 1 and config.accepts_any_model_name
     entries: dict[int, ModelEntry] = {}
     model_indexes = dict(table.model_indexes)
     for name, cells in cells_by_name.items():
@@ -36,7 +37,7 @@ def plan_model_table(slot_map: SlotMap, config: ClusterConfig, stored_name: str 
         entries[index] = ModelEntry(
             name or previous_models[0].name,
             tuple(settings.aliases),
-            accepts_any_name=served_count == 1 and name not in config.models,
+            accepts_any_name=accepts_any_name and name not in config.models,
             is_retired=settings.retired,
         )
     for index, model in enumerate(previous_models):
