@@ -196,3 +196,12 @@ Dynamo's runs stopped at 6,000 s and sglang-router's at 9,600 s, with programs u
 `--vllm PROGRAM` selects [vLLM with a sleeping worker](../docs/vllm.md#vllm-without-a-gpu). On 8
 servers at time scale 2, plas 0.2.0 scored 2.72 and 2.91 on two seeds. vllm-router scored 7.36 on one
 seed at time scale 3. Time scale 4 saturates 8 cores.
+
+CPU per call of release 0.2.0, in median µs of three runs on 7 cores. Release 0.3.0 was measured again only at 2k
+tokens, in [gateway-call-path.md](gateway-call-path.md).
+
+| Prompt tokens | sglang-router | Gateway and scheduler | Ratio | Store |
+|---|---|---|---|---|
+| 2k | 582 | 420 | 0.72 | 150 |
+| 60k | 2,053 | 888 | 0.43 | 384 |
+| 250k | 5,839 | 2,687 | 0.46 | 1,483 |
