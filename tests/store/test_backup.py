@@ -160,6 +160,7 @@ def test_redaction_keeps_the_prompt_of_a_program_that_is_evicted_in_its_commit(m
         harness.send(DeleteProgram)
         harness.shard.programs.evict_idle(0, harness.now)
     harness.commit()
+    harness.database.close()
     batch, redactor = batches[0], LogRedactor({"cell": 0}, lambda _, key: key.endswith("deleted"))
     assert (batch.prompts, len(batch.archived_prompts)) == (b"KEPTERASED", 2)
     assert redactor.redact_record(0, batch.number, batch.record, 10)[1] == [(4, 6)]
