@@ -59,7 +59,7 @@ def test_a_resize_shows_a_notice_and_no_failure_or_new_demand(start_cluster, pag
     expect(page.get_by_role("status")).to_have_text(re.compile("^Resizing: "))
 
 
-def test_an_incident_outlasts_a_takeover_a_gateway_restart_and_a_reload(
+def test_an_incident_persists_across_a_takeover_a_gateway_restart_and_a_reload(
     start_cluster, tmp_path, page
 ):
     """More tenants are rejected than the table shows at once."""

@@ -96,7 +96,7 @@ def test_status_reports_a_killed_host_but_not_a_drained_one(start_cluster):
     wait_until(lambda: read_problems(cluster) == [])
 
 
-def test_lost_host_outlasts_a_restart_of_the_only_scheduler(start_cluster, start_process):
+def test_lost_host_persists_across_a_restart_of_the_only_scheduler(start_cluster, start_process):
     cluster = start_cluster("--engines", 4, "--engine-hosts", 2, "--schedulers", 1)
     arguments = ("--config", cluster.config_path, "--name", "added", "--engines", 3)
     with Client(cluster.url) as client:
@@ -151,7 +151,7 @@ def test_documented_fleet_needs_only_one_engine():
 
 @pytest.mark.parametrize("unit", ["plas.service", "plas@.service"])
 def test_unit_has_a_home_that_its_sandbox_allows(unit):
-    """With TLS, asyncpg and libpq fail if they are denied a look at ~/.postgresql."""
+    """With TLS, asyncpg and libpq fail if they are denied access to ~/.postgresql."""
     text = (DEPLOY_DIRECTORY / unit).read_text()
     [state_directory] = re.findall(r"^StateDirectory=(.*)", text, re.MULTILINE)
     assert f"\nEnvironment=HOME=/var/lib/{state_directory}\n" in text

@@ -75,9 +75,9 @@ class OverviewBuilder:
         self._gateway = gateway
         self._history = history
         self._last_usage: dict[ShardAddress, ShardUsage] = {}
-        """Stands in for a shard that does not answer, so that the totals never fall."""
+        """Used for a shard that does not answer, so that the totals never decrease."""
         self._rejections: dict[tuple[int, int, int], dict[str, TenantRejections]] = {}
-        """The last answer by cell, shard and epoch, which outlasts a takeover or a resize."""
+        """The last answer by cell, shard and epoch, which is kept after a takeover or a resize."""
 
     async def build_overview(self, scope: Scope) -> JsonObject:
         gateway, history = self._gateway, self._history

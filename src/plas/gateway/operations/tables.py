@@ -82,7 +82,7 @@ def _list_engine_rows(
 ) -> list[EngineRow]:
     """The schedulers decide which hosts lack engines, so an engine that was removed has no row."""
     answers = list_answers(shards)
-    # While a host restarts, an engine is listed under both incarnations. The serving one wins.
+    # While a host restarts, an engine is listed under both incarnations. The serving one is kept.
     engines = [(stats.shard, engine) for stats in answers for engine in stats.engines]
     rows = {
         engine.spec.name: _build_engine_row(cell, shard, engine)
