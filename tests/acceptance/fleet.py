@@ -46,8 +46,12 @@ ENGINES_PER_HOST = 4
 SHARD_COUNTS = ((2, 2), (3, 1), (1, 0), (2, 1), (2, 0))
 """Of the first and the last cell, after each resize."""
 ALIAS_INTERVAL_S = 20.0
-# Gateways then supply most prompts of calls without an ID.
-SMALL_CACHE_PATCH = ("scheduler/core/volatile_prompts.py", "BYTES = 128 << 20", "BYTES = 128 << 10")
+PATCHES = (
+    *SMALL_LOG_PATCHES,
+    # Gateways supply most prompts of calls without an ID, and ping as in a fleet of many cells.
+    ("scheduler/core/volatile_prompts.py", "BYTES = 128 << 20", "BYTES = 128 << 10"),
+    ("runtime/directory.py", "PINGED_CELLS_PER_CHECK = 25", "PINGED_CELLS_PER_CHECK = 1"),
+)
 
 
 class Fleet:
@@ -222,7 +226,7 @@ def main() -> bool:
     arguments = parser.parse_args()
     directory, check = arguments.directory, {"native": check_native, "stock": check_stock}
     with Network(directory / "nodes") as network:
-        use_patched_source(directory, [*SMALL_LOG_PATCHES, SMALL_CACHE_PATCH])
+        use_patched_source(directory, PATCHES)
         run = check[arguments.load](network, directory, arguments.duration_s, arguments.seed)
         return asyncio.run(run)
 
