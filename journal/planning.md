@@ -3,7 +3,7 @@
 `plas workload generate swing --engines 200 --duration-s 3600` has 2,844,488 calls. The search of 0.2.0 ran rounds of
 four sizes until a single engine separated a miss from a pass, and printed nothing without a terminal.
 
-All figures are single runs on a shared 32-core VM with a load average of 20 to 40.
+Until the decision, all figures are single runs on a shared 32-core VM with a load average of 20 to 40.
 
 ## The limit
 
@@ -22,9 +22,21 @@ would take over five minutes each.
 | All of the workload on 175 engines in six shards | 3.09, in 214 s on six cores and 1,131 s of CPU time. 180 engines gave 2.75, in 936 s of CPU time |
 | Splitting the hour into slices | Not built: long programs carry load for half an hour, so a slice would be optimistic |
 
-Smaller shards need a few percent more engines, so the estimate errs high, and the search tries five sizes from 9% below it
-to 3% above it. Their 30 shards are one round on 32 cores. The reported size has always passed on the whole workload, with the
-reported shard count. Small workloads keep the exact search.
+The first search of 0.3.0 tried five sizes in six shards each. It was projected at 275 s, and 490 s with a second round.
 
-Adding the parts gives 14 s of reading, about 45 s of samples and 215 s of fleets: 275 s and at most 6,700 s of CPU time.
-That is a projection, not a run on 32 cores. If all five sizes pass or miss, a second round adds 215 s.
+## Decision: reuse shards between sizes
+
+Shards share nothing, so with a fixed shard count a fleet between two multiples of it consists of their shards. Simulating
+two multiples therefore decides every size between them exactly. Small workloads keep the default shard counts.
+
+These runs of the whole command had 32 quiet cores (AMD EPYC), and a later policy than the figures above.
+
+| Shards and sizes per round | `--slowdown` | Answer | Reading and samples, s | Round, s | Total, s |
+|---|---|---|---|---|---|
+| 9 shards, 3 sizes | 3 | 152 | 69 to 78 | 124 to 147 | 198, 211 and 231 |
+| 13 shards, 2 sizes (kept) | 3 | 156 | 83 | 107 | 196 |
+| 13 shards, 2 sizes (kept) | 2.5 | 177 | 59 | 99 | 164 |
+
+Every run needed one round. A second one, which covers 26 further engines, would give about 265 to 305 s with 13 shards,
+and 320 to 380 s with 9. That is a projection. The cost of small shards is an answer that errs high: 147 engines in the
+default three shards also meet a target of 3, with 2.96, in a simulation of 488 s on the busy VM.
