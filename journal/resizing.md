@@ -60,6 +60,17 @@ then hand it back.
 
 ## Measurements
 
-`docs/resizing.md` has the stalls. Under the previous policy, one run at load 0.5 had probe calls of up to 1.6 s.
+`python scripts/measure_resize.py --load 0.7 --warm-up-s 120 --duration-s 540` ran three seeds for each release; 41 to 43
+for 0.3.0, at once on a busy 32-core VM. No request failed, and `plas check` found no violation. The longest wait of a
+call of the load was 21 s in 0.2.0, and 19 s in 0.3.0.
+
+| Resize of 16 engines in one shard | 0.2.0: duration, s | Longest probe call, s | 0.3.0: duration, s | Longest probe call, s |
+|---|---|---|---|---|
+| None | | 0.23 to 0.26 | | 0.30 to 0.34 |
+| To two shards | 116 to 131 | 0.41 to 0.43 | 109 to 128 | 0.25 to 0.29 |
+| Then to two cells and 32 engines | 40 to 57 | 0.23 to 0.27 | 36 to 67 | 0.24 to 0.31 |
+| Then back to the start | 50 to 75 | 0.21 to 0.50 | 65 to 71 | 0.22 to 0.31 |
+
+Under an earlier policy, one run at load 0.5 had probe calls of up to 1.6 s.
 In the fault simulation (`python -m tests.fault_simulation --resize`), two coordinators with different goals exposed
 one bug: the one whose resize was replaced before any slot moved reported success.
