@@ -42,7 +42,7 @@ brought it to 51 to 79 ms (five requests each, on a shared machine). `/v1/cluste
 |---|---|---|
 | One cell stood for the fleet | Tiles and charts covered cell 0 | One function sums any group of shards: the fleet, a model or a cell. `/metrics` uses it too |
 | Unknown was 0 | "Live programs 0" without a scheduler | A total is null, or a lower bound, and a chart has a gap |
-| Each gateway guessed what should serve | Removed engines were missing for 30 minutes; half of the engines were dead under a green header | The schedulers' roster decides, as for `plas status` |
+| Each gateway guessed what should serve | Removed engines were missing for 30 minutes; half of the engines were dead under a green header | The schedulers' host registry decides, as for `plas status` |
 | Every shard of the map had to serve | "7 of 8 shards unavailable" in a resize, which would also have paged | A shard that no program needs is `resizing` |
 | Only programs that got through had a slowdown | A p99 of 3.9 where the true one exceeded 500 | Open programs count with their known waits, and unadmitted ones as infinite |
 | Rejections had the 60 s window of service | No affected tenant after an overload | Shards keep them for 30 minutes, and a watched gateway keeps a former owner's |

@@ -13,7 +13,7 @@ from plas.bench.chaos.nodes import Nodes
 from plas.client import Client
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.wire import HostSummary
-from plas.scheduler.server.roster import MISSING_HOST_RETENTION_S, HostRoster
+from plas.scheduler.server.host_registry import MISSING_HOST_RETENTION_S, HostRegistry
 from tests.engine.helpers import wait_until
 from tests.engine.mock_server import run_mock_server
 from tests.models.fleet import ModelFleet
@@ -128,15 +128,15 @@ def test_first_status_after_a_store_member_stops_reports_it(start_cluster):
     assert read_metrics(cluster.url)["plas_store_unready_members", "0"] == 0
 
 
-def test_roster_forgets_a_lost_host_but_not_for_the_drain_of_its_predecessor():
-    roster, connection = HostRoster(), SimpleNamespace(is_open=True, silent_ticks=0)
-    roster.record_ping(HostSummary("gpu", 2, 4, ["http://gpu:8000"]), connection, 0.0)
-    roster.record_ping(HostSummary("gpu", 1, 0), connection, 0.0)
-    assert roster.count_missing_engines() == {"gpu": 1}
+def test_registry_expires_a_lost_host_but_not_for_the_drain_of_its_predecessor():
+    registry, connection = HostRegistry(), SimpleNamespace(is_open=True, silent_ticks=0)
+    registry.record_ping(HostSummary("gpu", 2, 4, ["http://gpu:8000"]), connection, 0.0)
+    registry.record_ping(HostSummary("gpu", 1, 0), connection, 0.0)
+    assert registry.count_missing_engines() == {"gpu": 1}
     connection.silent_ticks = 20
-    successor = HostRoster()
-    successor.add_lost_hosts(roster.list_lost_hosts())
-    for item in (roster, successor):
+    successor = HostRegistry()
+    successor.add_lost_hosts(registry.list_lost_hosts())
+    for item in (registry, successor):
         item.expire_hosts(MISSING_HOST_RETENTION_S)
         assert item.count_missing_engines() == {"gpu": 4}
         item.expire_hosts(MISSING_HOST_RETENTION_S + 1)

@@ -32,13 +32,13 @@ from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
 from plas.scheduler.core.shard import Shard
 from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.server.host_registry import HostRegistry
 from plas.scheduler.server.model_publisher import ModelPublisher
 from plas.scheduler.server.pipeline import (
     MAX_COMMITS_IN_FLIGHT,
     CommitPipeline,
     choose_commit_interval_s,
 )
-from plas.scheduler.server.roster import HostRoster
 from plas.scheduler.server.round_trips import PeerRoundTrips
 from plas.scheduler.server.slot_maps import StoredSlotMap
 from plas.scheduler.server.stats_reply import build_stats
@@ -82,7 +82,7 @@ class SchedulerServer:
         """When the store last answered a heartbeat."""
         self.store_status: StoreStatus | None = None
         self._store_status_at = 0.0
-        self._roster = HostRoster()
+        self._host_registry = HostRegistry()
         self._config = config
         self._name = name
         self._cell = cell
@@ -128,7 +128,7 @@ class SchedulerServer:
             usage_origin=secrets.randbits(63),
             guard=SlotGuard((self._cell, index), self.slot_maps),
         )
-        self._roster.add_lost_hosts(self.shards[index].lost_hosts)
+        self._host_registry.add_lost_hosts(self.shards[index].lost_hosts)
         self._configure_shards()
         logger.info(
             "acquired shard %d at epoch %d with %d live programs",
@@ -296,8 +296,8 @@ class SchedulerServer:
     def _tick_shards(self, expires_programs: bool) -> None:
         now, retention_s = self.read_clock(), self._config.retention_s
         self._update_slow_peers()
-        self._roster.expire_hosts(self._read_wall_clock())
-        lost_hosts = self._roster.list_lost_hosts()
+        self._host_registry.expire_hosts(self._read_wall_clock())
+        lost_hosts = self._host_registry.list_lost_hosts()
         for shard in self.shards.values():
             shard.lost_hosts = lost_hosts
             shard.hosts.mark_slow_links(self._slow_peers)
@@ -394,8 +394,8 @@ class SchedulerServer:
             store_status=self.store_status,
         )
         stats.load.store_age_s = time.monotonic() - self._store_status_at
-        stats.load.missing_engine_counts = self._roster.count_missing_engines()
-        stats.load.missing_server_urls = self._roster.list_missing_servers()
+        stats.load.missing_engine_counts = self._host_registry.count_missing_engines()
+        stats.load.missing_server_urls = self._host_registry.list_missing_servers()
         return stats
 
     def _build_announcement(self) -> Announcement:
@@ -425,7 +425,7 @@ class SchedulerServer:
             round_trip_s = time.monotonic() - ping.echoed_at
             self._round_trips.add_sample(self._peers[connection], ping.role, round_trip_s)
         if ping.host is not None:
-            self._roster.record_ping(ping.host, connection, self._read_wall_clock())
+            self._host_registry.record_ping(ping.host, connection, self._read_wall_clock())
         if ping.map_version < self.slot_maps.current.version:
             connection.send(self.slot_maps.current)
         if ping.role == "remote":

@@ -24,7 +24,7 @@ class _Entry(NamedTuple):
         return self.connection.silent_ticks * HEARTBEAT_INTERVAL_S > HOST_TIMEOUT_S
 
 
-class HostRoster:
+class HostRegistry:
     """Every host pings every scheduler of its cell. Times are Unix times."""
 
     def __init__(self) -> None:
