@@ -45,7 +45,7 @@ the interval, and such a store has capacity for more commits. One signal therefo
 there is no lookup, and the interval is 2 ms; each commit in flight adds 1 ms. With SQLite, gateways do not compress prompts of this size, so the SDK's
 compression saves them only 3 to 5%.
 
-Alone and on the disk, in two alternating series:
+Alone and on the disk, in three alternating series:
 
 | Commit | p50, ms | p99, ms | Scheduler, µs |
 |---|---|---|---|
@@ -53,6 +53,9 @@ Alone and on the disk, in two alternating series:
 | fedb24f | 13.2, 13.8, 13.0 | 22, 23, 22 | 259, 260, 258 |
 | 3ffeceb (`first-version`) | 12.5, 11.2, 12.5 | 34, 26, 29 | 163, 157, 167 |
 | 90cc900, with a fixed interval of 3 ms | 12.7, 12.6, 13.6 | 22, 21, 23 | 256, 258, 276 |
+| 3ffeceb | 11.4, 11.0, 12.3 | 28, 27, 28 | 157, 153, 166 |
+| 3f357c1, with the growing interval | 11.9, 11.6, 12.8 | 23, 20, 22 | 267, 255, 276 |
+| The same with a stock client's chat completions | 18.9, 13.1, 13.0 | 48, 23, 23 | 321, 296, 292 |
 
 ## Why a lookup is safe
 
