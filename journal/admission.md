@@ -34,6 +34,9 @@ The threshold alone, with admission off and 0.2.0's code at 480 s, gained most o
 Part of that is indirect. A program becomes a background program only when its slack covers a whole threshold, so fewer
 short programs do.
 
+With the host tier that made too many programs foreground programs, and `swing` went from 1.95 to 2.03. The tier now uses the default
+`foreground_share`, 0.38 instead of 0.47.
+
 ## What each rule gains
 
 Each row removes one rule, on 8 engines and seed 1. The burst is `overload-burst` at load 0.85. These runs precede the pacing
@@ -61,6 +64,8 @@ of retries and the heaviest tenant's 15 s rejection, whose gains follow the tabl
   drained, 100 retries per engine were admitted at once, and only 36% of the programs of the next four minutes were on time.
 - **The tenant rule** takes the other tenants' rejections beside `greedy-tenant` at load 0.9 from 31% to 0. Rejecting the heaviest
   tenant after another's rejection took the service ratio of weights 3 and 1 from 1.9 to 2.85, for short programs, which have no backlog.
+- **Usage** is the larger of a tenant's service and its backlog. Their sum gave weights of 3 and 1 a ratio of 3.5 at the default threshold. With the
+  maximum, the fourth power of the usage ratio gave 2.7 to 3.3 over four cases, and the square 2.8 to 3.0.
 - **Relaxing the slowdown target** to 2.85 lowers the peak queue load at 0.65 from 0.123 to about 0.095. The former 3.35 took every
   program beyond a slowdown of 3, which is why deeper limits had seemed to collapse.
 

@@ -15,7 +15,7 @@ from plas.bench.chaos.sandbox import Sandbox
 from plas.bench.chaos.slowness import throttle_disks
 from tests.acceptance.local import list_process_tree, send_signal
 
-SUBNET = "10.77.0"
+SUBNET = "192.168.50"
 CLIENT_HOST = f"{SUBNET}.1"
 
 

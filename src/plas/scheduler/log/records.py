@@ -21,7 +21,7 @@ State = TypeVar("State")
 
 
 class Record(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
-    """Encoded as a msgpack array, without trailing fields that have their defaults."""
+    """Encoded as a msgpack array. Trailing fields that an older record lacks get their defaults."""
 
 
 class CallRecord(Record):
