@@ -91,3 +91,8 @@ is within the seeds' spread. Most of the slowest programs make one call whose hi
 during a human pause. That recompute alone takes up to eleven times their `alone_s`, so only more cache helps.
 
 `promotion_budget.patch`, a rate limit on promotions, was not adopted: it scored 2.93 to 3.37 at load 0.65, but calls waited 1,890 s.
+
+## Live failures
+
+`scripts/measure_peak_failure.py` gave 2.65, 3.00 and 2.72 on quiet 8-core machines, before a new owner delayed its first measurement
+until the hosts had attached. Afterwards the same seeds gave 2.70, 2.88 and 2.76 on a shared 32-core machine. That is within the noise of live runs.
