@@ -2,16 +2,17 @@
 
 The reviewers are language models that wrote none of the product's code. Their clients and checks,
 in `tests/acceptance/`, share no code with `plas`: they use plain HTTP, the vendors' SDKs, the
-engines' ledgers, mock inference servers, backups and a list of the injected faults. Only the start of vLLM
-comes from the tests.
+engines' ledgers, mock inference servers, backups and a list of the injected faults. The exceptions are the
+start of vLLM, the disks of `plas chaos`, and the SDK as a client under test.
 
 ```
 review=tests.acceptance
 python -m $review local DIR [--store postgres] [--small-log] [--resize] [--upgrade-from SRC]
 python -m $review.stock_clients DIR [--store postgres] [--resize]
+python -m $review.fleet native|stock DIR       # one network namespace per node; needs root
 python -m $review.stock_vllm DIR               # the SDKs on vLLM, one of which hangs
 python -m $review.progress_bound DIR           # P5 against the proved bound
-python -m $review.upgrade DIR SRC [postgres]   # exits with 1: finding F6c
+python -m $review.upgrade DIR SRC [postgres]   # exits with 1 for 0.1.0: finding F6c
 python -m $review.edge_cases DIR               # inputs that 0.1.0 answered wrongly
 python -m $review.mutated_requests DIR 1 12000 # no input may stop a process
 pytest tests/acceptance                        # short runs, and the public interface, without faults
@@ -68,10 +69,72 @@ They fail 3% of the requests, with a status, a reset, an error event or a trunca
 | Inferred programs follow tool loops and handoffs, and end at a reply without a tool call | agents.md | `X-Program-Id` of consecutive turns. No two conversations share a program |
 | Usage never falls and is never partial | operations.md | Five readings a second cover the previous one and all received replies |
 | A resize or an upgrade keeps all of the above | scaling.md, store.md | Both run during the loads |
+| A request is answered by its model, and a program keeps its model when an alias moves | models.md | Only the servers of the reply's model have produced its nonce. After the faults, new programs follow the last file |
+| The prompt of a call without an ID survives a takeover, although it is not stored | api.md | The digests, with a cache of 128 KiB, so that gateways supply most prompts |
+| The SDK's compressed calls reach the server unchanged, and run once | sdk.md | Digests of every call, and equal results on resubmission |
+| After status 200 of a tenant's deletion, none of its earlier programs is left | operations.md | Each of them gives 410 |
 | A restored backup has every result, no deleted output, and no prompt that nothing can need | store.md, api.md | A search of its files. Every result is read again, and each conversation makes one more turn |
 
 With 13 defects planted in a copy of the source, each matching check failed. The checks of progress,
 inferred programs and restores have no planted defect.
+
+## Results before release 0.3.0
+
+All runs shared one busy 32-core VM. `fleet` gives each of 14 nodes (19 for the stock load) a network namespace, and each
+store a disk. One cell has replicated PostgreSQL, and a SQLite cell joins and leaves while the shard counts change. Its
+faults are kills, pauses, whole, one-way and partial partitions, links of 2 Mbit/s with 10% loss, and disks of 10 IOPS.
+The stock load has a second model, and moves an alias every 20 s.
+
+**The final commit is `7877cbd`.** Its runs had fresh seeds, and none was repeated.
+
+| Command and seed | Faults | Resizes | Calls | Violations |
+|---|---|---|---|---|
+| `fleet stock`, 954: 11 alias moves, 148 deletions of a program and 2 of a tenant | 31 | 9 | 5,605 | 0 |
+| `fleet native`, 955 | 32 | 6 | 25,177 | 0 |
+| `stock_clients --store postgres`, 956, with a restore | 28 | 6 | 4,225 | 0 |
+| `local`, 957: SQLite, killed on 0.2.0, upgraded, and then resized | 24 | 2 | 17,323 | 0 |
+| `local`, 958: PostgreSQL, killed on 0.1.0, and upgraded | 24 | 0 | 16,207 | 0 |
+| `plas chaos`, 951 to 953, whose stalls are in promises.md | 56 | 0 | 471,164 | 0 |
+| `tests.fault_simulation --server-fleet`, 100 seeds from 950000 | | 197 | | 0 |
+| The same with `--fleet`, from 960000 | | 194 | | 0 |
+| `stock_vllm`, `edge_cases`, and `upgrade` from 0.2.0 | | | | 0 |
+| `upgrade` from 0.1.0 | | | | **3** of 27 resubmissions (F6c) |
+
+`progress_bound` overloaded one engine for 2,400 model seconds. The table has the longest wait of a program.
+
+| The overload's calls | 1,900 tokens | 8,000 to 61,000 | Their own wait |
+|---|---|---|---|
+| **Bound** | **549** | **1,159** | **1,159** |
+| 60,000 tokens | 476 | 526 | 547 |
+| Four of 30,000 | 466 | 592 | 587 |
+| Six of 14,000, or one of 60,000 | 478 | 503 | 502 |
+| 50,000 or 250,000 | 460 | 480 | 508 |
+
+A first pass ran the same kinds of load on commits from `c8847f2` to `68f5c36`, and also a retention of 40 s. It had
+longer stalls, at load averages of up to 400: 5.1 s for a primary's full disk, 6.1 s for its slow disk, 9.9 s for two killed
+primaries, 30 s for `store-slow-disk` and 75 s for `store-slow-restart`.
+
+| | Finding | State |
+|---|---|---|
+| G1 | A request for a prompt waited for a commit while its 10 s ran, so a stalled store cancelled the calls of connected clients. It was found by reading, and reproduced in a shard, but not in a live cluster | Fixed, with a test |
+| G2 | F6c remains: resubmitting a Messages call of 0.1.0 with `is_error` gets 422 | **Open.** Matching it needs 0.1.0's translation |
+| G3 | The 1,200 s of `progress_bound` had become too short to expose a wait beyond the new bound | The load lasts twice as long |
+| G4 | SIGHUP ends a node that is still importing its modules | Left, because `plas up` and the systemd units restart it. `fleet` starts nodes with the signal ignored |
+
+Three kinds of report in the first pass broke no promise. The first two checks were corrected after they had failed.
+
+- 4,867 results that 0.2.0 had returned gained the field `model` after the upgrade, and differed in no other field.
+- 79 reports came from successors that had their predecessor's ID in the other model. The checks now identify a program by
+  its model and ID, as models.md does.
+- Two calls got a second attempt after a restart, because a shard without engines took their engines. The Rerun promise
+  names that cause, and the check still reports it.
+
+Three planted defects each failed their check: a program that ignores its model, a tenant's deletion that skips programs, and
+a cached prompt without its history. After one stock run, the store disks held uncompressed prompt text of 56 agents, none of
+which was a chat or Messages agent without call IDs.
+
+This check had no separate machines, power loss, clock skew, TLS, nginx, SGLang or GPU, and at most three cells. It did not
+upgrade an unfinished resize, test the rejection of another fleet's nodes, or compare answers field by field with a server's own.
 
 ## Results after release 0.1.0
 

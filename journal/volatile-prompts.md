@@ -27,7 +27,8 @@ same body, so it can supply the text too. Simulated engines cause neither cachin
   under the generated ID must match.
 - **Nobody supplies the text.** The call is cancelled after 10 s, and a client that is still connected gets a retryable
   503. The time counts from the abandonment if that is earlier. Otherwise a queue of calls whose gateway has died would
-  block each server slot for 10 s per call.
+  block each server slot for 10 s per call. The time for which `PromptNeeded` waits for its commit does not count, or a
+  stalled store would cancel the calls of connected clients.
 - **The gateway's memory.** It now keeps bodies while calls wait. Between an eighth and a quarter of `buffered_bytes`,
   new calls become durable again, so a deep queue costs disk writes and causes no 503. The first version had one threshold.
   A gateway at that threshold would alternate, and each durable call after a volatile one stores its whole history. Each
