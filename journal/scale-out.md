@@ -76,7 +76,7 @@ where the checker saw 20 s; both are far below the bound of 240 s, and the diffe
 At 02babe6 the kill runs on 4, 16 and 64 machines checked 84,035, 334,831 and 1,348,020 calls with no
 violation. Only the 16-machine run was repeated with the log.
 
-## 1,000 machines
+## 1,000 machines in isolated cells
 
 The arithmetic came from 12 single-core machines with the same layout:
 
@@ -94,14 +94,16 @@ The run shows little that could have grown with the fleet, since each client sta
 client that addressed all 333 cells would send less than one call per second to each, so heartbeats
 would have been most of its traffic.
 
-## One fleet, with faults and a resize
+## 64 machines as one fleet, with faults and a resize
 
 The harness now sends every client to every cell, a tenth of the programs through chat completions, under
 skewed tenants, and adds cells at the peak. Each client checks its own programs, because a program's cell
 changes. Gateways ping other cells every 2 s instead of every 0.25 s, and get announcements only on a change or a
 ping: at 250 cells of two schedulers that is 500 instead of 4,000 messages per second and gateway (calculated).
 
-`docs/scaling.md` has the runs, at ec00d91. Control-plane CPU per call rose 1.28 times from 12 to 64
+The runs were at ec00d91, on two cores, with 780 calls/s per cell. Gateway, scheduler and store took
+516 + 732 + 396 µs per call on 12 machines and 704 + 973 + 426 on 64, and the short p99 was 2.39 and 2.42
+against a simulated 2.35. Control-plane CPU per call rose 1.28 times from 12 to 64
 machines, which misses the goal of 1.25. The engine hosts, which talk to one cell, rose 1.18 times, so part
 of it is the machines. The gateways' 1.36 is probably smaller batches per connection; that was not isolated.
 
@@ -113,5 +115,64 @@ of it is the machines. The gateways' 1.36 is probably smaller batches per connec
 - The p99 before the faults was computed from the histories, for programs that had time to finish at a
   slowdown of 5 before the kill.
 
-The run on 1,000 machines was not repeated. The earlier one was at load 0.06, in isolated cells, on a store
-design since replaced.
+## What grew with the number of cells
+
+`journal/experiments/many_cells.py` runs 2 or 200 real cells on one machine, and measures cell 0 at 122 calls/s.
+Other work shared the machine and changed CPU time up to threefold between runs, so each 200-cell run is
+compared with a simultaneous 2-cell run. Reads and writes per call come from one run each. Five runs during a
+load average above 100 were discarded, because their starved processes made only 0.6 to 5.5 per call.
+
+| From 2 to 200 cells | Gateway CPU | Scheduler CPU | Gateway reads and writes per call | Scheduler's |
+|---|---|---|---|---|
+| fedb24f, three runs | 1.15, 1.45, 1.43 | 1.47, 1.18, 1.12 | 4.8 to 14.7 | 11.1 to 12.2 |
+| fedb24f with the checker's polling | 1.06 | 1.16 | | |
+| All changes but the SDK's | 1.34 | 0.93 | 13.0 at 200 | 10.7 at 200 |
+| All changes, three runs | 1.08, 1.02, 1.03 | 1.11, 0.97, 1.01 | 5.0 to 5.0 | 11.2 to 11.2 |
+
+The main cause was the SDK: it pinged each gateway that had been quiet for 0.2 s, and with more cells each
+connection is quiet for longer. The guess of smaller batches was wrong at this rate, where a frame holds one
+call anyway. At 16 cells the growth was only 1.03, so the 1.36 on 64 machines was not reproduced.
+
+| Grew with the fleet | Now |
+|---|---|
+| SDK pings | At most 100 per second and client. A closed connection is still replaced at once, but at 250 cells a paused gateway is left after up to 5 s |
+| SDK connections: each discovery shuffled a cell's gateways, and each order had its own connection | One order per client |
+| Gateways pinged every scheduler every 2 s, and reconnected every 0.35 s | 25 cells per 2 s, and any cell that owes a reply. A ping states its interval, from which the scheduler derives its timeout |
+| Each commit flushed every connection of the scheduler | Only those with output |
+| Each step of a resize was announced to every gateway, which asked every scheduler for the whole map | Other cells hear the start and the end. A gateway asks once per version, also after a redirect |
+| Each gateway sent a new model table to every scheduler | It pings, and sends only to those that lack it |
+| The coordinator sent each map to every scheduler, and had 64 moves in flight per shard | Only to owners; 1,024 requests in all |
+| Every replay worker queried every shard five times in 5 s for the proved bounds | One worker does. The harness enforces `progress_bound_s` instead |
+
+The resize rows come from reading the code, and their gains were not measured separately. The coordinator
+still sends a whole map to each cell at each step, which is quadratic in bytes.
+
+## 1,000 machines as one fleet
+
+Commit 60f3dbf; `docs/scaling.md` has the table. The run took 448 core-hours, of which 282 were start-up.
+
+| | 12 machines, 8 engines each | 12 machines, 5 engines each | 1,000 machines, 5 engines each |
+|---|---|---|---|
+| Calls/s per cell | 235 | 149 | 148 |
+| Gateway + scheduler + store, µs per call | 896 + 1,270 + 1,048 | 1,024 + 1,608 + 1,626 | 1,301 + 1,714 + 1,470 |
+| Engine hosts, µs per call | 1,189 | 1,466 | 1,604 |
+| Median and busiest server, % of a core | 53, 78 | 52, 62 | 49, 96 |
+| Short p99 before the faults; simulated on 32 cells | 2.15; 2.17 | 2.15; 2.16 | 2.20; 2.16 |
+
+The first small run left too little margin for slow machines, so the reference was repeated with five engines,
+while the other machines were starting. At these rates a process wakes for each message, which is why a call
+costs more than twice as much as on 64 machines.
+
+- Control-plane CPU per call rose 1.05 times, within the goal of 1.25. **The gateways alone rose 1.27 times.**
+  The engine hosts, which talk to one cell, rose 1.09 times. The reference has only four gateways, whose CPU
+  time differed 1.9-fold, and one machine's speed changed twofold between runs. The rest was not isolated.
+- No shard moved between the start of the peak and the faults. One shard owner was unreachable from about 30
+  machines for part of that time, through a fault of the network that was not planned.
+- The 100 killed machines had 31 stores. The median outage, until the cell had all its engines again, was 18 s.
+  The longest was 49 s, in a cell that lost both schedulers: they took 15 and 25 s to start, and then passed the
+  shard back and forth three times in 27 s. Overloaded cores are the suspect; it was not traced.
+- A call waited at most 296 model seconds for a token as its client saw it, against the bound of 900.
+- The resize waited 40 s for that cell, because it plans and advances only while every shard answers. 42% of
+  the moving slots were reassigned when the load ended, so the final sweep ran only beside the check.
+- The clients fetch their ledger lines after their own open calls have ended, so no step waits for an idle
+  fleet. Servers record their outages themselves. Checking 9 million calls took 40 s.
