@@ -29,6 +29,8 @@ class Enrolment:
         usage: UsageTotals,
         time_scale: float,
         now: float,
+        *,
+        is_takeover: bool,
     ) -> None:
         self.model_table: ModelTable | None = None
         """None in a simulation, whose shard takes the model of its first engine."""
@@ -37,7 +39,7 @@ class Enrolment:
         self._programs = programs
         self._lifecycle = lifecycle
         self._usage = usage
-        self._attach_deadline = now + ATTACH_TIMEOUT_S * time_scale if hosts.model else now
+        self._attach_deadline = now + ATTACH_TIMEOUT_S * time_scale if is_takeover else now
         usage.set_model(hosts.model)
 
     def is_attaching(self, now: float) -> bool:

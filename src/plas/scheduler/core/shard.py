@@ -168,7 +168,9 @@ class Shard:
             aliases=aliases,
             abandoned=abandoned,
         )
-        self._enrolment = Enrolment(policy, hosts, programs, lifecycle, usage, time_scale, now)
+        self._enrolment = Enrolment(
+            policy, hosts, programs, lifecycle, usage, time_scale, now, is_takeover=self.epoch > 1
+        )
         self._counts = TokenCounts(commits, hosts, self.epoch << EPOCH_SHIFT, time_scale)
         self._reports = ReportHandler(
             policy, hosts, attempts, lifecycle, waiters, counters, self._enrolment, self._counts
