@@ -84,6 +84,14 @@ def test_takeover_rejects_no_program_while_the_hosts_attach(harness):
     assert harness.submit("c0")[0].call.status == "waiting"
 
 
+def test_takeover_waits_for_the_hosts_even_if_the_log_names_no_model(harness):
+    harness.shard.hosts.model = ""
+    harness.get_usage_records()
+    harness.fail_over()
+    assert harness.shard.hosts.model == ""
+    assert harness.submit("c0")[0].call.status == "waiting"
+
+
 def test_call_that_three_servers_answer_with_an_error_fails_without_a_charge(harness):
     for _ in range(3):
         harness.add_host()
