@@ -60,7 +60,7 @@ of retries and the heaviest tenant's 15 s rejection, whose gains follow the tabl
   until it overflowed the cache. Counting it took `after-four-calls` from 438 to 233 s, and the test with one-call programs from 299 to 145 s.
   First calls do not count, because their estimate ignores a cached prefix.
 - **The growth term** took `after-four-calls` from 299 to 163 s on the next version. Three times the growth rejected a harmless burst.
-- **Pacing retries** removes the 0.596 above, which was chance and not that variant's fault. The limit rose when the backlog
+- **Pacing retries** addresses the cause of the 0.596 above. That variant was not run again; six seeds with all rules and pacing gave 0.77 to 0.80. The limit rose when the backlog
   drained, 100 retries per engine were admitted at once, and only 36% of the programs of the next four minutes were on time.
 - **The tenant rule** takes the other tenants' rejections beside `greedy-tenant` at load 0.9 from 31% to 0. Rejecting the heaviest
   tenant after another's rejection took the service ratio of weights 3 and 1 from 1.9 to 2.85, for short programs, which have no backlog.
@@ -95,4 +95,4 @@ during a human pause. That recompute alone takes up to eleven times their `alone
 ## Live failures
 
 `scripts/measure_peak_failure.py` gave 2.65, 3.00 and 2.72 on quiet 8-core machines, before a new owner delayed its first measurement
-until the hosts had attached. Afterwards the same seeds gave 2.70, 2.88 and 2.76 on a shared 32-core machine. That is within the noise of live runs.
+until the hosts had attached. Afterwards the same seeds gave 2.70, 2.88 and 2.76 on a shared 32-core machine. Machines and other rules differ too, so this does not isolate that change.
