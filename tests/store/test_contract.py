@@ -104,6 +104,7 @@ async def test_lookup_finds_keys_absent_only_in_a_snapshot_with_its_commit(store
     assert not await store.are_keys_absent(Lookup(0, 1, [key], [call_key]))
     await store.commit([build_batch(1, programs=[(key, LIVE, b"")], call_keys=[(key, call_key)])])
     assert await store.are_keys_absent(Lookup(0, 1, ["other"], [other_call_key]))
+    await store.acquire_shard(1, 0, 1)
     assert await store.are_keys_absent(Lookup(1, 0, [key], [call_key]))
     assert not await store.are_keys_absent(Lookup(0, 0, ["other", key]))
     assert not await store.are_keys_absent(Lookup(0, 0, ["other"], [other_call_key, call_key]))

@@ -16,7 +16,7 @@ from plas.deploy.member.context import MemberContext
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.ports import join_address
 from plas.runtime.security import build_credentials, check_listen_address
-from plas.store.connect import clear_rollback, get_sqlite_address
+from plas.store.connect import adopt_store, clear_rollback, get_sqlite_address
 from plas.store.interface import Layout, StorePermanentError, StoreUnavailableError
 from plas.store.postgres.replication import REPLICATED_STORE
 from plas.store.sqlite.server import serve_sqlite
@@ -33,6 +33,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--clear-rollback",
         action="store_true",
         help="let schedulers use the running store although it has lost commits, and exit",
+    )
+    action.add_argument(
+        "--adopt",
+        action="store_true",
+        help="give the data in your own PostgreSQL to this `secret` and `fleet_id`, and exit",
     )
     action.add_argument(
         "--backup-to",
@@ -57,6 +62,8 @@ def run(arguments: argparse.Namespace) -> int:
     try:
         if arguments.clear_rollback:
             uvloop.run(clear_rollback(config, arguments.cell))
+        elif arguments.adopt:
+            uvloop.run(adopt_store(config, arguments.cell))
         elif arguments.data_dir is None:
             raise ConfigError("--data-dir is required")
         elif is_replicated and not arguments.member:

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Awaitable, Callable
 
 from plas.protocol.rpc import split_address
 from plas.runtime.config import ClusterConfig, ConfigError
@@ -52,11 +53,24 @@ def create_back_end(config: ClusterConfig, cell: int) -> Store:
 async def clear_rollback(config: ClusterConfig, cell: int) -> None:
     """End the stop that `RollbackDetector` has recorded. The cell's store can still be starting."""
     store = create_store(config, cell)
+    await _run_operation(store, cell, lambda: store.set_stop_reason(None))
+
+
+async def adopt_store(config: ClusterConfig, cell: int) -> None:
+    """Give the cell's schema in an external PostgreSQL to the fleet of `config`."""
+    store = create_back_end(config, cell)
+    if type(store) is not PostgresStore:
+        raise ConfigError(f"only a PostgreSQL URL records its fleet, but cell {cell} has none")
+    await _run_operation(store, cell, store.adopt_schema)
+
+
+async def _run_operation(store: Store, cell: int, operation: Callable[[], Awaitable[None]]) -> None:
+    """Repeat `operation` while `store` is unavailable, and then close `store`."""
     deadline = time.monotonic() + CLEAR_TIMEOUT_S
     try:
         while True:
             try:
-                return await store.set_stop_reason(None)
+                return await operation()
             except StoreUnavailableError as error:
                 if time.monotonic() > deadline:
                     raise ConfigError(f"cannot reach the store of cell {cell}: {error}") from error

@@ -3,9 +3,10 @@
 import asyncio
 import logging
 import math
+import secrets
 import time
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 
 import asyncpg
@@ -51,18 +52,14 @@ SELECT pg_database_size(current_database()), count(*),
     max(pg_current_wal_flush_lsn() - flush_lsn)::bigint
 FROM pg_stat_replication WHERE application_name <> 'pg_basebackup'
 """
-# OFFSET keeps one index probe per key in the plan.
+# A deposed primary can have a higher commit number, but never an acknowledged acquisition's ID with
+# other commits. OFFSET keeps one index probe per key in the plan.
 _ABSENT_KEYS_QUERY = """
-SELECT EXISTS (SELECT FROM shards WHERE shard = $1 AND commit_number >= $2)
+SELECT EXISTS (SELECT FROM shards WHERE shard = $1 AND commit_number >= $2 AND acquisition_id = $5)
     AND NOT EXISTS (SELECT FROM unnest($3::text[]) AS item, LATERAL (
         SELECT FROM programs WHERE shard = $1 AND key = item COLLATE "C" OFFSET 0) AS found)
     AND NOT EXISTS (SELECT FROM unnest($4::bytea[]) AS item, LATERAL (
         SELECT FROM call_index WHERE shard = $1 AND call_key = item OFFSET 0) AS found)
-"""
-_OTHER_FLEET_QUERY = """
-SELECT array_agg(pid) FROM pg_stat_activity
-WHERE datname = current_database() AND starts_with(application_name, $1)
-    AND application_name <> current_setting('application_name')
 """
 
 logger = logging.getLogger(__name__)
@@ -75,12 +72,19 @@ def get_schema_name(cell: int) -> str:
 class PostgresStore:
     """Keeps each cell in a schema of its own, so several cells can share a database."""
 
+    can_lose_synchronous_standbys = True
+    """Whether a reload can empty `synchronous_standby_names`, which releases waiting commits."""
+
     def __init__(
         self, url: str, cell: int, password: str | None = None, fleet_tag: str = ""
     ) -> None:
-        """`open` fails while a client with another `fleet_tag` is connected for the same cell."""
+        """The schema keeps the first `fleet_tag` that is not empty, and rejects every other."""
         self._schema = get_schema_name(cell)
-        self._pool = PrimaryPool(url, self._schema, password, f"{self._schema}:{fleet_tag}")
+        self._pool = PrimaryPool(
+            url, self._schema, password, fleet_tag, self.can_lose_synchronous_standbys
+        )
+        self._acquisition_ids: dict[int, int] = {}
+        """By shard, the ID of this client's last acknowledged acquisition."""
         self._layout: Layout | None = None
         self._maintenance: asyncio.Task[None] | None = None
         self._next_trim_at = time.monotonic() + TRIM_INTERVAL_S
@@ -99,15 +103,19 @@ class PostgresStore:
             encoding = await connection.fetchval("SHOW server_encoding")
             if encoding not in ("UTF8", "SQL_ASCII"):
                 raise StorePermanentError(f"the database has encoding {encoding}, expected UTF8")
-            if pids := await connection.fetchval(_OTHER_FLEET_QUERY, f"{self._schema}:"):
-                raise StorePermanentError(
-                    f"a scheduler with another `secret` or `fleet_id` uses schema {self._schema}, "
-                    f"in the PostgreSQL sessions with the process IDs {pids}"
-                )
             await migrate_schema(connection, self._schema, layout)
             if risk := await connection.fetchval("SELECT find_durability_risk()"):
                 raise StorePermanentError(f"cannot use this PostgreSQL server: {risk}")
             await connection.execute("SELECT check_writable()")
+
+    async def adopt_schema(self) -> None:
+        """Give the schema to this client's fleet. The schedulers of its former fleet then stop."""
+        async with self._pool.use_connection() as connection:
+            # The schema of an earlier release has no fleet yet.
+            with suppress(asyncpg.UndefinedColumnError):
+                await connection.execute(
+                    "UPDATE layout SET fleet_tag = current_setting('plas.fleet_tag')"
+                )
 
     async def commit(self, batches: list[Batch]) -> list[Outcome]:
         ordered = sorted(batches, key=lambda batch: batch.shard)
@@ -139,7 +147,7 @@ class PostgresStore:
 
     async def are_keys_absent(self, lookup: Lookup) -> bool:
         async with self._use_schema() as connection:
-            arguments = msgspec.structs.astuple(lookup)
+            arguments = *msgspec.structs.astuple(lookup), self._acquisition_ids.get(lookup.shard)
             return bool(await connection.fetchval(_ABSENT_KEYS_QUERY, *arguments))
 
     async def send_heartbeat(self, scheduler: SchedulerRow) -> Membership:
@@ -159,15 +167,18 @@ class PostgresStore:
             await connection.execute("CALL remove_scheduler($1, $2)", name, incarnation)
 
     async def acquire_shard(self, shard: int, epoch: int, incarnation: int) -> Acquisition | None:
+        acquisition_id = secrets.randbits(62) + 1
         async with self._use_schema() as connection:
             reply = await connection.fetchval(
-                "CALL raise_epoch($1, $2, $3, NULL)", shard, epoch, incarnation
+                "CALL raise_epoch($1, $2, $3, $4, NULL)", shard, epoch, incarnation, acquisition_id
             )
             acquisition = msgspec.json.decode(reply, type=Acquisition) if reply else None
             if acquisition is not None:
                 call = f"CALL read_log($1, $2, $3, {LOG_PAGE_BYTES}, NULL)"
                 await acquisition.load_records(partial(connection.fetchval, call, shard, epoch + 1))
                 acquisition.records = list(map(decompress_value, acquisition.records))
+        if acquisition is not None:
+            self._acquisition_ids[shard] = acquisition_id
         return acquisition
 
     async def exchange_slot_map(self, version: int, body: bytes, shard_count: int) -> bytes:

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
+from datetime import datetime
 from urllib.parse import parse_qs
 
 import asyncpg
@@ -55,6 +56,7 @@ _SESSION_SETTINGS = {
 _TIMELINE_QUERY = """
 SELECT CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END
 """
+_CONFIGURED_AT_QUERY = "SELECT pg_conf_load_time()"
 
 logger = logging.getLogger(__name__)
 
@@ -79,13 +81,21 @@ class PrimaryPool:
     """
 
     def __init__(
-        self, url: str, schema: str, password: str | None, application_name: str = "plas"
+        self,
+        url: str,
+        schema: str,
+        password: str | None,
+        fleet_tag: str = "",
+        checks_reloads: bool = False,
     ) -> None:
+        """With `checks_reloads`, an operation fails if the server reloads its configuration."""
+        self._checks_reloads = checks_reloads
         self.host_urls = split_hosts(url)
         self._password = password
         self._settings = {
             **_SESSION_SETTINGS,
-            "application_name": application_name,
+            "application_name": schema,
+            "plas.fleet_tag": fleet_tag,
             "search_path": schema,
             "plas.host_count": str(len(self.host_urls)),
         }
@@ -98,6 +108,7 @@ class PrimaryPool:
         self._connections: set[asyncpg.Connection] = set()
         self._idle_connections: list[asyncpg.Connection] = []
         self._warnings: dict[object, str] = {}
+        self._configured_at: dict[asyncpg.Connection, datetime] = {}
         self._monitors: list[asyncio.Task[None]] = []
 
     @asynccontextmanager
@@ -108,10 +119,16 @@ class PrimaryPool:
         connection = await self._take_connection()
         try:
             async with asyncio.timeout(timeout_s):
+                if self._checks_reloads and connection not in self._configured_at:
+                    self._configured_at[connection] = await connection.fetchval(
+                        _CONFIGURED_AT_QUERY
+                    )
                 yield connection
-            # A commit whose replication wait was cancelled succeeds with only a warning.
-            if connection in self._warnings:
-                raise StoreUnavailableError(f"PostgreSQL warned: {self._warnings[connection]}")
+                # A commit whose replication wait was cancelled succeeds with only a warning.
+                if connection in self._warnings:
+                    raise StoreUnavailableError(f"PostgreSQL warned: {self._warnings[connection]}")
+                if self._checks_reloads:
+                    await self._check_reload(connection)
         except BaseException as error:
             # asyncpg can raise anything on a connection that a change of primary has terminated.
             failures = CONNECTION_ERRORS if connection in self._connections else Exception
@@ -129,6 +146,16 @@ class PrimaryPool:
         await asyncio.gather(*self._monitors, return_exceptions=True)
         self._set_primary(None)
         await asyncio.sleep(0)  # The transports close their sockets in the next iteration.
+
+    async def _check_reload(self, connection: asyncpg.Connection) -> None:
+        """A reload can release a commit that waits for a standby, without any warning.
+
+        A session applies the reload only at its next statement, so no procedure can check it.
+        """
+        if await connection.fetchval(_CONFIGURED_AT_QUERY) != self._configured_at.get(connection):
+            while self._idle_connections:  # Each of them would fail one further operation.
+                self._discard_connection(self._idle_connections.pop())
+            raise StoreUnavailableError("PostgreSQL reloaded its configuration")
 
     async def _take_connection(self) -> asyncpg.Connection:
         while self._idle_connections:
@@ -222,6 +249,7 @@ class PrimaryPool:
         connection.terminate()
         self._connections.discard(connection)
         self._warnings.pop(connection, None)
+        self._configured_at.pop(connection, None)
 
     def _record_warning(self, connection: object, message: asyncpg.PostgresLogMessage) -> None:
         if connection in self._connections:

@@ -55,12 +55,28 @@ BEGIN
         LIMIT 1);
 END $$;
 
+-- Gives a schema without a fleet to the session's fleet, and rejects the session of any other.
+CREATE FUNCTION check_fleet() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    session_tag text := coalesce(current_setting('plas.fleet_tag', true), '');
+BEGIN
+    IF session_tag <> '' AND session_tag IS DISTINCT FROM (SELECT fleet_tag FROM layout) THEN
+        UPDATE layout SET fleet_tag = session_tag WHERE fleet_tag IS NULL;
+        IF session_tag <> (SELECT fleet_tag FROM layout) THEN
+            RAISE 'schema % belongs to a fleet with another `secret` or `fleet_id`; use another '
+                'database, or take over its data with `plas store --config FILE --cell % --adopt`',
+                current_schema(), (SELECT cell FROM layout);
+        END IF;
+    END IF;
+END $$;
+
 -- Every write calls this first, because a migration, a rollback or a reload can come at any time.
 CREATE FUNCTION check_writable() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     stored record;
     risk text;
 BEGIN
+    PERFORM check_fleet();
     SELECT schema_version, stop_reason INTO STRICT stored FROM layout;
     IF stored.schema_version::text IS DISTINCT FROM current_setting('plas.schema_version', true)
     THEN
@@ -460,6 +476,7 @@ END $$;
 
 CREATE PROCEDURE set_stop_reason(reason text, min_epoch bigint) LANGUAGE plpgsql AS $$
 BEGIN
+    PERFORM check_fleet();
     UPDATE layout SET stop_reason = reason;
     PERFORM FROM shards ORDER BY shard FOR UPDATE;
     UPDATE shards SET epoch = greatest(epoch + 1, min_epoch) WHERE reason IS NOT NULL;
@@ -477,13 +494,14 @@ END $$;
 
 -- `acquisition` is the JSON form of `Acquisition`, or null if the stored epoch is not `old_epoch`.
 CREATE PROCEDURE raise_epoch(
-    acquired_shard integer, old_epoch bigint, new_owner bigint,
+    acquired_shard integer, old_epoch bigint, new_owner bigint, new_acquisition_id bigint,
     OUT acquisition json
 ) LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM check_writable();
     UPDATE shards SET write_count = write_count + 1 WHERE shard = acquired_shard;
-    UPDATE shards SET epoch = epoch + 1, owner_incarnation = new_owner
+    UPDATE shards SET
+            epoch = epoch + 1, owner_incarnation = new_owner, acquisition_id = new_acquisition_id
         WHERE shard = acquired_shard AND epoch = old_epoch
         RETURNING json_build_array(epoch, commit_number, log_start, replay_start) INTO acquisition;
     COMMIT;

@@ -31,6 +31,8 @@ class MemberReport(msgspec.Struct):
 
 
 class ReplicatedStore(PostgresStore):
+    can_lose_synchronous_standbys = False
+
     def __init__(self, config: ClusterConfig, cell: int) -> None:
         password = derive_credential(config, cell, CLIENT_ROLE)
         super().__init__(build_client_url(config, cell), cell, password)
