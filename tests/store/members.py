@@ -1,12 +1,17 @@
-"""Observes the members of a replicated store through their status ports."""
+"""Observes the members of a replicated store through their status and PostgreSQL ports."""
 
 import asyncio
+import os
+import signal
 from contextlib import suppress
 
-from plas.deploy.member.status import MemberStatus
+import psycopg
+
+from plas.deploy.member.status import DatabaseStatus, MemberStatus
 from plas.runtime.security import build_credentials
 from plas.store.postgres.replicated import read_member_status
-from tests.store.servers import WAIT_TIMEOUT_S, StoreProcess, StoreServers
+from plas.store.postgres.replication import derive_credential
+from tests.store.servers import HOST, WAIT_TIMEOUT_S, StoreProcess, StoreServers
 
 
 async def read_status(servers: StoreServers, name: str) -> MemberStatus | None:
@@ -37,3 +42,24 @@ async def wait_for_redundancy(servers: StoreServers) -> list[StoreProcess]:
             if len(standbys) == 2:
                 return [servers.processes[status.name] for status in primaries + standbys]
             await asyncio.sleep(0.1)
+
+
+def connect_to(
+    servers: StoreServers, member: StoreProcess, role: str = "postgres", **options: str
+) -> psycopg.Connection:
+    [port] = [m.postgres_port for m in servers.members if m.name == member.name]
+    options = {"password": derive_credential(servers.config, 0, role), **options}
+    return psycopg.connect(host=HOST, port=port, user=role, autocommit=True, **options)
+
+
+def pause_replication(servers: StoreServers, primary: StoreProcess, standby: StoreProcess) -> None:
+    """Stop the WAL sender. It keeps its slot, so the standby cannot start another one."""
+    query = "SELECT pid FROM pg_stat_replication WHERE application_name = %s"
+    with connect_to(servers, primary) as connection:
+        [(pid,)] = connection.execute(query, [standby.name]).fetchall()
+    os.kill(pid, signal.SIGSTOP)
+
+
+async def read_databases(servers: StoreServers, *members: StoreProcess) -> list[DatabaseStatus]:
+    statuses = [await read_status(servers, member.name) for member in members]
+    return [status.database if status else DatabaseStatus("unavailable") for status in statuses]

@@ -18,20 +18,19 @@ import trustme
 from plas.deploy.member.context import MemberContext
 from plas.deploy.member.etcd_client import CONFIRMATION_KEY, EtcdClient
 from plas.deploy.member.patroni import LEADER_KEY
-from plas.deploy.member.status import DatabaseStatus
 from plas.runtime.config import TlsSettings
 from plas.store.connect import create_store
 from plas.store.interface import CommitStatus
-from plas.store.postgres.replication import CLIENT_ROLE, derive_credential
-from tests.store.members import read_status, wait_for_redundancy
+from plas.store.postgres.replication import CLIENT_ROLE
+from tests.store.members import connect_to, pause_replication, read_databases, wait_for_redundancy
 from tests.store.servers import (
     HOST,
     WAIT_TIMEOUT_S,
-    StoreProcess,
     StoreServers,
     wait_until,
     write_config,
 )
+from tests.store.test_backup import find_texts
 from tests.store.writer import (
     EMPTY_RECORD,
     build_batch,
@@ -50,27 +49,6 @@ ELECTION_S = 5
 def servers(tmp_path: Path) -> Iterator[StoreServers]:
     with StoreServers(tmp_path, is_replicated=True) as servers:
         yield servers
-
-
-def connect_to(
-    servers: StoreServers, member: StoreProcess, role: str = "postgres", **options: str
-) -> psycopg.Connection:
-    [port] = [m.postgres_port for m in servers.members if m.name == member.name]
-    options = {"password": derive_credential(servers.config, 0, role), **options}
-    return psycopg.connect(host=HOST, port=port, user=role, autocommit=True, **options)
-
-
-def pause_replication(servers: StoreServers, primary: StoreProcess, standby: StoreProcess) -> None:
-    """Stop the WAL sender. It keeps its slot, so the standby cannot start another one."""
-    query = "SELECT pid FROM pg_stat_replication WHERE application_name = %s"
-    with connect_to(servers, primary) as connection:
-        [(pid,)] = connection.execute(query, [standby.name]).fetchall()
-    os.kill(pid, signal.SIGSTOP)
-
-
-async def read_databases(servers: StoreServers, *members: StoreProcess) -> list[DatabaseStatus]:
-    statuses = [await read_status(servers, member.name) for member in members]
-    return [status.database if status else DatabaseStatus("unavailable") for status in statuses]
 
 
 async def test_old_disk_is_not_promoted_while_the_primary_is_down(servers: StoreServers) -> None:
@@ -208,13 +186,19 @@ async def test_disk_that_is_older_than_the_retained_wal_is_replaced(tmp_path: Pa
 async def test_backup_restores_into_empty_members(servers: StoreServers, tmp_path: Path) -> None:
     store = create_store(servers.config, 0)
     await open_and_acquire(store)
-    await store.commit([build_batch(1, record=EMPTY_RECORD)])
+    await store.commit([build_batch(1, record=EMPTY_RECORD, prompts=b"trimmed prompt")])
+    await store.acquire_shard(1, 0, 1)  # Its commit keeps the segment of the trimmed one.
+    await store.commit([build_batch(1, shard=1, record=EMPTY_RECORD)])
+    await store.commit([build_batch(2, record=EMPTY_RECORD, log_start=2, replay_start=2)])
     members = await wait_for_redundancy(servers)
+    with connect_to(servers, members[0], CLIENT_ROLE, options="--search_path=plas_cell_0") as db:
+        db.execute("SELECT apply_archive_changes(0, 2)")
     backup = tmp_path / "backup"
     result = subprocess.run(
         [*members[0].command, "--backup-to", str(backup)], capture_output=True, text=True
     )
     assert result.returncode == 0, result.stderr
+    assert find_texts(backup, ["trimmed prompt"]) == []
     for member in members:
         assert member.stop() == 0
         member.replace_disk(backup if member is members[-1] else None)

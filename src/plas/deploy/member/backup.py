@@ -3,28 +3,39 @@
 A copy of the files would include deleted results, in dead rows and in the WAL.
 """
 
+import asyncio
 import os
 import secrets
-import subprocess
+import socket
 import sys
+from collections.abc import Callable
+from contextlib import closing, suppress
 from pathlib import Path
+from typing import Any, TypeVar
 
 import psycopg
 from psycopg.rows import dict_row
 from psycopg.types.json import Jsonb
 
 from plas.deploy.data_directory import POSTGRES_SUBDIRECTORY
+from plas.deploy.member.backup_source import build_source_url, confirm_primary, run_while_primary
 from plas.deploy.member.context import MemberContext, wait_until
 from plas.deploy.member.database import Database
 from plas.deploy.member.processes import run_process
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ConfigError
 from plas.scheduler.log.redaction import LogRedactor
-from plas.store.interface import ProgramStatus
+from plas.store.interface import ProgramStatus, StorePermanentError, StoreUnavailableError
 from plas.store.postgres.client import get_schema_name
 from plas.store.postgres.compression import compress_value, decompress_value
+from plas.store.postgres.pool import PrimaryPool
 from plas.store.postgres.replication import CLIENT_ROLE, DATABASE, build_client_url
 
+T = TypeVar("T")
+
+# A segment can outlast its trimmed commits, and the tombstones of their programs.
+_LOG_QUERY = """SELECT log.* FROM log JOIN archive_positions USING (shard)
+                WHERE number >= log_start"""
 _ARCHIVE_QUERY = f"""
 SELECT archived_prompts.* FROM archived_prompts NATURAL LEFT JOIN programs
 WHERE status IS DISTINCT FROM {ProgramStatus.DELETED}
@@ -46,8 +57,6 @@ async def copy_database(context: MemberContext, member_dir: Path) -> SlotMap | N
     command = [f"{context.postgres_bin_directory}/postgres", f"-D{context.postgres_directory}"]
     command += ["-h", "", "-k", socket_name, f"--hba_file={hba_path}", "--max_wal_size=64MB"]
     command += ["--fsync=off"]  # The caller flushes every file at the end.
-    source_url = f"{build_client_url(context.config, context.cell)}&target_session_attrs=primary"
-    source_url += "&connect_timeout=5"
     copy_url = f"host={socket_name} port=5432 user={CLIENT_ROLE} dbname={DATABASE}"
     async with run_process(context, "backup", command) as server:
         await wait_until(
@@ -56,11 +65,16 @@ async def copy_database(context: MemberContext, member_dir: Path) -> SlotMap | N
                 or psycopg.pq.PGconn.ping(copy_url.encode()) == psycopg.pq.Ping.OK
             )
         )
+        url = build_client_url(context.config, context.cell)
+        pool = PrimaryPool(url, "plas_backup", context.get_password(CLIENT_ROLE))
         try:
-            _check_source(context, source_url, member_dir)
-            slot_map = _copy_rows(context, source_url, copy_url)
-        except psycopg.Error as error:
+            index = await confirm_primary(pool)
+            copy = _copy_snapshot(context, build_source_url(pool, index), copy_url, member_dir)
+            slot_map = await run_while_primary(pool, index, copy)
+        except (psycopg.Error, StorePermanentError, StoreUnavailableError) as error:
             raise ConfigError(f"cannot back up cell {context.cell}: {error}") from error
+        finally:
+            await pool.close()
         server.terminate()
         await wait_until(lambda: server.poll() is not None)
     if server.returncode != 0:
@@ -68,13 +82,49 @@ async def copy_database(context: MemberContext, member_dir: Path) -> SlotMap | N
     return slot_map
 
 
-def _check_source(context: MemberContext, source_url: str, member_dir: Path) -> None:
+async def _copy_snapshot(
+    context: MemberContext, source_url: str, copy_url: str, member_dir: Path
+) -> SlotMap | None:
+    password = context.get_password(CLIENT_ROLE)
+    options = f"--search_path={get_schema_name(context.cell)}"
+    with (
+        closing(psycopg.connect(source_url, password=password, options=options)) as source,
+        psycopg.connect(copy_url, password=password, options=options) as copy,
+    ):
+        snapshot = await _call_in_thread(source, lambda: _export_snapshot(source))
+        await _call_in_thread(source, lambda: _check_source(context, source, member_dir))
+        await _copy_other_tables(context, source_url, copy_url, snapshot)
+        return await _call_in_thread(source, lambda: _copy_rows(source, copy))
+
+
+async def _call_in_thread(source: psycopg.Connection[Any], function: Callable[[], T]) -> T:
+    """If cancelled, shut the socket of `source` down, which ends a `function` that waits on it."""
+    with socket.socket(fileno=os.dup(source.fileno())) as source_socket:
+        call = asyncio.create_task(asyncio.to_thread(function))
+        try:
+            return await asyncio.shield(call)
+        except asyncio.CancelledError:
+            with suppress(OSError):
+                source_socket.shutdown(socket.SHUT_RDWR)
+            await asyncio.gather(call, return_exceptions=True)
+            raise
+
+
+def _export_snapshot(source: psycopg.Connection[Any]) -> str:
+    source.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
+    source.execute("LOCK log IN ACCESS SHARE MODE")  # TRUNCATE ignores snapshots.
+    [(snapshot,)] = source.execute("SELECT pg_export_snapshot()")
+    return str(snapshot)
+
+
+def _check_source(
+    context: MemberContext, source: psycopg.Connection[Any], member_dir: Path
+) -> None:
     """A restored copy has the original's passwords, so they do not tell the two apart."""
     control_path = member_dir / POSTGRES_SUBDIRECTORY / "global" / "pg_control"
     if not control_path.exists():  # An empty member can still back up the primary.
         return
-    with psycopg.connect(source_url, password=context.get_password(CLIENT_ROLE)) as source:
-        [(system_id,)] = source.execute("SELECT system_identifier FROM pg_control_system()")
+    [(system_id,)] = source.execute("SELECT system_identifier FROM pg_control_system()")
     if control_path.read_bytes()[:8] != system_id.to_bytes(8, sys.byteorder, signed=True):
         raise ConfigError(
             f"the primary at the addresses of cell {context.cell} belongs to another fleet than "
@@ -82,48 +132,34 @@ def _check_source(context: MemberContext, source_url: str, member_dir: Path) -> 
         )
 
 
-def _copy_rows(context: MemberContext, source_url: str, copy_url: str) -> SlotMap | None:
+def _copy_rows(source: psycopg.Connection[Any], copy: psycopg.Connection[Any]) -> SlotMap | None:
     def has_tombstone(shard: int, key: str) -> bool:
         query = "SELECT 1 FROM programs WHERE (shard, key, status) = (%s, %s, %s)"
         return bool(source.execute(query, (shard, key, int(ProgramStatus.DELETED))).rowcount)
 
-    password = context.get_password(CLIENT_ROLE)
-    options = f"--search_path={get_schema_name(context.cell)}"
+    [layout] = source.cursor(row_factory=dict_row).execute("SELECT * FROM layout")
+    redactor = LogRedactor(layout, has_tombstone)
     with (
-        psycopg.connect(source_url, password=password, options=options) as source,
-        psycopg.connect(copy_url, password=password, options=options) as copy,
+        source.cursor().copy(f"COPY ({_ARCHIVE_QUERY}) TO STDOUT (FORMAT binary)") as blocks,
+        copy.cursor().copy("COPY archived_prompts FROM STDIN (FORMAT binary)") as archive,
     ):
-        source.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
-        source.execute("LOCK log IN ACCESS SHARE MODE")  # TRUNCATE ignores snapshots.
-        [(snapshot,)] = source.execute("SELECT pg_export_snapshot()")
-        [layout] = source.cursor(row_factory=dict_row).execute("SELECT * FROM layout")
-        redactor = LogRedactor(layout, has_tombstone)
-        _copy_other_tables(context, source_url, copy_url, snapshot)
-        with (
-            source.cursor().copy(f"COPY ({_ARCHIVE_QUERY}) TO STDOUT (FORMAT binary)") as blocks,
-            copy.cursor().copy("COPY archived_prompts FROM STDIN (FORMAT binary)") as archive,
-        ):
-            for block in blocks:
-                archive.write(block)
-        with (
-            source.cursor("log", binary=True) as rows,
-            copy.cursor().copy("COPY log FROM STDIN") as log,
-        ):
-            for number, shard, segment, changes, record, prompts in rows.execute(
-                "SELECT * FROM log"
-            ):
-                record = decompress_value(record)
-                record, prompt_ranges = redactor.redact_record(shard, number, record, len(prompts))
-                prompts = bytearray(prompts)
-                for offset, length in prompt_ranges:
-                    prompts[offset : offset + length] = bytes(length)
-                log.write_row(
-                    (number, shard, segment, Jsonb(changes), compress_value(record), prompts)
-                )
-        return redactor.slot_map
+        for block in blocks:
+            archive.write(block)
+    with (
+        source.cursor("log", binary=True) as rows,
+        copy.cursor().copy("COPY log FROM STDIN") as log,
+    ):
+        for number, shard, segment, changes, record, prompts in rows.execute(_LOG_QUERY):
+            record = decompress_value(record)
+            record, prompt_ranges = redactor.redact_record(shard, number, record, len(prompts))
+            prompts = bytearray(prompts)
+            for offset, length in prompt_ranges:
+                prompts[offset : offset + length] = bytes(length)
+            log.write_row((number, shard, segment, Jsonb(changes), compress_value(record), prompts))
+    return redactor.slot_map
 
 
-def _copy_other_tables(
+async def _copy_other_tables(
     context: MemberContext, source_url: str, copy_url: str, snapshot: str
 ) -> None:
     """Copy the schema, and the rows of all tables but `log` and `archived_prompts`."""
@@ -140,8 +176,19 @@ def _copy_other_tables(
         ["pg_dump", f"--dbname={source_url}", *dump_options],
         ["pg_restore", f"--dbname={copy_url}", "--exit-on-error", str(dump_path)],
     ):
-        command = [f"{context.postgres_bin_directory}/{program}", *arguments]
-        result = subprocess.run(command, env=environment, capture_output=True, text=True)
-        if result.returncode != 0:
-            raise ConfigError(f"cannot back up cell {context.cell}: {result.stderr.strip()}")
+        process = await asyncio.create_subprocess_exec(
+            context.postgres_bin_directory / program,
+            *arguments,
+            env=environment,
+            stderr=asyncio.subprocess.PIPE,
+        )
+        try:
+            _, message = await process.communicate()
+        except asyncio.CancelledError:
+            with suppress(ProcessLookupError):
+                process.kill()
+            await process.wait()
+            raise
+        if process.returncode != 0:
+            raise StoreUnavailableError(message.decode(errors="replace").strip())
     dump_path.unlink()

@@ -23,14 +23,14 @@ _DROP_PRIVILEGES = (
     "--ambient-caps=-all,+dac_read_search",
     "--no-new-privs",
 )
-# A rewind or a base backup would otherwise wait for hours on a source that has lost power.
-_LIBPQ_DEFAULTS = b"""[plas]
-connect_timeout=5
-keepalives_idle=3
-keepalives_interval=1
-keepalives_count=5
-tcp_user_timeout=8000
-"""
+# A rewind or a backup would otherwise wait for hours on a source that has lost power.
+LIBPQ_TIMEOUTS = {
+    "connect_timeout": 5,
+    "keepalives_idle": 3,
+    "keepalives_interval": 1,
+    "keepalives_count": 5,
+    "tcp_user_timeout": 8000,
+}
 _OVERRIDING_VARIABLE_PREFIXES = ("PG", "PATRONI_", "ETCD_")
 
 
@@ -55,7 +55,8 @@ async def run_process(
     }
     service_path = context.run_directory / "pg_service.conf"
     if not service_path.exists():
-        context.write_private_file(service_path, _LIBPQ_DEFAULTS)
+        lines = "".join(f"{name}={value}\n" for name, value in LIBPQ_TIMEOUTS.items())
+        context.write_private_file(service_path, f"[plas]\n{lines}".encode())
     environment |= {"PGSERVICEFILE": str(service_path), "PGSERVICE": "plas"}
     reaper = [sys.executable, "-P", "-m", "plas.deploy.member.reaper", str(os.getpid())]
     with (

@@ -1,0 +1,70 @@
+"""A backup of the replicated store while its primary is deposed or lost."""
+
+import asyncio
+import signal
+from pathlib import Path
+
+import psutil
+import pytest
+
+from plas.deploy.member import backup_source
+from plas.deploy.member.backup import copy_database
+from plas.deploy.member.context import MemberContext
+from plas.runtime.config import ConfigError
+from plas.store.connect import create_store
+from plas.store.postgres.replication import CLIENT_ROLE
+from tests.store.members import connect_to, pause_replication, wait_for_redundancy
+from tests.store.servers import WAIT_TIMEOUT_S, StoreServers, wait_until
+from tests.store.writer import open_and_acquire
+
+pytestmark = pytest.mark.anyio
+
+
+async def open_store(servers):
+    store = create_store(servers.config, 0)
+    await open_and_acquire(store)
+    await store.close()
+    return await wait_for_redundancy(servers)
+
+
+async def back_up(servers, member, directory):
+    directory.mkdir()
+    async with asyncio.timeout(WAIT_TIMEOUT_S):
+        await copy_database(
+            MemberContext(servers.config, 0, member.name, directory), member.data_directory
+        )
+
+
+async def test_primary_that_cannot_commit_is_not_copied(tmp_path: Path, monkeypatch):
+    monkeypatch.setattr(backup_source, "PRIMARY_TIMEOUT_S", 1)
+    monkeypatch.setattr(backup_source, "COMMIT_TIMEOUT_S", 1)
+    with StoreServers(tmp_path, is_replicated=True) as servers:
+        primary, *standbys = await open_store(servers)
+        for standby in standbys:  # As seen from a primary that is cut off.
+            pause_replication(servers, primary, standby)
+            standby.send_signal_to_all(signal.SIGSTOP)
+        with pytest.raises(ConfigError, match="could lack results"):
+            await back_up(servers, primary, tmp_path / "backup")
+        for standby in standbys:
+            standby.send_signal_to_all(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("table", ["log", "results"])
+async def test_backup_fails_if_its_primary_is_paused(tmp_path: Path, monkeypatch, table):
+    """The copy's own connection waits for the lock on `log`, and pg_dump for that on `results`."""
+    with StoreServers(tmp_path, is_replicated=True) as servers:
+        primary, standby, _ = await open_store(servers)
+        with connect_to(servers, primary, CLIENT_ROLE) as connection:
+            connection.execute(f"BEGIN; LOCK plas_cell_0.{table}")
+            backup = asyncio.create_task(back_up(servers, standby, tmp_path / "backup"))
+            query = "SELECT FROM pg_locks WHERE NOT granted"
+            await wait_until(lambda: backup.done() or connection.execute(query).rowcount)
+            monkeypatch.setattr(backup_source, "PRIMARY_TIMEOUT_S", 1)
+            primary.send_signal_to_all(signal.SIGSTOP)
+            try:
+                with pytest.raises(ConfigError, match="cannot back up cell 0"):
+                    await backup
+            finally:
+                connection.close()
+                primary.send_signal_to_all(signal.SIGCONT)
+    assert "pg_dump" not in [child.name() for child in psutil.Process().children()]
