@@ -67,8 +67,8 @@ def check_health(gateway: Gateway, exchange: Exchange) -> None:
 
     All gateways share a shard's failure, and removing them all would stop the other shards too.
     """
-    owners = gateway.owners.cells.own_link.directory.owners
-    if all(owner.connection is None for owner in owners):
+    directory = gateway.owners.cells.own_link.directory
+    if not any(map(directory.reaches_owner, directory.owners)):
         message = f"this gateway reaches no shard owner of cell {gateway.cell}"
         raise HttpError(503, "shards_unavailable", message, retry_after_s=1.0)
     exchange.respond(200, b'{"status":"ok"}')

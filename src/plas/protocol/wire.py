@@ -51,6 +51,8 @@ class Announcement(Message):
     """In wall seconds on the scheduler's monotonic clock."""
     has_slow_link: bool = False
     """Whether the receiver's round trip is far above that of another node with its role."""
+    has_store: bool = True
+    """Whether the store has answered within the sender's lease. If not, it can have a successor."""
 
 
 ShardRequest = ProgramRequest | GetStats | GetUsage | MergeUsage | ResizeRequest

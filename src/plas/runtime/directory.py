@@ -34,6 +34,7 @@ class Owner(msgspec.Struct):
     engine_count: int = 0
     draining_count: int = 0
     has_slow_link: bool = False
+    has_store: bool = True
 
 
 class MapRequest(msgspec.Struct):
@@ -96,7 +97,13 @@ class Directory:
 
     def is_degraded(self) -> bool:
         """Return whether every shard's owner is unreachable, or has found this node's link slow."""
-        return all(owner.connection is None or owner.has_slow_link for owner in self.owners)
+        return all(not self.reaches_owner(owner) or owner.has_slow_link for owner in self.owners)
+
+    def reaches_owner(self, owner: Owner) -> bool:
+        """An owner without a store counts only while no scheduler could replace it unnoticed."""
+        return owner.connection is not None and (
+            owner.has_store or all(map(self._connections.get, self._list_addresses()))
+        )
 
     def has_current_map(self) -> bool:
         """Return whether a scheduler has been heard, and has announced no later slot map."""
@@ -236,11 +243,13 @@ class Directory:
             # One scheduler can be connected under two addresses, so an equal epoch keeps the first.
             if epoch > owner.epoch or (epoch == owner.epoch and owner.connection is None):
                 owner.connection, owner.epoch, owner.engine_count = connection, epoch, engine_count
+                owner.has_store = announcement.has_store
                 self._on_owner_change(shard)
             elif owner.connection is connection:
                 owner.engine_count = engine_count
                 owner.draining_count = announcement.draining_counts.get(shard, 0)
                 owner.has_slow_link = announcement.has_slow_link
+                owner.has_store = announcement.has_store
 
     def _forget_connection(self, connection: rpc.Connection) -> None:
         self._clock_offsets_s.pop(connection, None)

@@ -38,6 +38,8 @@ class HostLinks:
         self.by_incarnation: dict[int, HostLink] = {}
         self.model = ""
         """The model of the enrolled engines. It remains after the last of them has left."""
+        self.renews_leases = True
+        """The driver clears this while the shard can have a successor, which retries the calls."""
         self._by_generation: dict[int, HostLink] = {}
         self._shard = shard
         self._last_generation = epoch << EPOCH_SHIFT
@@ -155,7 +157,7 @@ class HostLinks:
         self, link: HostLink, commands: list[HostCommand], commit_number: int = 0
     ) -> None:
         if link.peer is not None:
-            echo = link.last_sent_at if link.is_reconciled else None
+            echo = link.last_sent_at if link.is_reconciled and self.renews_leases else None
             frame = CommandFrame(
                 self._shard, link.incarnation, link.generation, link.sent_count, echo, commands
             )

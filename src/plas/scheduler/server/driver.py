@@ -33,6 +33,7 @@ from plas.runtime.pacing import pace_event_loop
 from plas.scheduler.core.shard import Shard
 from plas.scheduler.resize.slot_guard import SlotGuard
 from plas.scheduler.server.host_registry import HostRegistry
+from plas.scheduler.server.leases import LEASE_S
 from plas.scheduler.server.model_publisher import ModelPublisher
 from plas.scheduler.server.pipeline import (
     MAX_COMMITS_IN_FLIGHT,
@@ -293,6 +294,10 @@ class SchedulerServer:
                 "slow" if peer in self._slow_peers else "no longer slow",
             )
 
+    def _has_store(self) -> bool:
+        """Return false once the other schedulers can have found this one's lease expired."""
+        return time.monotonic() - self.store_heartbeat_at < LEASE_S
+
     def _tick_shards(self, expires_programs: bool) -> None:
         now, retention_s = self.read_clock(), self._config.retention_s
         self._update_slow_peers()
@@ -300,6 +305,7 @@ class SchedulerServer:
         lost_hosts = self._host_registry.list_lost_hosts()
         for shard in self.shards.values():
             shard.lost_hosts = lost_hosts
+            shard.hosts.renews_leases = self._has_store()
             shard.hosts.mark_slow_links(self._slow_peers)
             shard.tick(now)
             self._send_output(shard)
@@ -409,6 +415,7 @@ class SchedulerServer:
             {shard.index: shard.count_engines(is_draining=True) for shard in shards},
             self.slot_maps.current.version,
             time.monotonic(),
+            has_store=self._has_store(),
         )
 
     def _announce(self, includes_remote_peers: bool = True) -> None:
