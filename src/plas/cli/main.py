@@ -65,6 +65,7 @@ def main(argv: list[str] | None = None) -> int:
         os.umask(0o077)  # Data files hold prompts, results and credentials.
         # SIGHUP requests a reload. A handler, unlike SIG_IGN, is not inherited by child programs.
         signal.signal(signal.SIGHUP, lambda _number, _frame: None)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])
     configure_logging(getattr(arguments, "log_level", "warning"))
     # Each waiting call can hold a socket, and the usual soft limit is 1,024.
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -1,7 +1,7 @@
 """Make a running `plas up` read its settings file again.
 
 It applies new keys, tenants and limits without a restart, as SIGHUP does. An invalid file changes
-nothing, and its error is printed.
+nothing. It exits with 0 only if every process has applied the whole file, and else names the rest.
 """
 
 import argparse

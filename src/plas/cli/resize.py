@@ -53,6 +53,6 @@ def run(arguments: argparse.Namespace) -> int:
             "set each cell's shard_count in the file"
         )
     else:
-        moved_count = uvloop.run(resize_fleet(load_config(arguments.config)))
+        _, moved_count = uvloop.run(resize_fleet(load_config(arguments.config)))
     print(f"resized; {moved_count:,} programs moved")
     return 0

@@ -32,9 +32,10 @@ from plas.deploy.data_directory import (
     lock_cluster,
     read_identity,
 )
-from plas.deploy.launcher import run_cluster
-from plas.deploy.local_models import ModelOptions, assign_models, group_servers
+from plas.deploy.launcher import ClusterDescription, run_cluster
+from plas.deploy.local_models import ModelOptions, assign_models, check_server_resize, group_servers
 from plas.deploy.policies import check_policy_settings
+from plas.deploy.reload_status import SizeRequest
 from plas.deploy.server_models import ServerModels
 from plas.deploy.sizing import FleetSize, choose_fleet_size
 from plas.deploy.topology import (
@@ -46,33 +47,9 @@ from plas.deploy.topology import (
     split_evenly,
 )
 from plas.protocol.routing import choose_shard_count
-from plas.protocol.settings import Limits, PolicySettings, Settings, TenantSettings
-from plas.runtime.config import (
-    AuthSettings,
-    BatchPause,
-    ClusterConfig,
-    ConfigError,
-    GatewaySettings,
-    ModelName,
-    ModelSettings,
-    TlsSettings,
-    load_settings,
-)
+from plas.runtime.config import ClusterConfig, ConfigError, LocalSettings, load_settings
+from plas.runtime.reload import merge_reloaded_config
 from plas.runtime.security import is_loopback
-
-
-class LocalSettings(Settings, frozen=True):
-    """The parts of the configuration file that `--config` accepts."""
-
-    batch_pause_s: BatchPause = 0.0
-    auth: AuthSettings = AuthSettings()
-    tenants: dict[str, TenantSettings] = {}
-    models: dict[ModelName, ModelSettings] = {}
-    gateway: GatewaySettings = GatewaySettings()
-    limits: Limits = Limits()
-    policy: PolicySettings = PolicySettings()
-    postgres_parameters: dict[str, str | int] = {}
-    tls: TlsSettings | None = None
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -160,7 +137,7 @@ def run(arguments: argparse.Namespace) -> int:
     servers = ServerModels(arguments.server_url, os.environ.get(API_KEY_VARIABLE))
     with lock_cluster(data_dir) as lock_fd:
         run_cluster(
-            ClusterFiles(arguments, data_dir, servers).load_cluster,
+            ClusterFiles(arguments, data_dir, servers),
             servers,
             lock_fd,
             arguments.parent_pid,
@@ -178,30 +155,36 @@ class ClusterFiles:
         self._arguments = arguments
         self._data_dir = data_dir
         self._servers = servers
-        self._settings = LocalSettings()
 
-    def load_cluster(self, reads_settings: bool) -> tuple[Topology, Identity, ClusterConfig]:
-        """Without `reads_settings`, keep the last valid settings and the servers' last answers."""
-        arguments, data_dir, settings = self._arguments, self._data_dir, self._settings
-        if not arguments.config and had_api_keys(data_dir):
+    def read_settings(self) -> LocalSettings:
+        """Read the settings file, and ask the servers for their models."""
+        path = self._arguments.config
+        if not path and had_api_keys(self._data_dir):
             raise ConfigError(
-                f"{data_dir} last ran with API keys; pass --config, with a file that has no "
+                f"{self._data_dir} last ran with API keys; pass --config, with a file that has no "
                 "`auth.api_keys` if you mean to turn authentication off"
             )
-        if reads_settings:
-            if arguments.config:
-                settings = load_settings(arguments.config, LocalSettings)
-            self._servers.refresh_all()
-        identity = resolve_identity(arguments, data_dir)
+        settings = load_settings(path, LocalSettings) if path else LocalSettings()
+        self._servers.refresh_all()
+        return settings
+
+    def describe_cluster(
+        self,
+        settings: LocalSettings,
+        running_config: ClusterConfig | None = None,
+        size_request: SizeRequest | None = None,
+    ) -> ClusterDescription:
+        arguments, data_dir = self._arguments, self._data_dir
+        identity = resolve_identity(arguments, data_dir, size_request)
         options = ModelOptions(
             arguments.server_url, arguments.server_model, settings.models, self._servers.by_url
         )
         models = assign_models(identity, options, is_new=read_identity(data_dir) is None)
         config = build_config(arguments, msgspec.structs.replace(settings, models=models), identity)
         check_policy_settings(config.policy)
+        config, restart_error = merge_reloaded_config(running_config or config, config)
         topology = build_topology(arguments, data_dir, identity, config)
-        self._settings = settings
-        return topology, identity, config
+        return ClusterDescription(settings, topology, identity, config, restart_error)
 
 
 def had_api_keys(data_dir: Path) -> bool:
@@ -232,7 +215,9 @@ def choose_layout(arguments: argparse.Namespace) -> tuple[int, int]:
     return cell_count, arguments.shards or default_count
 
 
-def resolve_identity(arguments: argparse.Namespace, data_dir: Path) -> Identity:
+def resolve_identity(
+    arguments: argparse.Namespace, data_dir: Path, size_request: SizeRequest | None
+) -> Identity:
     """Return the stored identity, which the options must match, or else a new one."""
     store_kind = parse_store_kind(arguments.store)
     cell_count, shard_count = choose_layout(arguments)
@@ -243,6 +228,12 @@ def resolve_identity(arguments: argparse.Namespace, data_dir: Path) -> Identity:
         secret=secrets.token_hex(32),
         operator_key=secrets.token_hex(16),
     )
+    if size_request is not None:
+        if identity.cell_sizes != size_request.previous_sizes:
+            raise ConfigError("a reload has changed the cells; run `plas resize` again")
+        if arguments.server_url:
+            check_server_resize(identity.cell_sizes, size_request.sizes)
+        identity.cell_sizes = [msgspec.structs.replace(size) for size in size_request.sizes]
     identity.cell_sizes = identity.cell_sizes or [
         CellSize(identity.store_kind, identity.shard_count, 0, 0)
         for _ in range(identity.cell_count)

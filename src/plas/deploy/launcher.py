@@ -7,9 +7,9 @@ import signal
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterable
-from contextlib import suppress
-from typing import Any
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Any, Protocol
 
 import httpx
 import msgspec
@@ -24,15 +24,28 @@ from plas.deploy.data_directory import (
     write_atomically,
     write_json,
 )
-from plas.deploy.reload_status import write_reload_status
+from plas.deploy.readiness import (
+    count_expected_engines,
+    fetch_models,
+    has_configured_models,
+    have_replacements_started,
+    is_serving,
+)
+from plas.deploy.reload_status import (
+    RELOAD_STATUS_FILE,
+    SIZE_REQUEST_FILE,
+    SIZE_STATUS_FILE,
+    SizeRequest,
+    read_size_request,
+)
 from plas.deploy.server_models import ServerModels
-from plas.deploy.status_client import create_status_client, fetch_cluster_status
+from plas.deploy.status_client import create_status_client
 from plas.deploy.supervisor import Supervisor
-from plas.deploy.topology import ClusterPlan, Topology
-from plas.runtime.config import ClusterConfig, ConfigError, ModelSettings
+from plas.deploy.topology import LOOPBACK, ClusterPlan, Topology, get_connect_host
+from plas.runtime.config import ClusterConfig, ConfigError, LocalSettings
 from plas.runtime.ports import PortReservations, join_address
-from plas.runtime.reload import merge_reloaded_config
-from plas.runtime.security import build_credentials, check_listen_address
+from plas.runtime.reload import write_reload_status
+from plas.runtime.security import check_certificate, check_listen_address
 from plas.store.connect import clear_rollback
 
 POLL_INTERVAL_S = 0.05
@@ -40,11 +53,33 @@ SERVER_ENROLMENT_TIMEOUT_S = 5.0
 """How long after its first real server serves a cluster is ready without the other servers."""
 NEW_PROCESS_TIMEOUT_S = 30.0
 """How long a reload waits for the processes that it has added before it stops the removed ones."""
-
-ClusterLoader = Callable[[bool], tuple[Topology, Identity, ClusterConfig]]
-"""Reads the data directory and, given True, the settings. The configuration has no cells yet."""
+RELOAD_CONFIRMATION_TIMEOUT_S = 30.0
+STARTUP_WARNING_INTERVAL_S = 60.0
 
 logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class ClusterDescription:
+    settings: LocalSettings
+    topology: Topology
+    identity: Identity
+    config: ClusterConfig
+    """It has no cells yet."""
+    restart_error: str | None
+    """Names the changes of `settings` that `config` lacks, because they need a restart."""
+
+
+class ClusterSource(Protocol):
+    def read_settings(self) -> LocalSettings: ...
+
+    def describe_cluster(
+        self,
+        settings: LocalSettings,
+        running_config: ClusterConfig | None = None,
+        size_request: SizeRequest | None = None,
+    ) -> ClusterDescription:
+        """Read the data directory, and change nothing. Raises `ConfigError`."""
 
 
 def encode_config(config: ClusterConfig) -> bytes:
@@ -58,49 +93,6 @@ def encode_config(config: ClusterConfig) -> bytes:
     return tomli_w.dumps(drop_nulls(msgspec.to_builtins(config))).encode()
 
 
-def is_serving(
-    client: httpx.Client, url: str, engine_count: int, needs_all_shards: bool = True
-) -> bool:
-    try:
-        status = fetch_cluster_status(client, url)
-    except httpx.HTTPError:
-        return False
-    has_shards = not (needs_all_shards and status["unavailable_shard_count"])
-    return bool(status["engine_count"] >= engine_count and has_shards)
-
-
-def count_expected_engines(client: httpx.Client, plan: ClusterPlan) -> int:
-    """Leave out the cells that an interrupted resize has started, but that are not in the map."""
-    try:
-        cells = fetch_cluster_status(client, plan.url, "local")["cells"]
-    except httpx.HTTPError:
-        return plan.topology.engine_count
-    mapped_cells = {index for index, cell in enumerate(cells) if cell["shard_count"]}
-    hosts = (host for host in plan.placements.values() if host.cell not in mapped_cells)
-    return plan.topology.engine_count - sum(host.engine_count for host in hosts)
-
-
-def fetch_models(client: httpx.Client, url: str) -> list[dict[str, Any]]:
-    """Return the models that the gateway at `url` routes to, or none if it does not answer."""
-    try:
-        return list(fetch_cluster_status(client, url, "local")["models"])
-    except httpx.HTTPError:
-        return []
-
-
-def has_configured_models(client: httpx.Client, url: str, config: ClusterConfig) -> bool:
-    models = fetch_models(client, url)
-    listed = {
-        model["name"]: ModelSettings(model["aliases"], model["is_retired"])
-        for model in models
-        if not model["accepts_any_name"]
-    }
-    expected = {name: ModelSettings() for name in config.group_cells_by_model()} | config.models
-    return {model["name"] for model in models} == expected.keys() and (
-        config.models.items() <= listed.items() <= expected.items()
-    )
-
-
 def watch_for_stop(parent_pid: int | None) -> Callable[[], bool]:
     """Return a function that tells whether a stop signal has arrived or the parent has ended."""
     received_signals: list[int] = []
@@ -110,43 +102,52 @@ def watch_for_stop(parent_pid: int | None) -> Callable[[], bool]:
 
 
 class Launcher:
-    """Starts the cluster that `load_cluster` describes, and calls it again at each SIGHUP."""
+    """Starts the cluster that `source` describes, and applies reloads, resizes and late servers.
+
+    No wait that lacks a timeout blocks the main loop, so a cluster that is not ready reloads too.
+    """
 
     def __init__(
         self,
-        load_cluster: ClusterLoader,
+        source: ClusterSource,
         servers: ServerModels,
         ports: PortReservations,
         lock_fd: int,
+        should_stop: Callable[[], bool],
     ) -> None:
-        topology, identity, config = load_cluster(True)
-        check_listen_address(config, join_address(topology.host, 0))
-        build_credentials(config, 0)  # Fails here, not in every child, if a TLS file is unusable.
-        self._load_cluster = load_cluster
+        self._is_reload_requested = False
+        signal.signal(signal.SIGHUP, self._request_reload)
+        settings = source.read_settings()
+        self._answered_urls = set(servers.by_url)
+        cluster = source.describe_cluster(settings)
+        self._source = source
         self._servers = servers
         self._ports = ports
-        self._data_dir = topology.data_dir
-        self._is_reload_requested = False
-        self._adopt_plan(ClusterPlan(topology, identity, ports), identity, config)
-        self._supervisor = Supervisor(topology.data_dir, self._plan.url, lock_fd)
+        self._should_stop = should_stop
+        self._data_dir = cluster.topology.data_dir
+        self._last_size_request: SizeRequest | None = None
+        self._adopt_cluster(cluster, None)
+        self._supervisor = Supervisor(self._data_dir, self._plan.url, lock_fd)
 
-    def run(self, should_stop: Callable[[], bool], clears_rollback: bool) -> None:
+    def run(self, clears_rollback: bool) -> None:
         had_terminal = sys.stderr.isatty()
-        signal.signal(signal.SIGHUP, self._request_reload)
-        write_reload_status(self._data_dir, 0.0)
+        for name in (SIZE_REQUEST_FILE, SIZE_STATUS_FILE, RELOAD_STATUS_FILE):
+            (self._data_dir / name).unlink(missing_ok=True)
+        write_reload_status(self._data_dir / RELOAD_STATUS_FILE, 0.0)
         try:
             if clears_rollback:
                 self._clear_rollback()
             self._supervisor.start_children(self._plan.processes)
             threading.Thread(target=self._servers.wait_for_late_servers, daemon=True).start()
-            if "" in self._config.group_cells_by_model():
-                self._record_stored_model(should_stop)
-            self._wait_until_ready(should_stop)
+            startup, warned_at = self._iterate_startup(), time.monotonic()
             # Closing the terminal sends SIGHUP too, and must not leave the cluster running.
-            while not should_stop() and sys.stderr.isatty() == had_terminal:
-                if self._is_reload_requested:
-                    self._reload(should_stop)
-                self._place_late_servers(should_stop)
+            while not self._should_stop() and sys.stderr.isatty() == had_terminal:
+                self._apply_requests()
+                if awaited_event := next(startup, None):
+                    self._supervisor.check_startup()
+                    if time.monotonic() > warned_at + STARTUP_WARNING_INTERVAL_S:
+                        warned_at = time.monotonic()
+                        logger.warning("waiting for %s; see %s/logs", awaited_event, self._data_dir)
                 self._supervisor.restart_dead_children()
                 self._supervisor.drain_removed_children()
                 time.sleep(POLL_INTERVAL_S)
@@ -162,12 +163,20 @@ class Launcher:
     def _request_reload(self, _signal_number: int, _frame: object) -> None:
         self._is_reload_requested = True
 
-    def _adopt_plan(self, plan: ClusterPlan, identity: Identity, config: ClusterConfig) -> None:
+    def _adopt_cluster(self, cluster: ClusterDescription, previous: ClusterPlan | None) -> None:
+        """Validate `cluster`, and only then write its files."""
+        config, host = cluster.config, cluster.topology.host
+        check_listen_address(config, join_address(host, 0))
+        if config.tls:
+            for connect_host in (LOOPBACK, get_connect_host(host)):
+                check_certificate(config.tls, connect_host)
+        plan = ClusterPlan(cluster.topology, cluster.identity, self._ports, previous)
         config = msgspec.structs.replace(config, cells=plan.cells)
         config.check_models()
-        write_json(self._data_dir / IDENTITY_FILE, identity, sync=True)
+        write_json(self._data_dir / IDENTITY_FILE, cluster.identity, sync=True)
         write_atomically(self._data_dir / CONFIG_FILE, encode_config(config), sync=True)
-        self._plan, self._config = plan, config
+        self._written_at = time.monotonic()
+        self._settings, self._plan, self._config = cluster.settings, plan, config
 
     def _create_client(self) -> httpx.Client:
         auth, tls = self._config.auth, self._config.tls
@@ -175,131 +184,149 @@ class Launcher:
             next(iter(auth.operator_keys), None), tls.ca_file if tls else None
         )
 
-    def _supervise_until(self, condition: Callable[[], bool], timeout_s: float = math.inf) -> None:
+    def _supervise_until(self, condition: Callable[[httpx.Client], bool], timeout_s: float) -> bool:
+        """Return whether `condition` has become true."""
         deadline = time.monotonic() + timeout_s
-        while not condition() and time.monotonic() < deadline:
-            self._supervisor.restart_dead_children()
-            time.sleep(POLL_INTERVAL_S)
+        with self._create_client() as client:
+            while not condition(client):
+                if self._should_stop() or time.monotonic() > deadline:
+                    return False
+                self._supervisor.restart_dead_children()
+                time.sleep(POLL_INTERVAL_S)
+        return True
 
-    def _record_stored_model(self, should_stop: Callable[[], bool]) -> None:
-        """Wait until the cluster names its first model, which the data directory does not."""
+    def _poll_until(
+        self, event: str, condition: Callable[[httpx.Client], object], timeout_s: float = math.inf
+    ) -> Iterator[str]:
+        """Yield `event` until `condition` is true. A reload in between can change the keys."""
+        deadline = time.monotonic() + timeout_s
+        while True:
+            config = self._config
+            with self._create_client() as client:
+                while self._config is config:
+                    if condition(client) or time.monotonic() > deadline:
+                        return
+                    yield event
+
+    def _iterate_startup(self) -> Iterator[str]:
+        """Yield what the cluster is waiting for, until it is ready."""
         models: list[dict[str, Any]] = []
 
-        def has_name() -> bool:
-            self._supervisor.check_startup()
+        def has_name(client: httpx.Client) -> bool:
             models[:] = fetch_models(client, self._plan.url)
-            return should_stop() or bool(models)
+            return bool(models) or self._has_named_models()
 
-        with self._create_client() as client:
-            self._supervise_until(has_name)
-        if models:
-            identity = read_json(self._data_dir / IDENTITY_FILE, Identity)
-            for size in identity.cell_sizes:
-                size.model = models[0]["name"]
-            write_json(self._data_dir / IDENTITY_FILE, identity, sync=True)
-            self._apply_changes(should_stop, reads_settings=False)
+        def has_engines(client: httpx.Client, engine_count: int, needs_all_shards: bool) -> bool:
+            urls = self._plan.gateway_urls
+            return all(is_serving(client, url, engine_count, needs_all_shards) for url in urls)
 
-    def _place_late_servers(self, should_stop: Callable[[], bool]) -> None:
-        if self._servers.has_late_answer.is_set():
-            self._servers.has_late_answer.clear()
-            try:
-                self._apply_changes(should_stop, reads_settings=False)
-            except (ConfigError, OSError) as error:
-                logger.error("cannot add a server: %s", error)
+        if not self._has_named_models():
+            yield from self._poll_until("the name of the first model", has_name)
+        if not self._has_named_models():
+            self._record_stored_model(models[0]["name"])
+        # The servers of one model can be down while those of another one serve.
+        yield from self._poll_until(
+            "an engine, the shards and the models, which an interrupted `plas resize` can block",
+            lambda client: (
+                has_engines(client, 1, len(self._plan.topology.server_urls) < 2)
+                and self._has_configured_models(client)
+            ),
+        )
+        yield from self._poll_until(
+            "all engines",
+            lambda client: (
+                has_engines(client, count_expected_engines(client, self._plan), True)
+                and self._has_configured_models(client)
+            ),
+            SERVER_ENROLMENT_TIMEOUT_S if self._plan.topology.server_urls else math.inf,
+        )
+        if not self._should_stop():
+            print(f"ready {self._plan.url}", flush=True)
+
+    def _record_stored_model(self, name: str) -> None:
+        """The cluster has named its first model, which the data directory does not."""
+        identity = read_json(self._data_dir / IDENTITY_FILE, Identity)
+        for size in identity.cell_sizes:
+            size.model = name
+        write_json(self._data_dir / IDENTITY_FILE, identity, sync=True)
+        self._apply_changes(self._settings)
+
+    def _has_named_models(self) -> bool:
+        return "" not in self._config.group_cells_by_model()
 
     def _has_configured_models(self, client: httpx.Client) -> bool:
         urls = self._plan.gateway_urls
         return all(has_configured_models(client, url, self._config) for url in urls)
 
-    def _wait_until_ready(self, should_stop: Callable[[], bool]) -> None:
-        def has_engines(engine_count: int, needs_all_shards: bool) -> bool:
-            self._supervisor.check_startup()
-            self._place_late_servers(should_stop)
-            urls = self._plan.gateway_urls
-            return should_stop() or (
-                all(is_serving(client, url, engine_count, needs_all_shards) for url in urls)
-                and self._has_configured_models(client)
-            )
+    def _apply_requests(self) -> None:
+        if self._is_reload_requested:
+            self._is_reload_requested, started_at = False, time.monotonic()
+            error = _attempt_change("reload the configuration", self._reload)
+            write_reload_status(self._data_dir / RELOAD_STATUS_FILE, started_at, error)
+        request = read_size_request(self._data_dir)
+        if request is not None and request != self._last_size_request:
+            self._last_size_request = request
+            error = _attempt_change("resize", lambda: self._apply_changes(self._settings, request))
+            write_reload_status(self._data_dir / SIZE_STATUS_FILE, request.requested_at, error)
+        if (answered_urls := set(self._servers.by_url)) != self._answered_urls:
+            self._answered_urls = answered_urls
+            _attempt_change("add a server", lambda: self._apply_changes(self._settings))
 
-        with self._create_client() as client:
-            # The servers of one model can be down while those of another one serve.
-            self._supervise_until(lambda: has_engines(1, len(self._plan.topology.server_urls) < 2))
-            topology = self._plan.topology
-            timeout_s = SERVER_ENROLMENT_TIMEOUT_S if topology.server_urls else math.inf
-            self._supervise_until(
-                lambda: has_engines(count_expected_engines(client, self._plan), True), timeout_s
-            )
-        if not should_stop():
-            print(f"ready {self._plan.url}", flush=True)
-
-    def _apply_changes(self, should_stop: Callable[[], bool], reads_settings: bool) -> None:
+    def _apply_changes(
+        self, settings: LocalSettings, size_request: SizeRequest | None = None
+    ) -> ClusterDescription:
         """Raises `ConfigError` or `OSError`."""
-        previous_plan, previous_config = self._plan, self._config
-        topology, identity, config = self._load_cluster(reads_settings)
-        config = merge_reloaded_config(previous_config, config)
-        plan = ClusterPlan(topology, identity, self._ports, previous_plan)
-        self._adopt_plan(plan, identity, config)
-        self._supervisor.start_children(plan.processes)
-        previous_models, models = (
-            (item.models, item.group_cells_by_model().keys())
-            for item in (previous_config, self._config)
+        cluster = self._source.describe_cluster(settings, self._config, size_request)
+        previous_plan = self._plan
+        self._adopt_cluster(cluster, previous_plan)
+        self._supervisor.start_children(self._plan.processes)
+        self._supervise_until(
+            lambda client: have_replacements_started(
+                client, previous_plan, self._plan, self._servers.by_url
+            ),
+            NEW_PROCESS_TIMEOUT_S,
         )
+        return cluster
 
-        def has_models() -> bool:
-            return should_stop() or models == previous_models or self._has_configured_models(client)
+    def _reload(self) -> None:
+        """Raise `ConfigError` unless every process has applied the whole settings file."""
+        cluster = self._apply_changes(self._source.read_settings())
+        errors: list[str] = []
 
-        with self._create_client() as client:
-            self._supervise_until(
-                lambda: (
-                    should_stop()
-                    or have_replacements_started(client, previous_plan, plan, self._servers.by_url)
-                ),
-                NEW_PROCESS_TIMEOUT_S,
+        def has_ended(client: httpx.Client) -> bool:
+            errors_by_name = self._supervisor.list_reload_errors(self._written_at)
+            errors[:] = (
+                f"{name} has not applied the file: {error or 'it does not answer'}"
+                for name, error in errors_by_name.items()
             )
-            self._supervise_until(has_models, NEW_PROCESS_TIMEOUT_S)
-            if not has_models():
-                raise ConfigError(
-                    f"not every gateway has the new models after {NEW_PROCESS_TIMEOUT_S:g} s; they "
-                    "apply once the first cell can commit and no resize is in progress"
+            if not errors and self._has_named_models() and not self._has_configured_models(client):
+                errors.append(
+                    "not every gateway has the new models; they apply once the first cell can "
+                    "commit and no resize is in progress"
                 )
+                return False
+            return None not in errors_by_name.values()
 
-    def _reload(self, should_stop: Callable[[], bool]) -> None:
-        self._is_reload_requested = False
-        started_at, message = time.monotonic(), None
-        try:
-            self._apply_changes(should_stop, reads_settings=True)
-            logger.info("reloaded the configuration")
-        except (ConfigError, OSError) as error:
-            message = str(error)
-            logger.error("cannot reload the configuration: %s", error)
-        with suppress(OSError):  # A full disk must not end supervision.
-            write_reload_status(self._data_dir, started_at, message)
+        self._supervise_until(has_ended, RELOAD_CONFIRMATION_TIMEOUT_S)
+        if cluster.restart_error:
+            errors.append(cluster.restart_error)
+        if errors:
+            raise ConfigError(f"{'; '.join(errors)}; everything else is applied")
+        logger.info("reloaded the configuration")
 
 
-def have_replacements_started(
-    client: httpx.Client, previous: ClusterPlan, plan: ClusterPlan, answered_urls: Iterable[str]
-) -> bool:
-    """Return whether the new engine hosts serve in every cell from which `plan` removes a host."""
-    removed = [previous.placements[name] for name in previous.placements.keys() - plan.placements]
-    added = [plan.placements[name] for name in plan.placements.keys() - previous.placements]
-    replaced = {(p.cell, p.simulated_model) for p in removed if p.engine_count}
-    for cell, _ in replaced & {(p.cell, p.simulated_model) for p in added}:
-        hosts = [host for host in (*previous.placements.values(), *added) if host.cell == cell]
-        urls = {url for p in plan.placements.values() if p.cell == cell for url in p.server_urls}
-        absent_urls = {url for host in hosts for url in host.server_urls}
-        absent_urls -= urls.intersection(answered_urls)
-        counts = (host.engine_count - len(absent_urls & set(host.server_urls)) for host in hosts)
-        try:
-            status = fetch_cluster_status(client, plan.url, cell)
-        except httpx.HTTPError:
-            return False
-        if status["engine_count"] < sum(counts):
-            return False
-    return True
+def _attempt_change(description: str, apply_change: Callable[[], object]) -> str | None:
+    """Return the error of `apply_change`, which must not end supervision."""
+    try:
+        apply_change()
+    except (ConfigError, OSError) as error:
+        logger.error("cannot %s: %s", description, error)
+        return str(error)
+    return None
 
 
 def run_cluster(
-    load_cluster: ClusterLoader,
+    source: ClusterSource,
     servers: ServerModels,
     lock_fd: int,
     parent_pid: int | None,
@@ -307,5 +334,4 @@ def run_cluster(
 ) -> None:
     """Return once a stop signal has arrived or the process `parent_pid` has ended."""
     with PortReservations() as ports:
-        launcher = Launcher(load_cluster, servers, ports, lock_fd)
-        launcher.run(watch_for_stop(parent_pid), clears_rollback)
+        Launcher(source, servers, ports, lock_fd, watch_for_stop(parent_pid)).run(clears_rollback)

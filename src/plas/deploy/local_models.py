@@ -12,6 +12,8 @@ from plas.protocol.engines import SIMULATED_MODEL
 from plas.protocol.routing import choose_shard_count
 from plas.runtime.config import ConfigError, ModelSettings
 
+SERVER_SIZE_ERROR = "with --server-url, the number of cells and engines cannot change"
+
 logger = logging.getLogger(__name__)
 
 
@@ -37,7 +39,7 @@ def assign_models(
     cells = identity.cell_sizes
     identity.accepts_any_name &= not is_new
     if options.server_urls:
-        _check_server_cells(identity, options.server_urls)
+        _check_server_cells(cells)
     previous_names = [
         *dict.fromkeys(c.model for c in cells if c.shard_count and not c.is_model_retired)
     ]
@@ -64,7 +66,8 @@ def assign_models(
         cell.is_model_retired = cell.model not in names
     _size_cells(identity, options)
     models = dict(options.listed_models)
-    models |= {cell.model: ModelSettings(retired=True) for cell in cells if cell.is_model_retired}
+    retired_names = (cell.model for cell in cells if cell.is_model_retired and cell.shard_count)
+    models |= dict.fromkeys(retired_names, ModelSettings(retired=True))
     if len(names) == 1 and names[0] not in models:
         _allow_any_name(identity, options.server_urls, unidentified_urls)
     else:
@@ -83,6 +86,12 @@ def group_servers(identity: Identity, urls: list[str]) -> dict[str, list[str]]:
     return urls_by_model
 
 
+def check_server_resize(previous: list[CellSize], planned: list[CellSize]) -> None:
+    """Raise `ConfigError` if a resize changes the number of engines, which are real servers."""
+    if len({sum(cell.target_engine_count for cell in cells) for cells in (previous, planned)}) > 1:
+        raise ConfigError(SERVER_SIZE_ERROR)
+
+
 def _allow_any_name(identity: Identity, urls: list[str], unidentified_urls: list[str]) -> None:
     """Begin to accept any name, unless one can belong to a server that has never answered."""
     identity.accepts_any_name |= len(urls) < 2 or not unidentified_urls
@@ -94,16 +103,10 @@ def _allow_any_name(identity: Identity, urls: list[str], unidentified_urls: list
         )
 
 
-def _check_server_cells(identity: Identity, urls: list[str]) -> None:
-    """The engine counts omit the servers of models that were retired at the last start."""
-    retired_names = {cell.model for cell in identity.cell_sizes if cell.is_model_retired}
-    served_count = len(urls) - sum(
-        name in retired_names for name in identity.server_models.values()
-    )
-    names = [cell.model for cell in identity.cell_sizes if cell.shard_count]
-    engine_count = sum(cell.target_engine_count for cell in identity.cell_sizes)
-    if len(set(names)) < len(names) or not served_count <= engine_count <= len(urls):
-        raise ConfigError("with --server-url, the number of cells and engines cannot change")
+def _check_server_cells(cells: list[CellSize]) -> None:
+    names = [cell.model for cell in cells if cell.shard_count]
+    if len(set(names)) < len(names):
+        raise ConfigError(SERVER_SIZE_ERROR)
 
 
 def _select_server_models(identity: Identity, options: ModelOptions) -> dict[str, str]:

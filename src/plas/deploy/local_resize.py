@@ -4,6 +4,7 @@ import asyncio
 import fcntl
 import logging
 import shutil
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -19,12 +20,12 @@ from plas.deploy.data_directory import (
     StoreKind,
     read_json,
     read_process_list,
-    write_json,
 )
-from plas.deploy.reload_status import read_reload_status, request_reload
+from plas.deploy.reload_status import find_launcher, request_sizes
 from plas.deploy.resize_connection import resize_fleet
 from plas.deploy.topology import split_evenly
 from plas.protocol.routing import choose_shard_count
+from plas.protocol.slots import SlotMap
 from plas.runtime.config import ConfigError, load_config
 
 STOP_TIMEOUT_S = 120.0
@@ -81,50 +82,73 @@ def resize_local_cluster(
     store_kind: StoreKind | None,
 ) -> int:
     """Resize `model`, or with None, each served model. Return the number of moved programs."""
-    request_reload(data_dir)  # Fails before any change if `plas up` is not running.
+
+    def plan_sizes(sizes: list[CellSize]) -> list[CellSize]:
+        names = [*dict.fromkeys(s.model for s in sizes if s.shard_count and not s.is_model_retired)]
+        if model not in (None, *names):
+            raise ConfigError(f"--model is {model!r}, but the cluster serves {names}")
+        for name in [model] if model else names:
+            sizes = plan_cell_sizes(sizes, cell_count, shard_count, engine_count, store_kind, name)
+        return sizes
+
+    launcher = find_launcher(data_dir)
     with (data_dir / "resize.lock").open("w") as lock_file:
         try:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise ConfigError(f"another `plas resize` is running on {data_dir}") from None
-        sizes = read_json(data_dir / IDENTITY_FILE, Identity).cell_sizes
-        names = [*dict.fromkeys(size.model for size in sizes if not size.is_model_retired)]
-        if model not in (None, *names):
-            raise ConfigError(f"--model is {model!r}, but the cluster serves {names}")
-        for name in [model] if model else names:
-            sizes = plan_cell_sizes(sizes, cell_count, shard_count, engine_count, store_kind, name)
         logger.info("starting the new processes")
-        _apply_sizes(data_dir, sizes)
+        sizes = _update_sizes(data_dir, plan_sizes)
         engine_counts = {cell: size.target_engine_count for cell, size in enumerate(sizes)}
-        moved_count = uvloop.run(_move_data(data_dir, engine_counts))
-        sizes = [replace(size, engine_count=size.target_engine_count) for size in sizes]
+        slot_map, moved_count = uvloop.run(_move_data(data_dir, launcher, engine_counts))
         retired_cells = {cell for cell, size in enumerate(sizes) if not size.shard_count}
         stores = _find_stores(data_dir, retired_cells)
         logger.info("stopping the removed processes")
-        _apply_sizes(data_dir, sizes)
+        _update_sizes(data_dir, lambda current: finish_cell_sizes(current, slot_map))
         _remove_stores(data_dir, retired_cells, stores)
     return moved_count
 
 
-async def _move_data(data_dir: Path, engine_counts: dict[int, int]) -> int:
+def finish_cell_sizes(sizes: list[CellSize], slot_map: SlotMap) -> list[CellSize]:
+    """Return `sizes` without the removed engines and cells, which `slot_map` must lack."""
+    for cell, entry in slot_map.cells.items():
+        if cell >= len(sizes) or entry.shard_count != sizes[cell].shard_count:
+            raise ConfigError(
+                f"cell {cell} has {entry.shard_count} shards in the slot map, which is not its "
+                "planned size; run `plas resize` again"
+            )
+    return [replace(size, engine_count=size.target_engine_count) for size in sizes]
+
+
+async def _move_data(
+    data_dir: Path, launcher: psutil.Process, engine_counts: dict[int, int]
+) -> tuple[SlotMap, int]:
     """Give up if `plas up` ends, because its next start can choose other addresses."""
-    supervisor = psutil.Process(read_reload_status(data_dir).pid)
     resize = asyncio.create_task(resize_fleet(load_config(data_dir / CONFIG_FILE), engine_counts))
     while not resize.done():
-        if not supervisor.is_running():
+        if not launcher.is_running():
             raise ConfigError("`plas up` has stopped; start it and run `plas resize` again")
         await asyncio.wait([resize], timeout=0.5)
     return resize.result()
 
 
-def _apply_sizes(data_dir: Path, sizes: list[CellSize]) -> None:
-    identity = read_json(data_dir / IDENTITY_FILE, Identity)
-    write_json(data_dir / IDENTITY_FILE, replace(identity, cell_sizes=sizes), sync=True)
-    try:
-        request_reload(data_dir)
-    except ConfigError:
-        write_json(data_dir / IDENTITY_FILE, identity, sync=True)
-        raise
+def _update_sizes(
+    data_dir: Path, plan_sizes: Callable[[list[CellSize]], list[CellSize]]
+) -> list[CellSize]:
+    """Apply `plan_sizes` to the current sizes, and again if a reload has changed them meanwhile."""
+
+    def read_sizes() -> list[CellSize]:
+        return read_json(data_dir / IDENTITY_FILE, Identity).cell_sizes
+
+    while True:
+        previous_sizes = read_sizes()
+        sizes = plan_sizes(previous_sizes)
+        try:
+            request_sizes(data_dir, previous_sizes, sizes)
+            return sizes
+        except ConfigError:
+            if read_sizes() == previous_sizes:
+                raise
 
 
 def _find_stores(data_dir: Path, cells: set[int]) -> list[psutil.Process]:

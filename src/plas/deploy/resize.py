@@ -39,6 +39,8 @@ CAPACITY_SAMPLE_COUNT = 3
 """An engine that changes its shard is missing from at most one of this many samples."""
 ATTEMPT_TIMEOUT_S = 120.0
 """A program that still has an attempt this long after its slot moved resumes from a checkpoint."""
+MODEL_TIMEOUT_S = 10.0
+"""How long the schedulers get to publish a model of the configuration that the fleet lacks."""
 CONCURRENT_MOVES_PER_SHARD = 64
 TYPICAL_CALL_TOKENS = (20_000, 19_000, 300)
 """The prompt, cached and output tokens of the call by which engines' capacities are compared."""
@@ -86,6 +88,7 @@ class Coordinator:
         self._time_scale = time_scale
         self._engine_counts = engine_counts
         self._remaining_wait_s = attempt_timeout_s
+        self._remaining_model_wait_s = MODEL_TIMEOUT_S
 
     async def run(self) -> None:
         """Return once all data has moved. A resize that is moving data is completed first."""
@@ -97,13 +100,14 @@ class Coordinator:
                 resize_id = resize.resize_id
             try:
                 if resize_id is not None and (resize is None or resize.resize_id != resize_id):
-                    if resize is not None or list_shards(slot_map.cells) != list_shards(
-                        self._cells
-                    ):
+                    if resize is not None or not self._has_target_size(slot_map):
                         raise ConfigError("another `plas resize` has given the fleet another size")
                     return await self._spread_map(slot_map)
-                if resize is None or (resize.target is None and resize_id is None):
-                    await self._add_shards(slot_map)
+                cells = self._select_published_cells(slot_map)
+                if resize is None or (
+                    resize.target is None and resize_id is None and resize.target_cells != cells
+                ):
+                    await self._add_shards(slot_map, cells)
                 elif resize.target is None:
                     await self._plan_target(slot_map, resize)
                 elif slot_map.assignment != resize.target:
@@ -112,6 +116,20 @@ class Coordinator:
                     await self._finish_resize(slot_map, resize)
             except ShardUnavailableError as error:
                 logger.info("waiting: %s", error)
+
+    def _select_published_cells(self, slot_map: SlotMap) -> dict[int, CellEntry]:
+        """Omit the cells of added models, which the schedulers publish only outside a resize."""
+        published_names = {model.name for model in slot_map.model_table.models}
+        if not published_names < set(self._cell_models.values()):
+            return self._cells
+        return {c: e for c, e in self._cells.items() if self._cell_models[c] in published_names}
+
+    def _has_target_size(self, slot_map: SlotMap) -> bool:
+        """Ignore the cells of a model that was added after this coordinator started."""
+        get_model_index = slot_map.model_table.get_model_index
+        indexes = set(map(get_model_index, self._cells))
+        cells = {c: entry for c, entry in slot_map.cells.items() if get_model_index(c) in indexes}
+        return list_shards(cells) == list_shards(self._cells)
 
     async def _publish_map(self, slot_map: SlotMap, **changes: object) -> None:
         """Propose the successor of `slot_map`, and spread whichever successor is decided."""
@@ -137,14 +155,20 @@ class Coordinator:
         self.step = "waiting for every shard to store the slot map"
         await self._fleet.gather(wait_for_shard(*shard) for shard in list_shards(slot_map.cells))
 
-    async def _add_shards(self, slot_map: SlotMap) -> None:
+    async def _add_shards(self, slot_map: SlotMap, target_cells: dict[int, CellEntry]) -> None:
         if not slot_map.version and len(set(self._cell_models.values())) > 1:
             return await self._fleet.sleep(POLL_INTERVAL_S)  # The initial map has one model.
-        cells, table = dict(self._cells), assign_cells(slot_map, self._cell_models)
+        if slot_map.resize is None and target_cells != self._cells:
+            self._remaining_model_wait_s -= POLL_INTERVAL_S
+            if self._remaining_model_wait_s > 0:
+                return await self._fleet.sleep(POLL_INTERVAL_S)
+            target_cells = self._cells  # `assign_cells` names the missing models.
+        table = assign_cells(slot_map, {cell: self._cell_models[cell] for cell in target_cells})
+        cells = dict(target_cells)
         for cell, shard in sorted(slot_map.assignment.shards):
             if cell not in cells or cells[cell].shard_count <= shard:
                 cells[cell] = replace(slot_map.cells[cell], shard_count=shard + 1)
-        resize = Resize(slot_map.version + 1, slot_map.assignment, self._cells)
+        resize = Resize(slot_map.version + 1, slot_map.assignment, target_cells)
         await self._publish_map(slot_map, cells=cells, resize=resize, model_table=table)
 
     async def _collect_stats(self, cells: dict[int, CellEntry]) -> dict[ShardAddress, ShardStats]:

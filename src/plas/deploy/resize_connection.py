@@ -57,8 +57,13 @@ class FleetConnection:
                 task.cancel()
 
 
-async def resize_fleet(config: ClusterConfig, engine_counts: dict[int, int] | None = None) -> int:
-    """Give each cell the shards that `config` states. Return the number of moved programs."""
+async def resize_fleet(
+    config: ClusterConfig, engine_counts: dict[int, int] | None = None
+) -> tuple[SlotMap, int]:
+    """Give each cell the shards that `config` states.
+
+    Return the final slot map, and the number of moved programs.
+    """
     cells = {index: cell for index, cell in config.build_cell_entries().items() if cell.shard_count}
     if not cells:
         raise ConfigError("every cell has shard_count = 0; a fleet needs at least one shard")
@@ -81,4 +86,4 @@ async def resize_fleet(config: ClusterConfig, engine_counts: dict[int, int] | No
         for task in tasks:
             task.cancel()
         await asyncio.wait(tasks)
-    return coordinator.moved_count
+    return owners.slot_map, coordinator.moved_count

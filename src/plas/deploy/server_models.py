@@ -1,6 +1,5 @@
 """Asks the servers of `plas up` which models they serve."""
 
-import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -25,7 +24,6 @@ class ServerModels:
     def __init__(self, urls: Sequence[str], api_key: str | None) -> None:
         self.by_url: dict[str, list[str]] = {}
         """The last answer of each server that has answered. It is replaced, never changed."""
-        self.has_late_answer = threading.Event()
         self._urls = urls
         self._api_key = api_key
 
@@ -39,7 +37,6 @@ class ServerModels:
             time.sleep(PROBE_INTERVAL_S)
             if answers := fetch_server_models(urls, self._api_key):
                 self.by_url = self.by_url | answers
-                self.has_late_answer.set()
 
 
 def fetch_server_models(urls: Sequence[str], api_key: str | None) -> dict[str, list[str]]:

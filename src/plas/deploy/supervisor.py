@@ -19,6 +19,7 @@ from plas.deploy.log_forwarding import LogForwarder
 from plas.runtime.children import PLAS_COMMAND, spawn_child
 from plas.runtime.config import ConfigError
 from plas.runtime.huge_pages import build_huge_page_environment
+from plas.runtime.reload import STATUS_FILE_VARIABLE, read_reload_status
 
 STOP_TIMEOUT_S = 10.0
 DRAIN_TIMEOUT_S = 150.0
@@ -30,6 +31,7 @@ MAX_RESTART_DELAY_S = 5.0
 STABLE_UPTIME_S = 10.0
 LOG_TAIL_BYTES = 2000
 HUGE_PAGE_ROLES = ("engine",)
+RELOAD_SUBDIRECTORY = "reloads"
 
 logger = logging.getLogger(__name__)
 
@@ -60,6 +62,7 @@ class Child:
 
 class Supervisor:
     def __init__(self, data_dir: Path, url: str, lock_fd: int) -> None:
+        (data_dir / RELOAD_SUBDIRECTORY).mkdir(exist_ok=True)
         self._data_dir = data_dir
         self._url = url
         self._lock_fd = lock_fd
@@ -85,6 +88,23 @@ class Supervisor:
             self._removed_children.append(child)
         self._is_process_list_stale = True
         self._write_process_list()
+
+    def list_reload_errors(self, written_at: float) -> dict[str, str | None]:
+        """Return the processes that do not use the configuration written before `written_at`.
+
+        The value is None while a process has not answered. One that has no status has yet to read
+        the file, and so has the replacement of one that has ended.
+        """
+        errors: dict[str, str | None] = {}
+        for child in self._children:
+            status = read_reload_status(self._get_status_path(child.spec))
+            if status is None or child.process.poll() is not None:
+                continue
+            if status.started_at < written_at:
+                errors[child.spec.name] = None
+            elif status.error is not None:
+                errors[child.spec.name] = status.error
+        return errors
 
     def drain_removed_children(self) -> None:
         """Advance the graceful stop of the processes that `start_children` has removed."""
@@ -164,11 +184,22 @@ class Supervisor:
     def _get_log_path(self, spec: ProcessSpec) -> Path:
         return self._data_dir / "logs" / f"{spec.name}.log"
 
+    def _get_status_path(self, spec: ProcessSpec) -> Path:
+        return self._data_dir / RELOAD_SUBDIRECTORY / f"{spec.name}.json"
+
     def _spawn(self, spec: ProcessSpec) -> subprocess.Popen[bytes]:
         command = [*PLAS_COMMAND, spec.role, *spec.arguments]
-        environment = build_huge_page_environment() if spec.role in HUGE_PAGE_ROLES else None
-        log_path = self._get_log_path(spec)
-        return spawn_child(command, log_path, [self._lock_fd], spec.group_id, environment)
+        log_path, status_path = self._get_log_path(spec), self._get_status_path(spec)
+        status_path.unlink(missing_ok=True)
+        environment = {STATUS_FILE_VARIABLE: str(status_path)}
+        if spec.role in HUGE_PAGE_ROLES:
+            environment |= build_huge_page_environment()
+        # The child inherits the mask, so a reload cannot kill it before it has a handler.
+        previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
+        try:
+            return spawn_child(command, log_path, [self._lock_fd], spec.group_id, environment)
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
 
     def _write_process_list(self) -> None:
         if not self._is_process_list_stale:

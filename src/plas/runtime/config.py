@@ -214,6 +214,20 @@ class ClusterConfig(Settings, frozen=True):
         )
 
 
+class LocalSettings(Settings, frozen=True):
+    """The parts of the configuration file that `plas up --config` accepts."""
+
+    batch_pause_s: BatchPause = 0.0
+    auth: AuthSettings = AuthSettings()
+    tenants: dict[str, TenantSettings] = {}
+    models: dict[ModelName, ModelSettings] = {}
+    gateway: GatewaySettings = GatewaySettings()
+    limits: Limits = Limits()
+    policy: PolicySettings = PolicySettings()
+    postgres_parameters: dict[str, str | int] = {}
+    tls: TlsSettings | None = None
+
+
 SettingsT = TypeVar("SettingsT", bound=Settings)
 
 

@@ -2,8 +2,12 @@
 
 import asyncio
 import logging
+import os
 import signal
+import time
 from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 
@@ -19,12 +23,39 @@ RESTART_KEYS = (
     "postgres_parameters",
 )
 """Keys of the configuration that a running process cannot change."""
+STATUS_FILE_VARIABLE = "PLAS_RELOAD_STATUS_FILE"
+"""A supervisor sets it to the path at which its child must write its `ReloadStatus`."""
 
 logger = logging.getLogger(__name__)
 
 
-def merge_reloaded_config(current: ClusterConfig, reloaded: ClusterConfig) -> ClusterConfig:
-    """Return `reloaded` with the current values of `RESTART_KEYS`.
+class ReloadStatus(msgspec.Struct):
+    pid: int
+    started_at: float
+    """`time.monotonic()` at the start of the last reload that has ended."""
+    error: str | None
+
+
+def write_reload_status(path: Path, started_at: float, error: str | None = None) -> None:
+    with suppress(OSError):  # A full disk must not end the process. The reader times out.
+        temporary_path = path.with_suffix(".tmp")
+        temporary_path.write_bytes(
+            msgspec.json.encode(ReloadStatus(os.getpid(), started_at, error))
+        )
+        temporary_path.replace(path)
+
+
+def read_reload_status(path: Path) -> ReloadStatus | None:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=ReloadStatus)
+    except FileNotFoundError:
+        return None
+
+
+def merge_reloaded_config(
+    current: ClusterConfig, reloaded: ClusterConfig
+) -> tuple[ClusterConfig, str | None]:
+    """Return `reloaded` with the current values of `RESTART_KEYS`, and an error if any differs.
 
     Raises `ConfigError` if `reloaded` turns authentication off, as a truncated file would.
     """
@@ -35,9 +66,8 @@ def merge_reloaded_config(current: ClusterConfig, reloaded: ClusterConfig) -> Cl
         for key in RESTART_KEYS
         if getattr(current, key) != getattr(reloaded, key)
     }
-    if kept_values:
-        logger.warning("changes to %s take effect at the next start", ", ".join(kept_values))
-    return msgspec.structs.replace(reloaded, **kept_values)
+    error = f"changes to {', '.join(kept_values)} take effect at the next start"
+    return msgspec.structs.replace(reloaded, **kept_values), error if kept_values else None
 
 
 def reload_on_hangup(
@@ -45,21 +75,31 @@ def reload_on_hangup(
     load_config: Callable[[], ClusterConfig],
     apply_config: Callable[[ClusterConfig], None],
 ) -> None:
-    """On each SIGHUP, pass the result of `load_config` to `apply_config`.
+    """On each SIGHUP, pass the result of `load_config` to `apply_config`. Call it before serving.
 
     If either raises `ConfigError`, the process logs the error and keeps its configuration.
     """
 
+    def report_status(started_at: float, error: str | None) -> None:
+        if path := os.environ.get(STATUS_FILE_VARIABLE):
+            write_reload_status(Path(path), started_at, error)
+
     def reload_config(is_requested: bool = True) -> None:
         nonlocal config
+        started_at = time.monotonic()
         try:
-            reloaded = merge_reloaded_config(config, load_config())
+            reloaded, message = merge_reloaded_config(config, load_config())
+            if message:
+                logger.warning("%s", message)
             if is_requested or reloaded != config:
                 apply_config(reloaded)
                 config = reloaded
                 logger.info("reloaded the configuration")
         except ConfigError as error:
+            message = str(error)
             logger.error("keeping the previous configuration: %s", error)
+        report_status(started_at, message)
 
     asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload_config)
+    report_status(0.0, None)  # Without a status, the supervisor relies on the following read.
     reload_config(is_requested=False)  # SIGHUP was ignored while the process started.

@@ -3,6 +3,7 @@
 import ipaddress
 import re
 import ssl
+from contextlib import suppress
 
 from plas.protocol.base import PROTOCOL_VERSION
 from plas.protocol.rpc import Credentials, split_address
@@ -43,6 +44,23 @@ def build_tls_contexts(tls: TlsSettings) -> tuple[ssl.SSLContext, ssl.SSLContext
         return server_context, ssl.create_default_context(cafile=tls.ca_file)
     except OSError as error:
         raise ConfigError(f"cannot load the TLS files of {tls}: {error}") from error
+
+
+def check_certificate(tls: TlsSettings, host: str) -> None:
+    """Raise `ConfigError` unless a node that connects to `host` accepts the certificate."""
+    server_context, client_context = build_tls_contexts(tls)
+    to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = client_context.wrap_bio(to_client, to_server, server_hostname=host)
+    server = server_context.wrap_bio(to_server, to_client, server_side=True)
+    try:
+        for peer in (client, server) * 3:  # No handshake takes more round trips.
+            with suppress(ssl.SSLWantReadError):
+                peer.do_handshake()
+    except ssl.SSLError as error:
+        raise ConfigError(
+            f"the certificate {tls.certificate_file} must be valid for {host} and signed by "
+            f"{tls.ca_file}: {error}"
+        ) from error
 
 
 def renew_server_context(tls: TlsSettings, context: ssl.SSLContext | None) -> ssl.SSLContext:
