@@ -67,7 +67,7 @@ def test_request_is_right_or_is_corrected_after_base_unknown(scripted, head, tur
         scripted.owner.send_error(actual, "base_unknown")
         actual = scripted.owner.receive(calls.Submit)
         expected = build_submit("default", "p", "c", call, is_incremental=False)
-    expected.request_id = actual.request_id
+    expected.request_id, expected.created_unix_s = actual.request_id, actual.created_unix_s
     actual.sampling.request_id = actual.sampling.traceparent = ""
     expected.wait = calls.Wait.STREAM if "stream" in body else calls.Wait.ADMISSION_AND_FINAL
     expected.sampling.is_streamed = "stream" in body

@@ -26,6 +26,7 @@ _STATUSES = {
     "unknown_dependency": 422,
     "program_rejected": 429,
     "shard_at_capacity": 503,
+    "other_model_table": 503,
 }
 
 

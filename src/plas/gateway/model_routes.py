@@ -2,12 +2,26 @@
 
 from functools import lru_cache
 
+from msgspec.structs import replace
+
+from plas.gateway.errors import convert_error
 from plas.gateway.http.exchange import HttpError
-from plas.protocol.calls import ErrorCode
-from plas.protocol.models import ModelTable, RouteMode, RouteStep, find_model
+from plas.protocol.calls import Error, ErrorCode
+from plas.protocol.models import ModelTable, RouteMode, RouteObstacle, RouteStep, find_model
 
 MAX_CACHED_ROUTE_COUNT = 1024
 ROUTE_ERROR_CODES: tuple[ErrorCode, ...] = ("other_model", "other_model_table")
+_DELETED_ERROR = Error(0, "program_deleted", "the program was deleted")
+_OBSTACLE_ERRORS = {
+    RouteObstacle.UNKNOWN_DEPENDENCY: Error(
+        0, "unknown_dependency", "no model has admitted all dependencies of the call"
+    ),
+    RouteObstacle.PROGRAM_FINISHED: Error(
+        0, "program_finished", "the program is finished and takes no new call"
+    ),
+    RouteObstacle.PROGRAM_DELETED: _DELETED_ERROR,
+    RouteObstacle.CALL_POSSIBLY_DELETED: _DELETED_ERROR,
+}
 
 
 class ModelRoutes:
@@ -19,18 +33,26 @@ class ModelRoutes:
         self._get_route = lru_cache(MAX_CACHED_ROUTE_COUNT)(table.build_route)
 
     def select_first_step(
-        self, requested_name: str, min_mode: RouteMode = RouteMode.JOIN
+        self, requested_name: str, min_mode: RouteMode = RouteMode.JOIN, is_explicit: bool = False
     ) -> RouteStep | None:
-        """Skip the steps below `min_mode`, which the caller knows to have no effect."""
+        """Skip the steps below `min_mode`, which the caller knows to have no effect.
+
+        With `is_explicit`, a retired model is never skipped: the program can have ended there.
+        """
         if not self._needs_routes:
             return None
         for step in self._get_route(requested_name):
-            if step.mode >= min_mode:
+            is_retired = self.table.models[step.model_index].is_retired
+            if step.mode >= min_mode or (is_explicit and is_retired):
                 return step
         raise self.build_unknown_model_error(requested_name)
 
     def select_next_step(
-        self, requested_name: str, step: RouteStep | None, code: ErrorCode
+        self,
+        requested_name: str,
+        step: RouteStep | None,
+        code: ErrorCode,
+        obstacle: RouteObstacle = RouteObstacle.NONE,
     ) -> RouteStep | None:
         """Return the step that follows one of `ROUTE_ERROR_CODES`.
 
@@ -38,9 +60,11 @@ class ModelRoutes:
         """
         if code == "other_model_table" or step is None or step.table_version != self.table.version:
             return self.select_first_step(requested_name)
-        route = self._get_route(requested_name)
-        if remaining_steps := route[route.index(step) + 1 :]:
-            return remaining_steps[0]
+        route, obstacle = self._get_route(requested_name), max(obstacle, step.obstacle)
+        if remaining_steps := route[route.index(replace(step, obstacle=RouteObstacle.NONE)) + 1 :]:
+            return replace(remaining_steps[0], obstacle=obstacle)
+        if obstacle:
+            raise convert_error(_OBSTACLE_ERRORS[obstacle], time_scale=1.0)
         raise self.build_unknown_model_error(requested_name)
 
     def select_model_index(self, requested_name: str) -> int:

@@ -1,6 +1,7 @@
 """The native API: programs, calls and results."""
 
 import math
+import time
 from collections.abc import Callable
 from functools import partial
 
@@ -31,6 +32,8 @@ MAX_WAIT_S = 3600
 MAX_SEQUENCE = 2**31 - 1
 DEFAULT_PAGE_SIZE = 100
 MAX_PAGE_SIZE = 1000
+
+_ProgramRequestType = type[calls.GetProgram | calls.FinishProgram | calls.DeleteProgram]
 
 _request_decoder = msgspec.json.Decoder(CallRequest)
 _encoder = msgspec.json.Encoder()
@@ -72,6 +75,7 @@ class NativeApi:
         router.add("GET", CALL_PATH, self._get_call)
         router.add("POST", CALL_PATH + "/cancel", self._cancel_call)
         router.add("GET", PROGRAM_PATH + "/results", self._get_results)
+        request_type: _ProgramRequestType
         for method, path, request_type in (
             ("GET", PROGRAM_PATH, calls.GetProgram),
             ("POST", PROGRAM_PATH + "/finish", calls.FinishProgram),
@@ -96,6 +100,7 @@ class NativeApi:
             tenant, program_id, check_id(call_id, "call_id"), call, is_incremental=False
         )
         submit.wait = Wait.ADMISSION_AND_FINAL if wait_s else Wait.NONE
+        submit.created_unix_s = int(time.time())
         sampling = submit.sampling
         sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
         default_model = _parse_model(exchange)
@@ -111,7 +116,9 @@ class NativeApi:
         def choose_fallback(error: calls.Error) -> Callable[[], None] | None:
             if error.code not in ROUTE_ERROR_CODES:
                 return None
-            next_step = owners.model_routes.select_next_step(model, step, error.code)
+            next_step = owners.model_routes.select_next_step(
+                model, step, error.code, error.obstacle
+            )
             # The previous message can still be in the outbox of a connection.
             next_submit = msgspec.structs.replace(submit, request_id=0, route_step=next_step)
             return partial(self._send_submit, exchange, next_submit, model, wait_s, body_bytes)
@@ -142,7 +149,7 @@ class NativeApi:
         self._start(exchange, request, wait_s)
 
     def _send_program_request(
-        self, request_type: type[calls.Request], exchange: Exchange, program_id: str
+        self, request_type: _ProgramRequestType, exchange: Exchange, program_id: str
     ) -> None:
         self._start(exchange, request_type(0, 0, self._authorize(exchange, program_id), program_id))
 
@@ -152,19 +159,13 @@ class NativeApi:
         check_id(program_id, "program_id")
         return tenant
 
-    def _start(self, exchange: Exchange, request: calls.Request, wait_s: float = 0) -> None:
+    def _start(self, exchange: Exchange, request: calls.SearchRequest, wait_s: float = 0) -> None:
         """Send `request` to the models of the query parameter `model`, or else to all."""
-        owners, operation = self._owners, NativeOperation(exchange, request.program_id)
         self._gateway.check_model_table()
-        indexes = owners.model_routes.list_model_indexes(_parse_model(exchange))
-        if len(indexes) == 1:
-            cell = owners.locate(request, indexes[0])
-            owners.start(operation, cell, request, wait_s or math.inf)
-            exchange.on_disconnect = partial(owners.cancel, operation)
-        else:
-            search = ProgramSearch(owners, operation)
-            search.start(request, indexes, wait_s or math.inf)
-            exchange.on_disconnect = search.cancel
+        operation = NativeOperation(exchange, request.program_id)
+        search = ProgramSearch(self._owners, operation, request, _parse_model(exchange), wait_s)
+        search.start()
+        exchange.on_disconnect = search.cancel
 
 
 def _parse_model(exchange: Exchange) -> str:

@@ -1,16 +1,13 @@
 """Sends a request for a program to several models, any of which can have a program of that ID."""
 
-import asyncio
 import math
+import time
 from copy import copy
 
-from plas.gateway.http.exchange import HttpError
+from plas.gateway.http.exchange import HttpError, convert_exception
 from plas.gateway.owners import Owners
 from plas.gateway.pending import Operation
 from plas.protocol import calls
-
-CALL_SEARCH_TIMEOUT_S = 0.25
-"""How long a call that one model has found waits for the others, whose cells can be down."""
 
 _SUMMED_FIELDS = ("call_count", "prefill_tokens", "decode_tokens", "service_us", "rejection_count")
 
@@ -19,44 +16,101 @@ class _Branch(Operation):
     __slots__ = ("_search", "has_call", "model_index")
 
     def __init__(self, search: "ProgramSearch", model_index: int) -> None:
-        self._search = search
+        self._search: ProgramSearch | None = search
         self.model_index = model_index
         self.has_call = False
 
     def handle_progress(self, reply: calls.Admitted | calls.TextDelta) -> None:
         self.has_call = True
+        if self._search is not None:
+            self._search.check_outcomes()
 
     def handle_reply(self, reply: calls.AnyReply) -> None:
         self.has_call = isinstance(reply, calls.CallState)
-        self._search.add_outcome(reply)
+        self._report_outcome(reply)
 
     def handle_error(self, error: HttpError) -> None:
-        self._search.add_outcome(error)
+        self.has_call = False
+        self._report_outcome(error)
+
+    def detach(self) -> None:
+        """Report nothing further, and break the reference cycle with the search."""
+        self._search = None
+
+    def _report_outcome(self, outcome: calls.AnyReply | HttpError) -> None:
+        if self._search is not None:
+            self._search.add_outcome(outcome)
 
 
 class ProgramSearch:
     """Passes one combined outcome to `receiver`, which is not started itself.
 
-    A request for a call waits only briefly once a model has answered with it. Other requests wait
-    for every model, so that a deletion is complete, and a total is not too low. A cancellation is
-    sent only after a search has found its call in exactly one model.
+    The search waits for every model, so that a deletion is complete, a total is not too low, and a
+    call ID is known to name one call. A cancellation is sent only after a search has found its call
+    in exactly one model. The search starts again if a shard has a later model table.
     """
 
-    def __init__(self, owners: Owners, receiver: Operation) -> None:
+    def __init__(
+        self,
+        owners: Owners,
+        receiver: Operation,
+        request: calls.SearchRequest,
+        model_name: str,
+        wait_s: float,
+    ) -> None:
+        """An empty `model_name` selects all models. `wait_s` is 0 unless `request` waits."""
         self._owners = owners
         self._receiver = receiver
+        self._request = request
+        self._model_name = model_name
+        self._wait_deadline = time.monotonic() + (wait_s or math.inf)
         self._branches: list[_Branch] = []
         self._replies: list[calls.AnyReply] = []
         self._errors: list[HttpError] = []
-        self._timer: asyncio.TimerHandle | None = None
-        self._cancellation: calls.CancelCall | None = None
+        self._is_finding_call = False
 
-    def start(self, request: calls.Request, model_indexes: list[int], wait_s: float) -> None:
-        if isinstance(request, calls.CancelCall) and len(model_indexes) > 1:
-            self._cancellation = request
-            request = calls.GetCall(
-                0, 0, request.tenant, request.program_id, request.call_id, calls.Wait.NONE
-            )
+    def start(self) -> None:
+        routes, request = self._owners.model_routes, self._request
+        indexes = routes.list_model_indexes(self._model_name)
+        request.table_version = routes.table.version
+        self._is_finding_call = isinstance(request, calls.CancelCall) and len(indexes) > 1
+        if self._is_finding_call:
+            assert isinstance(request, calls.CancelCall)
+            ids = (request.tenant, request.program_id, request.call_id)
+            request = calls.GetCall(0, 0, *ids, table_version=request.table_version)
+        self._start_branches(request, indexes)
+
+    def cancel(self) -> None:
+        for branch in self._branches:
+            self._owners.cancel(branch)
+            branch.detach()
+
+    def add_outcome(self, outcome: calls.AnyReply | HttpError) -> None:
+        if isinstance(outcome, HttpError):
+            self._errors.append(outcome)
+        else:
+            self._replies.append(outcome)
+        self.check_outcomes()
+
+    def check_outcomes(self) -> None:
+        """Answer, or send the next requests, once no further outcome can change that."""
+        is_stale = any(error.code == "other_model_table" for error in self._errors)
+        call_count = sum(branch.has_call for branch in self._branches)
+        is_complete = len(self._replies) + len(self._errors) == len(self._branches)
+        if not (is_complete or is_stale or call_count > 1):
+            return
+        self.cancel()
+        try:
+            if is_stale:  # The shard and the gateway exchange their tables meanwhile.
+                self.start()
+            else:
+                self._send_combined_outcome(call_count)
+        except Exception as error:
+            self._receiver.handle_error(convert_exception(error, type(self._request).__name__))
+
+    def _start_branches(self, request: calls.Request, model_indexes: list[int]) -> None:
+        self._branches, self._replies, self._errors = [], [], []
+        wait_s = max(self._wait_deadline - time.monotonic(), 0.0)
         try:
             for index in model_indexes:
                 branch, branch_request = _Branch(self, index), copy(request)
@@ -67,51 +121,22 @@ class ProgramSearch:
             self.cancel()
             raise
 
-    def cancel(self) -> None:
-        if self._timer is not None:
-            self._timer.cancel()
-        for branch in self._branches:
-            self._owners.cancel(branch)
-
-    def add_outcome(self, outcome: calls.AnyReply | HttpError) -> None:
-        if isinstance(outcome, HttpError):
-            self._errors.append(outcome)
-        else:
-            self._replies.append(outcome)
-        if len(self._replies) + len(self._errors) == len(self._branches):
-            self._send_combined_outcome()
-        elif isinstance(outcome, calls.CallState) and self._timer is None:
-            loop = asyncio.get_running_loop()
-            self._timer = loop.call_later(CALL_SEARCH_TIMEOUT_S, self._send_combined_outcome)
-
-    def _send_combined_outcome(self) -> None:
-        self.cancel()
+    def _send_combined_outcome(self, call_count: int) -> None:
         states = [reply for reply in self._replies if isinstance(reply, calls.ProgramState)]
-        call_count = sum(branch.has_call for branch in self._branches)
-        has_outage = any(error.status > 410 for error in self._errors)
-        if not self._replies or (has_outage and not call_count):
-            self._receiver.handle_error(select_error(self._errors))
-        elif states:
-            self._receiver.handle_reply(_combine_states(states))
-        elif max(len(self._replies), call_count) > 1:
+        if not states and max(len(self._replies), call_count) > 1:
             message = (
                 "several models match the request, each with its own call IDs and sequence "
                 "numbers; name one model in the query parameter `model`"
             )
-            self._receiver.handle_error(HttpError(400, "model_required", message))
-        elif self._cancellation is not None:
-            self._send_cancellation(self._cancellation)
+            raise HttpError(400, "model_required", message)
+        if not self._replies or any(error.status > 410 for error in self._errors):
+            raise select_error(self._errors)
+        if self._is_finding_call:
+            self._is_finding_call = False
+            indexes = [branch.model_index for branch in self._branches if branch.has_call]
+            self._start_branches(self._request, indexes)
         else:
-            self._receiver.handle_reply(self._replies[0])
-
-    def _send_cancellation(self, request: calls.CancelCall) -> None:
-        indexes = [branch.model_index for branch in self._branches if branch.has_call]
-        self._branches, self._replies, self._errors = [], [], []
-        self._cancellation = self._timer = None
-        try:
-            self.start(request, indexes, math.inf)
-        except HttpError as error:
-            self._receiver.handle_error(error)
+            self._receiver.handle_reply(_combine_states(states) if states else self._replies[0])
 
 
 def select_error(errors: list[HttpError]) -> HttpError:

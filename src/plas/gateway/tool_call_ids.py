@@ -27,7 +27,7 @@ _TAG = r"plas_([\w-]{22})_|(?<![\w-])P-([\w-]{22})"
 _find_tags = re.compile(_TAG, re.ASCII).findall
 _match_tag = re.compile(_TAG, re.ASCII).match
 # Quotes inside a JSON string are escaped, so this pattern cannot match in any text.
-_replace_id_fields = re.compile(rb'(id": ?")((?:plas_|P-)[^"]*)').sub
+_replace_id_fields = re.compile(rb'(id"\s*:\s*")((?:plas_|P-)[^"]*)').sub
 _is_hex = re.compile(r"[0-9a-f]+").fullmatch
 _match_program_id = re.compile(
     f"(?:{DERIVED_ID_PREFIX}([0-9a-f]{{16}})|(.+)){SUCCESSOR_SEPARATOR}([0-9a-f]{{16}})"

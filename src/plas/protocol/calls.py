@@ -13,7 +13,7 @@ import msgspec
 
 from plas.protocol.base import Message
 from plas.protocol.engines import TEXT_CHANNEL, Sampling
-from plas.protocol.models import RouteStep
+from plas.protocol.models import RouteObstacle, RouteStep
 from plas.protocol.moves import ResizeReply
 from plas.protocol.statistics import (
     EngineStats,
@@ -129,17 +129,29 @@ class Submit(Request):
 
     This requires a `retry_key`, and excludes `parent` and `retains_prompt`.
     """
+    requires_program: bool = False
+    """If the call would be the first of its program, the reply is the error `program_not_found`."""
+    created_unix_s: int = 0
+    """The creation time that every response to the call reports."""
+    is_indexed: bool = False
+    """Only a shard sets this: its call index says that `program_id` has admitted the call."""
 
 
 class GetCall(Request):
     call_id: str
     wait: Wait = Wait.NONE
+    table_version: int | None = None
+    """The version of the model table by which the gateway has chosen the models to ask, if it has.
+
+    A shard with a later version replies with the error `other_model_table`.
+    """
 
 
 class CancelCall(Request):
     """The reply is not final while the call has unfinished dependencies."""
 
     call_id: str
+    table_version: int | None = None
 
 
 class GetResults(Request):
@@ -147,18 +159,27 @@ class GetResults(Request):
     limit: int
     wait: bool = False
     """Hold the reply until there is a result, or the program has finished without one."""
+    table_version: int | None = None
 
 
 class GetProgram(Request):
-    pass
+    table_version: int | None = None
 
 
 class FinishProgram(Request):
     """Reject new calls. Admitted calls still run. The reply is a `ProgramState`."""
 
+    table_version: int | None = None
+
 
 class DeleteProgram(Request):
     """The reply is a `ProgramState`; for a program that is already deleted, an `Error`."""
+
+    table_version: int | None = None
+
+
+SearchRequest = GetCall | CancelCall | GetResults | GetProgram | FinishProgram | DeleteProgram
+"""A gateway sends these to every model that can have the program. See `GetCall.table_version`."""
 
 
 class Unsubscribe(Request):
@@ -259,6 +280,8 @@ class Call(msgspec.Struct, array_like=True, gc=False):
     """The model that generated the output, or empty if it is unknown."""
     details: bytes = b""
     """The JSON of a real server's `AnswerDetails`, or empty."""
+    created_unix_s: int = 0
+    """That of the call's first `Submit`, or 0 if it precedes store schema 12."""
 
 
 class Reply(Message):
@@ -281,7 +304,8 @@ class Admitted(Reply):
     program_id: str = ""
     """The call's program. It can be empty if it is the request's."""
     is_volatile: bool = False
-    """That of the call's first `Submit`."""
+    created_unix_s: int = 0
+    """This field and the previous one are those of the call's first `Submit`."""
 
 
 class PromptNeeded(Reply):
@@ -341,6 +365,8 @@ class Error(Reply):
     retry_after_s: float = 0.0
     """In model seconds."""
     program_id: str = ""
+    obstacle: RouteObstacle = RouteObstacle.NONE
+    """For the code `other_model`."""
 
 
 class ShardStats(Reply):

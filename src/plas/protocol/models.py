@@ -29,6 +29,19 @@ class RouteMode(IntEnum):
     CREATE = 2  # Admit the call to any program, or to a new one.
 
 
+class RouteObstacle(IntEnum):
+    """Why a model that has the program has declined a call. Each value overrides the lower ones.
+
+    After any of them, a later step of the route admits the call only to an existing program.
+    """
+
+    NONE = 0
+    UNKNOWN_DEPENDENCY = 1
+    PROGRAM_FINISHED = 2
+    PROGRAM_DELETED = 3
+    CALL_POSSIBLY_DELETED = 4  # The tombstone has no call IDs, so no step admits the call.
+
+
 class RouteStep(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """One attempt to submit a call to the shards of a model."""
 
@@ -38,6 +51,8 @@ class RouteStep(msgspec.Struct, array_like=True, frozen=True, gc=False):
     table_version: int
     """A shard admits and declines calls only under its own version, so that two gateways with
     different versions cannot run one call in two models."""
+    obstacle: RouteObstacle = RouteObstacle.NONE
+    """The highest one of the earlier steps."""
 
 
 class ModelTable(msgspec.Struct, array_like=True, frozen=True):

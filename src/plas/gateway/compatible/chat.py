@@ -1,6 +1,5 @@
 """`POST /v1/chat/completions`."""
 
-import time
 from typing import Annotated, Any, Generic, Literal, TypeVar
 
 import msgspec
@@ -118,7 +117,7 @@ class ChatRenderer(Renderer):
         return _encode(
             ChatCompletion(
                 f"chatcmpl-{call.call_id}",
-                int(time.time()),
+                call.created_unix_s,
                 call.model or self._model,
                 [Choice(message, call.finish_reason)],
                 _build_usage(call, details),
@@ -127,9 +126,10 @@ class ChatRenderer(Renderer):
         )
 
     def render_stream_start(self, call: Admitted | Call) -> bytes:
+        model = _encode(call.model or self._model)
         self._chunk_start = (
             b'data: {"id":%b,"object":"chat.completion.chunk","created":%d,"model":%b,"choices":'
-            % (_encode(f"chatcmpl-{call.call_id}"), time.time(), _encode(call.model or self._model))
+            % (_encode(f"chatcmpl-{call.call_id}"), call.created_unix_s, model)
         )
         return self._render_chunk(b'{"role":"assistant","content":""}')
 

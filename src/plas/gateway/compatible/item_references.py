@@ -19,8 +19,8 @@ from plas.protocol.chat import ChatMessage, decode_tool_calls
 
 MAX_CONCURRENT_READS = 16
 
-_CallKey = tuple[str, str]
-"""A program ID and a call ID."""
+_CallKey = tuple[int, str, str]
+"""A model index, a program ID and a call ID."""
 
 
 class ItemReferences:
@@ -41,7 +41,7 @@ class ItemReferences:
         if (parts := decode_item_id(item_id)) is None:
             raise _build_unknown_item_error(item_id)
         kind, response_id, index = parts
-        key = (response_id.program_id, response_id.call_id)
+        key = _build_call_key(response_id)
         if key not in self._outputs:
             self._missing[key] = (item_id, response_id)
         elif resolved := _select_item(self._outputs[key], response_id, kind, index):
@@ -66,8 +66,8 @@ class ItemReferences:
         self._resolved_bytes = 0
 
     async def _read_output(self, item_id: str, response_id: ResponseId) -> None:
-        owners, key = self._gateway.owners, (response_id.program_id, response_id.call_id)
-        request = GetCall(0, 0, self._exchange.tenant, *key)
+        owners, key = self._gateway.owners, _build_call_key(response_id)
+        request = GetCall(0, 0, self._exchange.tenant, *key[1:])
         if not 0 <= response_id.model_index < len(owners.slot_map.model_table.models):
             raise _build_unknown_item_error(item_id)
         try:
@@ -80,6 +80,10 @@ class ItemReferences:
             raise _build_unknown_item_error(item_id)
         call = self._outputs[key] = reply.call
         self._count_bytes(len(call.text) + len(call.reasoning) + len(call.tool_calls))
+
+
+def _build_call_key(response_id: ResponseId) -> _CallKey:
+    return response_id.model_index, response_id.program_id, response_id.call_id
 
 
 def _select_item(call: Call, response_id: ResponseId, kind: str, index: int) -> InputItem | None:

@@ -192,7 +192,7 @@ class ResponseRenderer(Renderer):
     def _identify_response(self, call: Admitted | Call) -> None:
         self._id.program_id, self._id.is_inferred = self.program_id, self.is_inferred
         self._id.call_id, self._id.model_index = call.call_id, self.model_index
-        self._response.id = self._id.encode()
+        self._response.id, self._response.created_at = self._id.encode(), call.created_unix_s
         self._response.model = call.model or self._response.model
 
     def _build_item_id(self, channel: int) -> str:

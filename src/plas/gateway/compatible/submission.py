@@ -1,5 +1,6 @@
 """Submits the call of a request of a compatible API, in the form that its shard can accept."""
 
+import time
 from collections.abc import Callable
 from functools import partial
 from hashlib import sha256
@@ -84,13 +85,19 @@ def submit_request(
 
 
 class _ParentRead(Completion):
-    """The read of a parent's prompt, which precedes the submission."""
+    """A read of a parent's state or prompt, which precedes the submission."""
 
     __slots__ = ("on_reply",)
     on_reply: Callable[[Any], None]
 
     def handle_reply(self, reply: calls.AnyReply) -> None:
         self.on_reply(reply)
+
+    def handle_progress(self, reply: calls.Admitted | calls.TextDelta) -> None:
+        """The parent's admission is not that of the new call."""
+
+    def _identify_call(self, program_id: str, call_id: str) -> None:
+        """The new call has no IDs to report yet."""
 
     def handle_error(self, error: HttpError) -> None:
         if error.code == "program_deleted" and self._renderer.is_inferred:
@@ -115,6 +122,8 @@ class _Submission(msgspec.Struct):
     has_generated_id: bool = False
     is_retry: bool = False
     route_step: RouteStep | None = None
+    ignores_tag: bool = False
+    """Set once text that resembles a program tag has named no program."""
     # `start` sets these.
     model: str = ""
     parent: Parent | None = None
@@ -161,10 +170,13 @@ class _Submission(msgspec.Struct):
             self.tenant, program_id or "", self.call_id, request.call, not (parent or is_whole)
         )
         submit.wait = _STREAM if request.is_streaming else _ADMISSION_AND_FINAL
+        submit.created_unix_s = int(time.time())
         self.submit, self.renderer = submit, request.renderer
         self.parent, self.model = parent, request.model
         routes = self.gateway.owners.model_routes
-        step = self.route_step or routes.select_first_step(self.model, self._get_min_mode(request))
+        step = self.route_step or routes.select_first_step(
+            self.model, self._get_min_mode(request), is_explicit=program_id is not None
+        )
         submit.route_step = step
         self.renderer.model_index = step.model_index if step else 0
         if program_id is None:
@@ -195,9 +207,11 @@ class _Submission(msgspec.Struct):
         submit, session = self.submit, self.session
         self._mark_inferred(request.call)
         output = request.call.last_output
-        tag = find_program_tag(output) if output else ""
+        tag = find_program_tag(output) if output and not self.ignores_tag else ""
         if session or tag:
             submit.program_id = decode_program_tag(tag, session.root if session else None)
+            # A tag has no checksum, so prose can look like one. A session's root is a checksum.
+            submit.requires_program = not (session or (output and output.tool_calls))
         else:
             messages = (
                 request.translate_outline()
@@ -291,7 +305,12 @@ class _Submission(msgspec.Struct):
         submit, parent, code = self.submit, self.parent, error.code
         if code in ROUTE_ERROR_CODES:
             routes = self.gateway.owners.model_routes
-            self.route_step = routes.select_next_step(self.model, submit.route_step, code)
+            self.route_step = routes.select_next_step(
+                self.model, submit.route_step, code, error.obstacle
+            )
+            return partial(self.run_decoding_step, self.decode_and_start)
+        if code == "program_not_found" and submit.requires_program:
+            self.ignores_tag, self.route_step = True, None
             return partial(self.run_decoding_step, self.decode_and_start)
         # A wrong base also changes `body_hash`, so a resubmission can look like a reused ID.
         if code in ("base_unknown", "call_id_reused") and submit.base_key:
@@ -307,7 +326,7 @@ class _Submission(msgspec.Struct):
             return _reject_call_of_full_program
         if code not in _SUCCESSOR_CAUSES:
             return None
-        successor = msgspec.structs.replace(submit, program_id=successor_id)
+        successor = msgspec.structs.replace(submit, program_id=successor_id, requires_program=False)
         if parent is not None and submit.parent is not None:
             return partial(self._submit_copy, parent, successor)
         return partial(self._send_instead, successor)
@@ -336,19 +355,28 @@ class _Submission(msgspec.Struct):
             self.start(decode_whole(), self.body, is_whole=True)
 
     def _submit_copy(self, parent: Parent, submit: Submit) -> None:
-        """Read the text of the parent, and send `submit` with the whole prompt.
+        """Wait until the parent is final, read its text, and send `submit` with the whole prompt.
 
         The call keeps its hashes, so a resubmission matches it without reading that text again.
         """
-        operation = _ParentRead(self.gateway, self.exchange, self.renderer)
-        operation.on_reply = lambda prompt: self._send_with_fields(
-            submit, self._build_whole_submit(parent.copy_prompt(prompt.parts)), _PROMPT_FIELDS
-        )
-        read = calls.GetPrompt(0, 0, self.tenant, parent.program_id, parent.call_id)
+
+        def send_copy(prompt: calls.Prompt) -> None:
+            whole = self._build_whole_submit(parent.copy_prompt(prompt.parts))
+            self._send_with_fields(submit, whole, _PROMPT_FIELDS)
+
+        def start_read(read: calls.Request, on_reply: Callable[[Any], None]) -> None:
+            operation = _ParentRead(self.gateway, self.exchange, self.renderer)
+            operation.on_reply = on_reply
+            self._start_operation(operation, read, parent.model_index, None)
+
         if not 0 <= parent.model_index < len(self.gateway.owners.slot_map.model_table.models):
             self.gateway.check_model_table()
             raise HttpError(400, "previous_response_not_found", "its model is not in the fleet")
-        self._start_operation(operation, read, parent.model_index, None)
+        ids = (self.tenant, parent.program_id, parent.call_id)
+        start_read(
+            calls.GetCall(0, 0, *ids, _ADMISSION_AND_FINAL),
+            lambda _state: start_read(calls.GetPrompt(0, 0, *ids), send_copy),
+        )
 
     def _build_whole_submit(self, call: CallInput) -> Submit:
         return self.gateway.prompts.build_submit(self.tenant, "", self.call_id, call, False)

@@ -76,6 +76,8 @@ class Admission:
     def admit_call(self, program: Program, request: Submit, waiter: Waiter, now: float) -> None:
         """Open the call of `request`, or raise `RequestError` and change no program."""
         check_route(self._enrolment.model_table, program, request)
+        if request.requires_program and not (program.call_count or program.is_deleted):
+            raise RequestError("program_not_found", f"program {program.program_id!r} is unknown")
         call = self._build_call(program, request, now)
         if not program.call_count:
             self._admit_program(program, now)

@@ -25,6 +25,7 @@ def describe_open_call(call: OpenCall, now: float) -> Call:
         prefill_tokens=record.prefill_tokens,
         attempt_count=record.attempt_count,
         timing=timing,
+        created_unix_s=record.created_unix_s,
     )
 
 
@@ -51,6 +52,7 @@ def describe_completed_call(call: OpenCall, report: Finished, model: str, now: f
         reasoning=report.reasoning,
         details=report.details,
         model=model,
+        created_unix_s=record.created_unix_s,
     )
 
 

@@ -7,6 +7,7 @@ sequence number exceeds theirs (P2).
 from collections.abc import Callable
 
 from plas.policy.interface import Policy
+from plas.protocol.call_keys import hash_id
 from plas.protocol.calls import AnyReply, Call, CallStatus, Counters
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, Abort, Finished
@@ -137,6 +138,9 @@ class Lifecycle:
 
     def delete_program(self, program: Program, now: float) -> None:
         program.is_finished = program.is_deleted = True
+        if not program.is_inferred:
+            call_ids = (*program.history, *program.open_calls)
+            program.deleted_id_hashes = b"".join(map(hash_id, call_ids))
         self._waiters.end_program(program)
         for call in program.open_calls.values():
             self._usage.add_call(program.tenant, describe_open_call(call, now))

@@ -30,7 +30,9 @@ decode_snapshot = msgspec.msgpack.Decoder(ProgramSnapshot).decode
 def restore_dormant_program(stored: StoredProgram, now: float) -> Program:
     key = stored.key
     if stored.status == ProgramStatus.DELETED:
-        return Program(key, *split_program_key(key), now, now, is_finished=True, is_deleted=True)
+        program = Program(key, *split_program_key(key), now, now, is_finished=True, is_deleted=True)
+        program.deleted_id_hashes = stored.state
+        return program
     snapshot = decode_snapshot(stored.state)
     return restore_program(key, snapshot, list(map(decode_summary, snapshot.summaries)), now)
 

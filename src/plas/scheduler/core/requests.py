@@ -7,12 +7,13 @@ from plas.protocol import calls
 from plas.protocol.call_keys import get_root
 from plas.protocol.calls import ProgramRequest, Wait
 from plas.protocol.engines import Poll
-from plas.scheduler.core import submission
+from plas.scheduler.core import route_check, submission
 from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.admission import Admission
 from plas.scheduler.core.attempts import Attempts, get_recorded_service_us
 from plas.scheduler.core.call_views import describe_open_call
 from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.enrolment import Enrolment
 from plas.scheduler.core.history import decode_call, select_page
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs
@@ -42,7 +43,9 @@ class RequestHandler:
         statistics: Statistics,
         abandoned: AbandonedCalls,
         volatile_prompts: VolatilePrompts,
+        enrolment: Enrolment,
     ) -> None:
+        self._enrolment = enrolment
         self._admission = admission
         self._commits = commits
         self._programs = programs
@@ -66,13 +69,16 @@ class RequestHandler:
     def serve_request(
         self, peer: int, request: ProgramRequest, program: Program, now: float
     ) -> None:
-        request_type = type(request)
-        # The call index lacks the ID of an inferred call, so a successor can admit it.
-        if program.is_deleted and not (type(request) is calls.Submit and request.is_inferred):
-            reply = build_deleted_error(request.request_id, request.program_id)
-            self._commits.add_reply(peer, reply)
-            return
+        request_type, table = type(request), self._enrolment.model_table
         try:
+            route_check.check_search(table, request)
+            # The call index lacks the ID of an inferred call, so a successor can admit it.
+            if program.is_deleted and not (type(request) is calls.Submit and request.is_inferred):
+                if type(request) is calls.Submit and not request.is_indexed:
+                    route_check.check_deleted_program(table, program, request)
+                reply = build_deleted_error(request.request_id, request.program_id)
+                self._commits.add_reply(peer, reply)
+                return
             if not program.call_count and request_type is not calls.Submit:
                 message = f"program {request.program_id!r} has no admitted call"
                 message += self._statistics.describe_rejections(program, now)
@@ -83,6 +89,8 @@ class RequestHandler:
 
     def _submit_call(self, peer: int, request: calls.Submit, program: Program, now: float) -> None:
         waiter = Waiter(peer, request.request_id, request.wait)
+        if _collides_with_explicit_program(program, request):
+            raise RequestError("program_finished", "another client has named this program")
         target = self._admission.select_program(program, request)
         if request.is_inferred or request.is_lookup:
             waiter.program_id = target.program_id
@@ -243,6 +251,12 @@ class RequestHandler:
         record = call.record if isinstance(call, OpenCall) else call
         reads, on_values = plan_prompt_reads(program, record, build_reply)
         self._commits.add_stored_reply(peer, (program.tenant, program.program_id), reads, on_values)
+
+
+def _collides_with_explicit_program(program: Program, request: calls.Submit) -> bool:
+    """Return whether only the text of its session ID relates `request` to `program`."""
+    is_named_by_session = request.is_session_alias and not (request.is_lookup or request.parent)
+    return is_named_by_session and program.call_count > 0 and not program.session_alias
 
 
 def _build_unknown_call_error(program: Program, call_id: str) -> RequestError:

@@ -1,11 +1,33 @@
 """Decides whether a shard's model is the one for a new call. No other code admits by model."""
 
-from plas.protocol.calls import Submit
-from plas.protocol.models import ModelTable, RouteMode
+from plas.protocol.call_keys import DIGEST_BYTES, hash_id, split_bytes
+from plas.protocol.calls import ProgramRequest, SearchRequest, Submit
+from plas.protocol.models import ModelTable, RouteMode, RouteObstacle
 from plas.scheduler.core.state import Program
 from plas.scheduler.core.submission import RequestError, has_used_model_name
 
 MAX_MODEL_NAME_COUNT = 64
+
+
+def check_search(table: ModelTable | None, request: ProgramRequest) -> None:
+    """Raise `RequestError` if the gateway can have omitted a model, or asked the wrong one."""
+    version = request.table_version if isinstance(request, SearchRequest) else None
+    if version is not None and table and version < table.version and table.needs_routes():
+        raise _build_table_error()
+
+
+def check_deleted_program(table: ModelTable | None, program: Program, request: Submit) -> None:
+    """Raise `other_model` if a later step of the route can have the call, or its program."""
+    step = request.route_step
+    if step is None or step.mode == RouteMode.CREATE:
+        return
+    if hash_id(request.call_id) in split_bytes(program.deleted_id_hashes, DIGEST_BYTES):
+        return
+    if table is not None and step.table_version != table.version:
+        raise _build_table_error()
+    if program.deleted_id_hashes:
+        raise _build_model_error(RouteObstacle.PROGRAM_DELETED)
+    raise _build_model_error(RouteObstacle.CALL_POSSIBLY_DELETED)
 
 
 def check_route(table: ModelTable | None, program: Program, request: Submit) -> None:
@@ -14,13 +36,22 @@ def check_route(table: ModelTable | None, program: Program, request: Submit) -> 
     if table is None or (step is None and not table.needs_routes()):
         return
     if step is None or step.table_version != table.version:
-        raise RequestError("other_model_table", "the gateway has another model table")
+        raise _build_table_error()
     name, names = step.requested_name, program.model_names
     if step.mode == RouteMode.CONTINUE and request.is_inferred and not program.expects_calls():
         raise RequestError("program_finished", "a successor can have used the model")
     is_pinned = program.call_count > 0 and has_used_model_name(program, name)
     if step.mode < (RouteMode.CONTINUE if is_pinned else RouteMode.CREATE):
-        raise RequestError("other_model", "the call belongs to another model")
+        is_finished = is_pinned and program.is_finished and not request.is_inferred
+        raise _build_model_error(
+            RouteObstacle.PROGRAM_FINISHED if is_finished else RouteObstacle.NONE
+        )
+    if step.obstacle == RouteObstacle.CALL_POSSIBLY_DELETED or (
+        step.obstacle and not program.call_count
+    ):
+        raise _build_model_error(step.obstacle)
+    if not name and step.mode == RouteMode.CONTINUE and _lacks_dependency(program, request):
+        raise _build_model_error(RouteObstacle.UNKNOWN_DEPENDENCY)
     if not is_pinned and len(names) >= MAX_MODEL_NAME_COUNT:
         raise RequestError(
             "program_too_large",
@@ -39,3 +70,16 @@ def record_model_name(program: Program, request: Submit) -> None:
         program.model_names = ()
     elif (names or not program.call_count) and step.requested_name not in names:
         program.model_names = (*names, step.requested_name)
+
+
+def _lacks_dependency(program: Program, request: Submit) -> bool:
+    call_ids = filter(None, (request.parent, *request.depends_on))
+    return any(item not in program.history and item not in program.open_calls for item in call_ids)
+
+
+def _build_model_error(obstacle: RouteObstacle) -> RequestError:
+    return RequestError("other_model", "the call belongs to another model", obstacle=obstacle)
+
+
+def _build_table_error() -> RequestError:
+    return RequestError("other_model_table", "the gateway has another model table")

@@ -199,6 +199,7 @@ class Shard:
             statistics=statistics,
             abandoned=abandoned,
             volatile_prompts=prompts,
+            enrolment=self._enrolment,
         )
         self._lookups = Lookups(index, commits)
         self._loader = ProgramLoader(

@@ -3,7 +3,7 @@
 from itertools import islice
 
 from plas.protocol.calls import Error, ErrorCode, PromptKey, Submit
-from plas.protocol.models import RouteMode
+from plas.protocol.models import RouteMode, RouteObstacle
 from plas.protocol.segments import SEGMENT_BYTES, find_context_overflow
 from plas.protocol.settings import Limits
 from plas.scheduler.core.call_index import get_call_digest
@@ -24,13 +24,20 @@ MAC_KEY_ID_BYTES = 4
 
 
 class RequestError(Exception):
-    def __init__(self, code: ErrorCode, message: str, retry_after_s: float = 0.0) -> None:
+    def __init__(
+        self,
+        code: ErrorCode,
+        message: str,
+        retry_after_s: float = 0.0,
+        obstacle: RouteObstacle = RouteObstacle.NONE,
+    ) -> None:
         super().__init__(message)
         self.code = code
         self.retry_after_s = retry_after_s
+        self.obstacle = obstacle
 
     def build_reply(self, request_id: int) -> Error:
-        return Error(request_id, self.code, str(self), self.retry_after_s)
+        return Error(request_id, self.code, str(self), self.retry_after_s, obstacle=self.obstacle)
 
 
 def build_read_error() -> RequestError:
@@ -152,6 +159,7 @@ def build_call_record(program: Program, request: Submit, limits: Limits, now: fl
         ends_program=request.ends_program,
         digest=get_call_digest(request),
         is_volatile=request.is_volatile,
+        created_unix_s=request.created_unix_s,
     )
     if program.open_calls:
         pending_bytes = program.pending_bytes + record.measure_parameters()

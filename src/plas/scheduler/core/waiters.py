@@ -48,6 +48,7 @@ class Waiters:
                 self._hosts.model,
                 waiter.program_id,
                 record.is_volatile,
+                record.created_unix_s,
             )
             commits.add_reply(waiter.peer, reply)
         waiter.target = call

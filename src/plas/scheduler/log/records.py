@@ -56,6 +56,7 @@ class CallRecord(Record):
     """The end of its call key. Empty if its client named the program; None before schema 10."""
     is_volatile: bool = False
     """That of `Submit`. The length in `prompt_location` is then 0."""
+    created_unix_s: int = 0
 
     def measure_parameters(self) -> int:
         """Return the size in bytes of the fields whose size the client chooses."""

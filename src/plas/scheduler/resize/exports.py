@@ -131,7 +131,8 @@ class Exporter:
             self._commits.add_reply(peer, page)
             return
         if (status := row.programs[0].status) in (ProgramStatus.DELETED, ProgramStatus.IMPORTING):
-            page.status = "deleted" if status == ProgramStatus.DELETED else "absent"
+            if status == ProgramStatus.DELETED:
+                page.status, page.snapshot = "deleted", row.programs[0].state
             self._read(key, ReadCallKeys(key), send_call_keys)
             return
         snapshot = decode_snapshot(row.programs[0].state)

@@ -64,7 +64,7 @@ class Importer:
             return MoveOutcome(request.request_id, "done")
         rows = self._commits.get_moved_rows()
         if page.status == "deleted":
-            rows.programs[key] = ProgramStatus.DELETED, b""
+            rows.programs[key] = ProgramStatus.DELETED, page.snapshot
             return MoveOutcome(request.request_id, "done")
         record = (
             msgspec.msgpack.decode(stored.state, type=ImportRecord) if stored else ImportRecord()

@@ -1,0 +1,18 @@
+# A follow-up of a running response lacked its output
+
+**Found by:** a model, testing 0.3.0.
+
+**Symptom:** A request with new `instructions` named a still streaming response as
+`previous_response_id`. It got 200 from a prompt without that response's output, and was ordered
+before it.
+
+**Cause:** New instructions, another model or a successor need a copy of the parent's prompt.
+`GetPrompt` also serves engine hosts, so it answers for a running call, without output. The copy has
+no dependency.
+
+**Fix:** The gateway waits until the parent is final, and only then reads its prompt.
+
+**Cost:** One more read per copy. A streamed follow-up is silent while it waits.
+
+**Test:**
+`tests/gateway/test_call_identity.py::test_follow_up_with_new_instructions_waits_for_a_running_response`.

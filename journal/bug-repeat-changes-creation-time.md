@@ -1,0 +1,14 @@
+# A repeat had another creation time
+
+**Found by:** a model, testing 0.3.0.
+
+**Symptom:** A byte-for-byte repeat returned the same completion ID with another `created` or
+`created_at`.
+
+**Cause:** The renderer read the clock.
+
+**Fix:** The first `Submit` carries the time, and the call's record and result keep it.
+
+**Cost:** 5 bytes per result. Calls of earlier releases have no time, and report 0.
+
+**Test:** `tests/gateway/test_call_identity.py::test_repeat_has_the_first_creation_time`.
