@@ -12,7 +12,9 @@ from plas.deploy.data_directory import read_process_list
 from tests.engine.helpers import wait_until
 from tests.operations.helpers import PLAS, read_deploy_file
 
-FAULTS = "gateway-kill,scheduler-kill,engine-kill,primary-kill,primary-full-disk"
+FAULTS = "gateway-kill,scheduler-kill,engine-kill,primary-kill,primary-full-disk,store-slow-disk"
+"""Each alert has a fault that keeps its condition true for seconds. The stall of a failover raises
+the mean latency of commits only until enough fast ones have followed it."""
 PROMETHEUS_ADDRESS = "127.0.0.1:9090"
 """In the private network namespace of `plas chaos`."""
 QUERY_SCRIPT = f"""

@@ -48,7 +48,7 @@ def test_owner_renews_leases_and_claims_a_store_only_within_its_own_lease(messag
         server.store_heartbeat_at += 3600
         server.add_shard(0, store.database.acquire_shard(0, 0, 1))
         server.accept_connection(connection := HostConnection())
-        tasks = asyncio.gather(server.run_commits(), server.run_ticks())
+        tasks = [asyncio.create_task(server.run_commits()), asyncio.create_task(server.run_ticks())]
         server.receive_messages(connection, [Hello(0, "host", 1, 0)])
         generation = (await connection.receive_next(CommandFrame)).generation
         snapshot = Snapshot([EngineSpec(0, "host/0", 1_200_000)], [], [])
@@ -61,9 +61,7 @@ def test_owner_renews_leases_and_claims_a_store_only_within_its_own_lease(messag
         assert not await is_confirmed(connection)
         server.store_heartbeat_at += 3600
         assert await is_confirmed(connection)
-        tasks.cancel()
-        with suppress(asyncio.CancelledError):
-            await tasks
+        assert not any(task.done() for task in tasks)
 
     with closing(MemoryStore()) as database:
         database.open(Layout(0, 1, 1))
