@@ -47,6 +47,7 @@ class ScriptedGateway:
         self.respond = respond
         self.url = ""
         self.requests: list[Request] = []
+        self.readers: list[asyncio.StreamReader] = []
         self.writers: list[asyncio.StreamWriter] = []
         self.handshake = UPGRADE_RESPONSE
         self.cluster: dict[str, object] = {}
@@ -54,6 +55,7 @@ class ScriptedGateway:
         self.ping_count = 0
 
     async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self.readers.append(reader)
         self.writers.append(writer)
         with contextlib.suppress(asyncio.IncompleteReadError, ConnectionError):
             await reader.readuntil(b"\r\n\r\n")
@@ -89,6 +91,8 @@ async def start_gateway(
         try:
             yield gateway
         finally:
+            for _ in range(10):  # A late connection takes several iterations to reach `serve`.
+                await asyncio.sleep(0)
             gateway.drop_connections()
             await asyncio.sleep(0.01)
 

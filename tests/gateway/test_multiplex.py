@@ -3,6 +3,8 @@
 import json
 import random
 import socket
+import threading
+import time
 
 import msgspec
 import pytest
@@ -15,6 +17,7 @@ from plas.protocol import calls
 from plas.protocol.chat import decompress_content
 from plas.protocol.multiplex import (
     COMPRESSION_HEADER,
+    UPLOAD_NOTICE,
     CompressedSpan,
     Request,
     Response,
@@ -129,3 +132,32 @@ def test_large_responses_become_503_while_the_client_does_not_read(scripted, cha
     while len(responses) < 100:
         responses += read_frame(channel)
     assert {(item.status, item.retry_after_ms) for item in responses} == {(200, 0), (503, 500)}
+
+
+def test_slow_upload_is_reported_to_a_client_that_takes_notices(scripted):
+    with socket.create_connection(("127.0.0.1", scripted.port), TIMEOUT_S) as client:
+        channel = client.makefile("rwb")
+    with channel:
+        send_bytes(channel, UPGRADE[:-2] + b"Plas-Multiplex-Notices: 1\r\n\r\n")
+        list(iter(channel.readline, b"\r\n"))
+        frame = encode_frame([Request(1, "PUT", CALL, "", bytes(1000))])
+        send_bytes(channel, frame[:100])
+        wait_until(lambda: scripted.gateway.server.buffered_bytes == 100)
+        time.sleep(0.3)
+        send_bytes(channel, frame[100:200])
+        assert read_frame(channel) == [UPLOAD_NOTICE]
+
+
+def test_frames_of_a_client_that_left_during_a_pause_do_not_run(scripted, channel):
+    is_paused, is_resumed = threading.Event(), threading.Event()
+    scripted.gateway.owners._loop.call_soon_threadsafe(
+        lambda: (is_paused.set(), is_resumed.wait(TIMEOUT_S))
+    )
+    is_paused.wait()
+    send_bytes(channel, encode_frame([Request(1, "DELETE", "/v1/programs/p", "", b"")]))
+    last_request_id = scripted.gateway.owners._last_request_id
+    connection_count = len(scripted.gateway.server.connections)
+    channel.close()
+    is_resumed.set()
+    wait_until(lambda: len(scripted.gateway.server.connections) < connection_count)
+    assert scripted.gateway.owners._last_request_id == last_request_id

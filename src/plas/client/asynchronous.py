@@ -25,7 +25,14 @@ _decode_program = msgspec.json.Decoder(Program).decode
 
 def _quote_id(identifier: str) -> str:
     is_plain = identifier.isascii() and identifier.replace("-", "").isalnum()
-    return identifier if is_plain else quote(identifier, safe="")
+    try:
+        return identifier if is_plain else quote(identifier, safe="")
+    except UnicodeError as error:
+        raise _build_encoding_error(repr(identifier), error) from error
+
+
+def _build_encoding_error(subject: str, error: Exception) -> ApiError:
+    return ApiError(400, "invalid_request", f"cannot encode {subject}: {error}")
 
 
 class AsyncClient:
@@ -33,7 +40,7 @@ class AsyncClient:
 
     `urls` are gateways of one fleet, in order of preference. `api_key` defaults to the environment
     variable `PLAS_API_KEY`. `tenant` applies only while authentication is off. A request raises
-    `UnavailableError` after `retry_timeout_s` without a gateway, or with nothing but status 503.
+    `UnavailableError` after an outage of `retry_timeout_s`, which its `wait_s` does not count in.
 
     `model` is the default of `CallRequest.model`, and keeps all other requests to that model.
     """
@@ -86,8 +93,11 @@ class AsyncClient:
     ) -> Call:
         """Return the call once it is final, or once it is admitted and `wait_s` has passed."""
         path = f"/calls/{_quote_id(call_id)}?wait_s={wait_s:g}"
-        body, span = self._encoder.encode_call(request)
-        return _decode_call(await self._request("PUT", program_id, path, body, span))
+        try:
+            body, span = self._encoder.encode_call(request)
+        except (TypeError, ValueError, RecursionError) as error:
+            raise _build_encoding_error("request", error) from error
+        return _decode_call(await self._request("PUT", program_id, path, body, span, wait_s))
 
     async def run_call(self, program_id: str, call_id: str, request: CallRequest) -> Call:
         """Submit a call and return it once it is final."""
@@ -99,7 +109,7 @@ class AsyncClient:
 
     async def get_call(self, program_id: str, call_id: str, wait_s: float = 0.0) -> Call:
         path = f"/calls/{_quote_id(call_id)}?wait_s={wait_s:g}"
-        return _decode_call(await self._request("GET", program_id, path))
+        return _decode_call(await self._request("GET", program_id, path, wait_s=wait_s))
 
     async def wait_for_call(self, program_id: str, call_id: str) -> Call:
         """Return an admitted call once it is final."""
@@ -114,7 +124,8 @@ class AsyncClient:
 
     async def get_results(self, program_id: str, after: int = 0, wait_s: float = 0.0) -> list[Call]:
         """Return one page of the final calls whose sequence number exceeds `after`, in order."""
-        body = await self._request("GET", program_id, f"/results?after={after}&wait_s={wait_s:g}")
+        path = f"/results?after={after}&wait_s={wait_s:g}"
+        body = await self._request("GET", program_id, path, wait_s=wait_s)
         return msgspec.json.decode(body, type=ResultPage).results
 
     async def get_program(self, program_id: str) -> Program:
@@ -142,12 +153,13 @@ class AsyncClient:
         path: str,
         body: bytes = b"",
         span: CompressedSpan | None = None,
+        wait_s: float = 0.0,
     ) -> bytes:
-        router = self._router
-        if not router.cell_channels:
-            await router.discover_cells()
+        router, tenant = self._router, self._tenant
+        if not tenant.isascii():
+            _quote_id(tenant)  # Text that cannot be encoded would fail the other requests' frame.
         target = f"/v1/programs/{_quote_id(program_id)}{path}"
         if self._model_query:
             target += ("&" if "?" in path else "?") + self._model_query
-        channel = router.select_channel(self._tenant, program_id)
-        return await router.request(channel, method, target, self._tenant, body, span)
+        channel = await router.select_channel(tenant, program_id)
+        return await router.request(channel, method, target, tenant, body, span, wait_s)

@@ -1,8 +1,13 @@
 """One multiplexed connection to one gateway."""
 
 import asyncio
+import math
+import re
+import socket
 import ssl
+import struct
 from collections.abc import Callable
+from contextlib import suppress
 from typing import cast
 from urllib.parse import urlsplit
 
@@ -12,10 +17,14 @@ from plas.client.compression import decompress_request
 from plas.client.errors import build_api_error
 from plas.protocol.multiplex import (
     COMPRESSION_HEADER,
+    CONNECTION_ID_HEADER,
+    MAX_REQUEST_HEADER,
     MULTIPLEX_PATH,
     MULTIPLEX_PROTOCOL,
     NOTICES_HEADER,
+    OUTCOME_TIMEOUT_HEADER,
     SHED_HEADER,
+    ConnectionId,
     Request,
     Response,
     encode_frame,
@@ -46,6 +55,11 @@ def parse_endpoint(url: str) -> Endpoint:
     return Endpoint(f"{parts.scheme}://{parts.netloc}{path}", parts.hostname, port, path, uses_tls)
 
 
+def _read_number(head: bytes, header: str, default: float) -> float:
+    match = re.search(rb"\r\n%b: (\d+)" % header.encode(), head, re.IGNORECASE)
+    return float(match[1]) if match else default
+
+
 class Connection(asyncio.Protocol):
     def __init__(
         self,
@@ -57,6 +71,9 @@ class Connection(asyncio.Protocol):
         self.silent_ticks = 0
         """Reset whenever bytes arrive. The channel raises it to detect a dead gateway."""
         self.open_duration_s = 0.0
+        self.id = ConnectionId(0, 0)
+        self.max_request_bytes = math.inf
+        self.outcome_timeout_s = 0.0
         self._on_responses = on_responses
         self._on_close = on_close
         self._buffer = bytearray()
@@ -80,6 +97,7 @@ class Connection(asyncio.Protocol):
             "Connection: Upgrade",
             f"Upgrade: {MULTIPLEX_PROTOCOL}",
             f"{NOTICES_HEADER}: 1",
+            f"{CONNECTION_ID_HEADER}: {self.id.session} {self.id.number}",
             f"{SHED_HEADER}: {has_alternative:d}",
             *([f"Authorization: Bearer {api_key}"] if api_key else []),
         ]
@@ -109,6 +127,12 @@ class Connection(asyncio.Protocol):
             self._transport.write(encode_frame(requests))
 
     def close(self) -> None:
+        """Close with a reset, so that the kernel delivers none of the unsent requests later."""
+        if not self._transport.is_closing():
+            with suppress(OSError):
+                self._transport.get_extra_info("socket").setsockopt(
+                    socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
+                )
         self._transport.abort()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -143,6 +167,8 @@ class Connection(asyncio.Protocol):
             self._buffer[:] = body
             self._is_upgraded = True
             self._accepts_compression = b"\r\n" + COMPRESSION_HEADER in head.lower() + separator
+            self.max_request_bytes = _read_number(head, MAX_REQUEST_HEADER, math.inf)
+            self.outcome_timeout_s = _read_number(head, OUTCOME_TIMEOUT_HEADER, 0) / 1000
             self._upgraded.set_result(None)
         elif 300 <= status < 500:
             self._upgraded.set_exception(build_api_error(status, body))

@@ -1,6 +1,7 @@
 """Sends each request to its program's cell, and resubmits it while its outcome is unknown."""
 
 import asyncio
+import os
 import random
 import ssl
 import time
@@ -15,6 +16,8 @@ from plas.protocol.multiplex import CompressedSpan
 from plas.protocol.routing import locate_program
 
 MIN_RETRY_DELAY_S = 0.05
+SEPARATE_OUTAGE_S = 5.0
+"""A waiting request that was served for this long before a 503 has met a new outage."""
 DISCOVERY_INTERVAL_S = 60.0
 """After a resize, gateways forward the requests of a client whose list of cells is stale."""
 
@@ -29,7 +32,9 @@ class Router:
         tls_context: ssl.SSLContext | None,
         retry_timeout_s: float,
     ) -> None:
-        self.cell_channels: list[Channel] = []
+        self._cell_channels: list[Channel] = []
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._process_id = 0
         self._endpoints = endpoints
         self._api_key = api_key
         self._tls_context = tls_context
@@ -43,8 +48,18 @@ class Router:
 
     async def close(self) -> None:
         self._is_closed = True
-        for channel in self._channels.values():
+        self._enter_running_loop()
+        for channel in list(self._channels.values()):
             await channel.close()
+
+    def _enter_running_loop(self) -> None:
+        """Forget the channels of an event loop that has ended, or that is in a parent process."""
+        loop = asyncio.get_running_loop()
+        if loop is not self._loop:
+            if self._loop and self._loop.is_running() and self._process_id == os.getpid():
+                raise PlasError("an event loop in another thread uses this AsyncClient")
+            self._loop, self._process_id = loop, os.getpid()
+            self._channels, self._cell_channels, self._discovery = {}, [], None
 
     async def request(
         self,
@@ -54,18 +69,24 @@ class Router:
         tenant: str,
         body: bytes,
         span: CompressedSpan | None = None,
+        wait_s: float = 0.0,
     ) -> bytes:
         """Return the body of a successful response, and resubmit while the outcome is unknown."""
-        deadline = None
+        failed_at = None
         while not self._is_closed:
-            response = await channel.send(method, target, tenant, body, span)
+            sent_at = time.monotonic()
+            response = await channel.send(method, target, tenant, body, span, wait_s)
             if response.status < 300:
                 return response.body
             error = build_api_error(response.status, response.body, response.retry_after_ms / 1000)
             if response.status != 503:
                 raise error
-            deadline = deadline or time.monotonic() + self._retry_timeout_s
-            if time.monotonic() >= deadline:
+            now = time.monotonic()
+            outage_s = channel.outcome_timeout_s if error.code == "outcome_unknown" else 0.0
+            outage_started_at = max(sent_at, now - outage_s)
+            if failed_at is None or (wait_s and outage_started_at - sent_at > SEPARATE_OUTAGE_S):
+                failed_at = outage_started_at
+            if now - failed_at >= self._retry_timeout_s:
                 raise UnavailableError(
                     f"{method} {target} failed for {self._retry_timeout_s:g} s ({error})"
                 )
@@ -73,12 +94,9 @@ class Router:
         raise PlasError("the client is closed")
 
     async def get_cluster(self, target: str = "/v1/cluster") -> ClusterInfo:
+        self._enter_running_loop()
         body = await self.request(self._get_channel(self._endpoints), "GET", target, "", b"")
         return msgspec.json.decode(body, type=ClusterInfo)
-
-    async def discover_cells(self) -> None:
-        """Fill `cell_channels`. Concurrent callers share one request."""
-        await asyncio.shield(self._start_discovery())
 
     def _start_discovery(self) -> asyncio.Task[None]:
         if self._discovery is None or self._discovery.done():
@@ -88,25 +106,29 @@ class Router:
             self._discovery.add_done_callback(lambda task: task.cancelled() or task.exception())
         return self._discovery
 
-    def select_channel(self, tenant: str, program_id: str) -> Channel:
-        if time.monotonic() - self._discovered_at > DISCOVERY_INTERVAL_S:
+    async def select_channel(self, tenant: str, program_id: str) -> Channel:
+        """Concurrent callers share one discovery of the cells."""
+        self._enter_running_loop()
+        if not self._cell_channels:
+            await asyncio.shield(self._start_discovery())
+        elif time.monotonic() - self._discovered_at > DISCOVERY_INTERVAL_S:
             self._start_discovery()
-        cell_count = len(self.cell_channels)
+        cell_count = len(self._cell_channels)
         if cell_count == 1:
-            return self.cell_channels[0]
+            return self._cell_channels[0]
         if self._cluster.auth_enabled or not tenant:
             tenant = self._cluster.tenant
         if (slot_map := self._cluster.slot_map) is not None:
-            return self.cell_channels[slot_map.locate_program(tenant, program_id)[0]]
-        return self.cell_channels[locate_program(tenant, program_id, cell_count, 1)[0]]
+            return self._cell_channels[slot_map.locate_program(tenant, program_id)[0]]
+        return self._cell_channels[locate_program(tenant, program_id, cell_count, 1)[0]]
 
     async def _load_cells(self) -> None:
         # Fleet-wide counts would make the gateway connect to every cell.
         self._cluster = await self.get_cluster("/v1/cluster?cell=local")
         if len(self._cluster.cells) <= 1:
-            self.cell_channels = [self._get_channel(self._endpoints)]
+            self._cell_channels = [self._get_channel(self._endpoints)]
             return
-        self.cell_channels = []
+        self._cell_channels = []
         requires_tls = self._endpoints[0].uses_tls
         for cell in self._cluster.cells:
             endpoints = [parse_endpoint(url) for url in cell.gateways]
@@ -115,7 +137,7 @@ class Router:
             # Any gateway forwards, so the given ones serve a cell whose own are unreachable.
             channel = self._get_channel(endpoints + self._endpoints)
             channel.cell_count = len(self._cluster.cells)
-            self.cell_channels.append(channel)
+            self._cell_channels.append(channel)
 
     def _get_channel(self, endpoints: list[Endpoint]) -> Channel:
         key = tuple(dict.fromkeys(endpoints))

@@ -3,6 +3,8 @@
 import asyncio
 import logging
 import math
+import re
+import select
 from collections.abc import Callable
 from typing import Annotated, NoReturn, cast
 
@@ -17,12 +19,17 @@ from plas.gateway.http.router import Router
 from plas.gateway.http.socket_exchange import SocketExchange
 from plas.protocol.multiplex import (
     COMPRESSION_HEADER,
+    CONNECTION_ID_HEADER,
     DEGRADED_NOTICE,
     MAX_COMPRESSION_RATIO,
     MAX_FRAME_MESSAGE_COUNT,
+    MAX_REQUEST_HEADER,
     MULTIPLEX_PROTOCOL,
     NOTICES_HEADER,
+    OUTCOME_TIMEOUT_HEADER,
+    UPLOAD_NOTICE,
     CompressedSpan,
+    ConnectionId,
     Request,
     Response,
     encode_frame,
@@ -34,6 +41,7 @@ MAX_UNSENT_BYTES = 32 * 1024 * 1024
 MAX_SMALL_BODY_BYTES = 1024
 """While a channel has `MAX_UNSENT_BYTES` of unread responses, a larger body is replaced by 503."""
 NOTICE_INTERVAL_S = 0.5
+UPLOAD_NOTICE_INTERVAL_S = 0.1
 
 logger = logging.getLogger(__name__)
 _decompressor = zstandard.ZstdDecompressor()
@@ -77,7 +85,12 @@ class Channel(asyncio.Protocol):
         is_degraded: Callable[[], bool],
     ) -> None:
         self._is_degraded = is_degraded
-        self._next_notice_at = 0.0 if NOTICES_HEADER.encode() in headers else math.inf
+        self.connection_id = _parse_connection_id(headers)
+        self._sends_notices = NOTICES_HEADER.encode() in headers
+        self._next_notice_at = 0.0 if self._sends_notices else math.inf
+        self._next_upload_notice_at = math.inf
+        """Set while a frame is incomplete."""
+        self._hangup_poller = select.poll()
         self._connection = connection
         self._router = router
         self._headers = headers
@@ -90,6 +103,8 @@ class Channel(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        if not self._transport.is_closing() and (client := transport.get_extra_info("socket")):
+            self._hangup_poller.register(client.fileno(), select.POLLRDHUP)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._server.buffered_bytes -= len(self._buffer)
@@ -97,6 +112,10 @@ class Channel(asyncio.Protocol):
             self._server.abandon_exchange(self._exchanges.pop())
 
     def data_received(self, data: bytes) -> None:
+        if self._hangup_poller.poll(0):
+            # The data has waited for a pause of this process, and its client has resent it.
+            self._transport.abort()
+            return
         buffer = self._buffer
         buffer += data
         self._server.buffered_bytes += len(data)
@@ -108,7 +127,10 @@ class Channel(asyncio.Protocol):
             if len(buffer) < end:
                 if self._server.is_over_buffer_limit(len(buffer)):
                     self._abort("incomplete requests exceed `gateway.buffered_bytes`")
+                elif self._sends_notices:
+                    self._report_upload()
                 return
+            self._next_upload_notice_at = math.inf
             try:
                 requests = _decoder.decode(memoryview(buffer)[4:end])
             except (msgspec.DecodeError, UnicodeError) as error:
@@ -124,6 +146,14 @@ class Channel(asyncio.Protocol):
                 self._next_notice_at = now + NOTICE_INTERVAL_S
                 if self._is_degraded():
                     self._connection.write(encode_frame([DEGRADED_NOTICE]))
+
+    def _report_upload(self) -> None:
+        now = self._loop.time()
+        if now >= self._next_upload_notice_at:
+            self._connection.write(encode_frame([UPLOAD_NOTICE]))
+            self._next_upload_notice_at = math.inf
+        if self._next_upload_notice_at == math.inf:
+            self._next_upload_notice_at = now + UPLOAD_NOTICE_INTERVAL_S
 
     def send_response(self, exchange: MultiplexedExchange, response: Response) -> None:
         if exchange not in self._exchanges:
@@ -174,6 +204,14 @@ class Channel(asyncio.Protocol):
         self._transport.abort()
 
 
+def _parse_connection_id(headers: dict[bytes, bytes]) -> ConnectionId | None:
+    if (value := headers.get(CONNECTION_ID_HEADER.encode())) is None:
+        return None
+    if not (match := re.fullmatch(rb"(\d{1,19}) (\d{1,19})", value)):
+        raise build_request_error(f"`{CONNECTION_ID_HEADER}` must be two numbers of 1 to 19 digits")
+    return ConnectionId(int(match[1]), int(match[2]))
+
+
 def _restore_body(exchange: MultiplexedExchange, span: CompressedSpan, max_bytes: int) -> None:
     try:
         size_bytes = zstandard.frame_content_size(span.frame)
@@ -196,6 +234,12 @@ def open_channel(gateway: Gateway, router: Router, exchange: Exchange) -> None:
     gateway.authenticator.get_tenant(exchange)
     assert isinstance(exchange, SocketExchange)
     assert exchange.connection is not None
-    exchange.response_headers += COMPRESSION_HEADER
     channel = Channel(router, exchange.headers, exchange.connection, gateway.is_degraded)
+    # The other half of the excess is for the frame's own bytes, and for a reload.
+    max_request_bytes = gateway.server.limits.body_bytes + MAX_EXCESS_BYTES // 2
+    limit_lines = (
+        f"{MAX_REQUEST_HEADER}: {max_request_bytes}\r\n"
+        f"{OUTCOME_TIMEOUT_HEADER}: {gateway.config.gateway.outcome_timeout_s * 1000:.0f}\r\n"
+    )
+    exchange.response_headers += COMPRESSION_HEADER + limit_lines.encode()
     exchange.upgrade(MULTIPLEX_PROTOCOL, channel)

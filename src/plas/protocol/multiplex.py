@@ -7,7 +7,8 @@ The gateway answers an empty array with a frame at once, by which the client det
 
 A request may have a `CompressedSpan` only if the response 101 has the line `COMPRESSION_HEADER`.
 
-If the upgrade request has `NOTICES_HEADER`, a degraded gateway also sends `DEGRADED_NOTICE`.
+If the upgrade request has `NOTICES_HEADER`, the gateway also sends `DEGRADED_NOTICE` and
+`UPLOAD_NOTICE`. The response 101 states the gateway's limits.
 """
 
 import msgspec
@@ -24,6 +25,20 @@ NOTICES_HEADER = "plas-multiplex-notices"
 SHED_HEADER = "x-plas-shed"
 """With the value 1, it says that the sender of an HTTP request has another gateway. A gateway whose
 link to the schedulers is degraded then closes the connection without handling the request."""
+CONNECTION_ID_HEADER = "plas-multiplex-connection"
+"""Of the upgrade request: the two fields of a `ConnectionId`, with a space between them."""
+MAX_REQUEST_HEADER = "plas-multiplex-max-request-bytes"
+"""Of the response 101. The frame of a larger request can close the connection."""
+OUTCOME_TIMEOUT_HEADER = "plas-multiplex-outcome-timeout-ms"
+"""Of the response 101: how long an outage has lasted when a request gets `outcome_unknown`."""
+
+
+class ConnectionId(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """A request has no effect once a connection of its session with a higher number has sent one
+    to the same scheduler, because its client can have acted on the answer to the resent copy."""
+
+    session: int
+    number: int
 
 
 class CompressedSpan(msgspec.Struct, array_like=True, gc=False):
@@ -59,6 +74,8 @@ class Response(msgspec.Struct, array_like=True, gc=False):
 
 DEGRADED_NOTICE = Response(-1, 503, b"")
 """Asks the client to move to another gateway if it can."""
+UPLOAD_NOTICE = Response(-2, 100, b"")
+"""Says that a frame is still arriving. The client's pings wait behind that frame."""
 
 
 def encode_frame(messages: list[Request] | list[Response]) -> bytes:
