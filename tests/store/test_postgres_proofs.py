@@ -17,8 +17,10 @@ from plas.store.interface import (
     StorePermanentError,
     StoreUnavailableError,
 )
+from plas.store.postgres import pool
 from plas.store.postgres.client import PostgresStore
 from tests.store.servers import LAYOUT, wait_until
+from tests.store.test_postgres import read_rejection
 from tests.store.writer import build_batch, open_and_acquire, retry_until_available
 
 pytestmark = pytest.mark.anyio
@@ -129,3 +131,24 @@ async def test_command_adopts_the_schema_for_a_new_secret(postgres, tmp_path):
         await open_store()
     subprocess.run([sys.executable, "-m", "plas", "store", "--config", path, "--adopt"], check=True)
     await open_store()
+
+
+async def test_connection_that_a_firewall_can_have_forgotten_is_not_used(postgres, monkeypatch):
+    async def read_backend_id():
+        async with store._pool.use_connection() as connection:
+            return connection.get_server_pid()
+
+    async with connect_store(postgres) as store:
+        await open_and_acquire(store)
+        monkeypatch.setattr(pool, "MAX_IDLE_S", 3600)
+        backend_id = await read_backend_id()
+        assert await read_backend_id() == backend_id
+        monkeypatch.setattr(pool, "MAX_IDLE_S", 0.01)
+        await asyncio.sleep(0.02)
+        assert await read_backend_id() != backend_id
+
+
+@pytest.mark.parametrize("parameter", ["connect_timeout=5", "work_mem=much", "fsync=on"])
+async def test_url_parameter_that_the_server_rejects_is_named(postgres, parameter):
+    rejection = await read_rejection(f"{postgres.url}?{parameter}")
+    assert parameter.partition("=")[0] in rejection

@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import time
+from collections import deque
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from datetime import datetime
@@ -18,6 +20,8 @@ RESPONSE_TIMEOUT_S = 2.0
 PRIMARY_WAIT_S = 1.0
 OPERATION_TIMEOUT_S = 60.0
 """Covers the loss of a single connection. A shorter one would only queue retries on a row lock."""
+MAX_IDLE_S = 5.0
+"""A firewall can forget an idle connection, whose next operation would wait for its timeout."""
 
 CONNECTION_ERRORS = (
     OSError,
@@ -38,6 +42,10 @@ _PERMANENT_ERRORS = (
 _CONFIGURATION_ERRORS = (
     asyncpg.InvalidAuthorizationSpecificationError,
     asyncpg.InvalidCatalogNameError,
+    # asyncpg sends each URL parameter that it does not know as a setting of the session.
+    asyncpg.UndefinedObjectError,
+    asyncpg.InvalidParameterValueError,
+    asyncpg.CantChangeRuntimeParamError,
     ValueError,  # A malformed URL, or a certificate that fails verification.
 )
 _SESSION_SETTINGS = {
@@ -106,7 +114,8 @@ class PrimaryPool:
         self._primary_index: int | None = None
         self._has_primary = asyncio.Event()
         self._connections: set[asyncpg.Connection] = set()
-        self._idle_connections: list[asyncpg.Connection] = []
+        self._idle_connections: deque[tuple[asyncpg.Connection, float]] = deque()
+        """Each with the time of its last use, oldest first."""
         self._warnings: dict[object, str] = {}
         self._configured_at: dict[asyncpg.Connection, datetime] = {}
         self._monitors: list[asyncio.Task[None]] = []
@@ -138,7 +147,7 @@ class PrimaryPool:
             if isinstance(error, failures):
                 raise StoreUnavailableError(f"PostgreSQL failed: {error!r}") from error
             raise
-        self._idle_connections.append(connection)
+        self._idle_connections.append((connection, time.monotonic()))
 
     async def close(self) -> None:
         for monitor in self._monitors:
@@ -153,13 +162,18 @@ class PrimaryPool:
         A session applies the reload only at its next statement, so no procedure can check it.
         """
         if await connection.fetchval(_CONFIGURED_AT_QUERY) != self._configured_at.get(connection):
-            while self._idle_connections:  # Each of them would fail one further operation.
-                self._discard_connection(self._idle_connections.pop())
+            self._discard_idle_connections(0)  # Each of them would fail one further operation.
             raise StoreUnavailableError("PostgreSQL reloaded its configuration")
 
+    def _discard_idle_connections(self, min_idle_s: float) -> None:
+        connections = self._idle_connections
+        while connections and time.monotonic() - connections[0][1] >= min_idle_s:
+            self._discard_connection(connections.popleft()[0])
+
     async def _take_connection(self) -> asyncpg.Connection:
+        self._discard_idle_connections(MAX_IDLE_S)
         while self._idle_connections:
-            connection = self._idle_connections.pop()
+            connection, _ = self._idle_connections.pop()
             if not connection.is_closed():
                 return connection
             self._discard_connection(connection)
