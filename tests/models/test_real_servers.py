@@ -1,10 +1,19 @@
 """`plas up` keeps the models of real servers through restarts and restores."""
 
 import json
+import ssl
+from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
+import trustme
 
+from plas.deploy import server_models
 from plas.deploy.backup_directory import write_manifest
+from plas.deploy.data_directory import CellSize, Identity
+from plas.deploy.local_models import ModelOptions, assign_models
+from plas.runtime.config import ConfigError, ModelSettings
+from tests.engine.helpers import TIMEOUT_S
 from tests.models.fleet import build_messages
 from tests.operations.helpers import run_plas
 
@@ -35,3 +44,52 @@ def test_resize_changes_neither_cells_nor_engines_of_real_servers(fleet, option)
     fleet.start()
     result = run_plas("resize", "--data-dir", fleet.data_dir, option)
     assert (result.returncode, "cannot change" in result.stderr) == (2, True)
+
+
+@pytest.mark.parametrize("options", [(), ("--server-model=large",)])
+def test_simulated_engines_never_take_the_model_of_a_real_server(fleet, options):
+    fleet.start("[models.large]", names=["large"])
+    fleet.cluster.stop()
+    arguments = ("--data-dir", fleet.data_dir, "--config", fleet.settings_path, *options)
+    result = run_plas("up", "--port=0", *arguments)
+    assert (result.returncode, "pass --server-url" in result.stderr) == (2, True)
+
+
+@pytest.mark.parametrize("is_released_identity", [False, True])
+def test_model_stays_real_after_a_start_whose_only_server_was_down(is_released_identity):
+    def start_cluster(urls, answers):
+        assign_models(identity, ModelOptions(urls, None, {"a": ModelSettings()}, answers), False)
+
+    identity = Identity(1, 1, "sqlite", "", "", cell_sizes=[CellSize("sqlite", 1, 1, 1, "a")])
+    if is_released_identity:
+        identity.server_models = {"first": "a"}
+    else:
+        start_cluster(["first"], {"first": ["a"]})
+        start_cluster(["second"], {})
+    with pytest.raises(ConfigError, match="pass --server-url"):
+        start_cluster([], {})
+
+
+def test_server_urls_can_end_with_v1(fleet):
+    options = [f"--server-url={server.url}/v1/" for server in fleet.servers.values()]
+    fleet.start(names=[], options=options)
+    assert [fleet.get_answering_model(name) for name in fleet.servers] == ["large", "small"]
+
+
+def test_probe_trusts_the_authorities_that_an_engine_host_trusts(tmp_path, monkeypatch):
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(b'{"data": [{"id": "large"}]}')
+
+    authority, context = trustme.CA(), ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    authority.issue_cert("127.0.0.1").configure_cert(context)
+    authority.cert_pem.write_to_path(tmp_path / "ca.pem")
+    monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "ca.pem"))
+    monkeypatch.setattr(server_models, "PROBE_TIMEOUT_S", TIMEOUT_S)
+    with HTTPServer(("127.0.0.1", 0), Handler) as server, ThreadPoolExecutor(1) as pool:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        pool.submit(server.handle_request)
+        url = f"https://127.0.0.1:{server.server_port}"
+        assert server_models.fetch_server_models([url], None) == {url: ["large"]}

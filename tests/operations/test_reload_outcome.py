@@ -11,7 +11,7 @@ import trustme
 from plas.deploy.data_directory import read_process_list
 from plas.deploy.reload_status import RELOAD_STATUS_FILE
 from plas.deploy.status_client import create_status_client
-from plas.runtime.config import load_config
+from plas.runtime.config import ConfigError, load_config
 from tests.engine.helpers import TIMEOUT_S, wait_until
 from tests.models.fleet import ModelFleet
 from tests.operations.helpers import (
@@ -129,3 +129,23 @@ runpy.run_module("plas", run_name="__main__")
     command = [sys.executable, "-c", script, "gateway", "--config", tmp_path / "absent.toml"]
     result = subprocess.run([*command, "--listen=127.0.0.1:0"], capture_output=True, text=True)
     assert (result.returncode, "absent.toml" in result.stderr) == (2, True), result.stderr
+
+
+def test_misspelled_tenant_is_rejected_but_the_last_key_of_a_tenant_can_be_removed(
+    start_cluster, tmp_path
+):
+    limit_table = "[tenants.tenant-a]\nconcurrent_programs = 2\n"
+    misspelled_settings = AUTH_TABLE + limit_table.replace("tenant-a", "tenant_a")
+    path = write_settings(tmp_path, AUTH_TABLE + limit_table)
+    cluster = start_cluster("--engines", 1, "--config", path)
+    write_settings(tmp_path, misspelled_settings)
+    result = run_plas("reload", "--data-dir", cluster.data_dir)
+    assert (result.returncode, "['tenant_a']" in result.stderr) == (2, True)
+    assert list(load_config(cluster.config_path).tenants) == ["tenant-a"]
+    write_settings(tmp_path, ROTATED_TABLE.replace("tenant-a", "tenant-b") + limit_table)
+    assert run_plas("reload", "--data-dir", cluster.data_dir).returncode == 0
+    cluster.start()
+    cluster.stop()
+    write_settings(tmp_path, misspelled_settings)
+    with pytest.raises(ConfigError, match="tenant_a"):
+        cluster.start()

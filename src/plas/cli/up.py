@@ -12,6 +12,7 @@ import os
 import secrets
 import tomllib
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlsplit
 
 import msgspec
@@ -48,7 +49,7 @@ from plas.deploy.topology import (
 )
 from plas.protocol.routing import choose_shard_count
 from plas.runtime.config import ClusterConfig, ConfigError, LocalSettings, load_settings
-from plas.runtime.reload import merge_reloaded_config
+from plas.runtime.reload import check_added_tenants, merge_reloaded_config
 from plas.runtime.security import is_loopback
 
 
@@ -159,7 +160,7 @@ class ClusterFiles:
     def read_settings(self) -> LocalSettings:
         """Read the settings file, and ask the servers for their models."""
         path = self._arguments.config
-        if not path and had_api_keys(self._data_dir):
+        if not path and read_last_config(self._data_dir).get("auth", {}).get("api_keys"):
             raise ConfigError(
                 f"{self._data_dir} last ran with API keys; pass --config, with a file that has no "
                 "`auth.api_keys` if you mean to turn authentication off"
@@ -182,16 +183,17 @@ class ClusterFiles:
         models = assign_models(identity, options, is_new=read_identity(data_dir) is None)
         config = build_config(arguments, msgspec.structs.replace(settings, models=models), identity)
         check_policy_settings(config.policy)
+        if running_config is None:
+            check_added_tenants(read_last_config(data_dir).get("tenants", {}).keys(), config)
         config, restart_error = merge_reloaded_config(running_config or config, config)
         topology = build_topology(arguments, data_dir, identity, config)
         return ClusterDescription(settings, topology, identity, config, restart_error)
 
 
-def had_api_keys(data_dir: Path) -> bool:
+def read_last_config(data_dir: Path) -> dict[str, Any]:
+    """The file is not validated, because another release can have written it."""
     path = data_dir / CONFIG_FILE
-    return path.exists() and bool(
-        tomllib.loads(path.read_text("utf-8")).get("auth", {}).get("api_keys")
-    )
+    return tomllib.loads(path.read_text("utf-8")) if path.exists() else {}
 
 
 def parse_store_kind(store: str | None) -> StoreKind | None:
@@ -238,9 +240,9 @@ def resolve_identity(
         CellSize(identity.store_kind, identity.shard_count, 0, 0)
         for _ in range(identity.cell_count)
     ]
-    active = [
-        size for size in identity.cell_sizes if size.shard_count and not size.is_model_retired
-    ]
+    sizes = [size for size in identity.cell_sizes if size.shard_count]
+    # A backup lacks the cells of a new model that the fleet had not published yet.
+    active = [size for size in sizes if not size.is_model_retired] or sizes
     if arguments.engines != identity.engines_option:
         identity.engines_option = arguments.engines
         for position, size in enumerate(active):

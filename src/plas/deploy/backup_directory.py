@@ -14,6 +14,12 @@ from plas.runtime.progress import report_progress
 MANIFEST_FILE = "backup.json"
 """Maps the path of every other file of a backup to its SHA-256 digest."""
 FILE_SYSTEM_ENTRY = "lost+found"
+POSTGRES_DIRECTORIES = (
+    *("pg_commit_ts", "pg_dynshmem", "pg_logical/mappings", "pg_logical/snapshots", "pg_notify"),
+    *("pg_replslot", "pg_serial", "pg_snapshots", "pg_stat", "pg_stat_tmp", "pg_subtrans"),
+    *("pg_tblspc", "pg_twophase", "pg_wal/archive_status"),
+)
+"""PostgreSQL needs these although they can be empty, and an object store keeps only files."""
 
 
 @contextmanager
@@ -47,6 +53,10 @@ def copy_verified(backup_dir: Path, directory: Path) -> None:
     if differences := _compute_digests(directory).items() ^ expected.items():
         path = backup_dir / min(differences)[0]
         raise ConfigError(f"{path} was changed, added or removed after the backup")
+    for control_path in list(directory.glob("**/global/pg_control")):
+        control_path.parents[1].chmod(0o700)  # PostgreSQL rejects a directory that others can read.
+        for name in POSTGRES_DIRECTORIES:
+            (control_path.parents[1] / name).mkdir(mode=0o700, parents=True, exist_ok=True)
 
 
 @contextmanager

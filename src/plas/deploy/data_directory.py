@@ -75,6 +75,8 @@ class Identity(msgspec.Struct):
     """Set by `plas restore`, because the copy keeps the original's `secret`."""
     server_models: dict[str, str] = {}
     """The model that each `--server-url` has last reported."""
+    real_models: list[str] = []
+    """The models that real servers have served. Simulated engines must never answer as them."""
     accepts_any_name: bool = True
     """Whether the last start or reload has mapped every model name to the only model."""
 

@@ -43,6 +43,7 @@ def assign_models(
     previous_names = [
         *dict.fromkeys(c.model for c in cells if c.shard_count and not c.is_model_retired)
     ]
+    real_names = {*identity.real_models, *identity.server_models.values()}
     identity.server_models = _select_server_models(identity, options)
     unidentified_urls = [url for url in options.server_urls if url not in identity.server_models]
     names = _list_served_names(identity, options)
@@ -61,6 +62,14 @@ def assign_models(
         identity.accepts_any_name = False
         for cell in cells:
             cell.model = names[0]
+    if options.server_urls:
+        real_names.update(names)
+    identity.real_models = sorted(real_names - {SIMULATED_MODEL})
+    if not options.server_urls and (misused := [n for n in names if n in identity.real_models]):
+        raise ConfigError(
+            f"real servers have served the models {misused} of the data directory, and simulated "
+            "engines would complete their calls with random text; pass --server-url"
+        )
     _add_cells(identity, names, is_new)
     for cell in cells:
         cell.is_model_retired = cell.model not in names
@@ -158,10 +167,11 @@ def _report_missing_models(previous: list[str], names: list[str], options: Model
 
 
 def _add_cells(identity: Identity, names: list[str], is_new: bool) -> None:
-    """Each new model gets as many cells as the first one has."""
+    """Each new model gets cells like those of the first one that was served until now."""
     cells = identity.cell_sizes
     active_cells = [cell for cell in cells if cell.shard_count]
-    templates = [cell for cell in active_cells if cell.model == active_cells[0].model]
+    first_name = min(active_cells, key=lambda cell: cell.is_model_retired).model
+    templates = [cell for cell in active_cells if cell.model == first_name]
     for name in names:
         if all(cell.model != name for cell in active_cells):
             cells += (replace(template, model=name) for template in templates)

@@ -73,6 +73,16 @@ def plan_cell_sizes(
     return planned
 
 
+def plan_retired_stores(sizes: list[CellSize], store_kind: StoreKind) -> list[CellSize]:
+    """Return `sizes` with the results of each retired model moving to a store of `store_kind`."""
+    planned = list(sizes)
+    for cell, size in enumerate(sizes):
+        if size.is_model_retired and size.shard_count and size.store_kind != store_kind:
+            planned[cell] = replace(size, shard_count=0)
+            planned.append(replace(size, store_kind=store_kind))
+    return planned
+
+
 def resize_local_cluster(
     data_dir: Path,
     model: str | None,
@@ -89,6 +99,8 @@ def resize_local_cluster(
             raise ConfigError(f"--model is {model!r}, but the cluster serves {names}")
         for name in [model] if model else names:
             sizes = plan_cell_sizes(sizes, cell_count, shard_count, engine_count, store_kind, name)
+        if store_kind and not model:
+            sizes = plan_retired_stores(sizes, store_kind)
         return sizes
 
     launcher = find_launcher(data_dir)

@@ -232,8 +232,10 @@ class Coordinator:
             self._remaining_wait_s -= STEP_INTERVAL_S * self._time_scale
             return
         remaining_shards = list_shards(resize.target_cells)
-        heir_cell, heir_shard = remaining_shards[0]
         for cell, shard in sorted(sources.keys() - remaining_shards):
+            # The totals follow a slot, so a store from before the merge also has outdated slots.
+            first_slot = resize.source.boundaries[resize.source.shards.index((cell, shard))]
+            heir_cell, heir_shard = slot_map.assignment.get_shard(first_slot)
             usage = await fleet.fetch(cell, GetUsage(0, shard))
             assert isinstance(usage, ShardUsage)
             await fleet.fetch(heir_cell, MergeUsage(0, heir_shard, usage.records))

@@ -1,5 +1,6 @@
 """Asks the servers of `plas up` which models they serve."""
 
+import ssl
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -45,16 +46,19 @@ def fetch_server_models(urls: Sequence[str], api_key: str | None) -> dict[str, l
 
     def fetch_names(url: str) -> list[str]:
         try:
-            response = client.get(f"{url.rstrip('/')}/v1/models")
+            response = client.get(f"{url.rstrip('/').removesuffix('/v1')}/v1/models")
             body = response.raise_for_status().content
             return [model.id for model in msgspec.json.decode(body, type=_ModelList).data]
-        except (httpx.HTTPError, msgspec.DecodeError):
+        except (httpx.HTTPError, httpx.InvalidURL, msgspec.DecodeError):
             return []  # The engine host reports the cause.
 
     if not urls:
         return {}
+    tls_context = ssl.create_default_context()  # An engine host trusts the same authorities.
     with (
-        httpx.Client(headers=headers, timeout=PROBE_TIMEOUT_S, trust_env=False) as client,
+        httpx.Client(
+            headers=headers, timeout=PROBE_TIMEOUT_S, verify=tls_context, trust_env=False
+        ) as client,
         ThreadPoolExecutor(MAX_CONCURRENT_PROBES) as pool,
     ):
         results = zip(urls, pool.map(fetch_names, urls), strict=True)

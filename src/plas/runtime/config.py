@@ -126,7 +126,7 @@ class ClusterConfig(Settings, frozen=True):
     shard_count: PositiveInt = 1
     """The number of shards per cell with which the fleet was created. It never changes."""
     initial_cell_count: PositiveInt | None = None
-    """The number of cells with which the fleet was created, if cells have been added since."""
+    """The number of cells that the first model had at the creation, if cells have been added."""
     secret: str = ""
     """Authenticates nodes to each other."""
     fleet_id: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_.-]{0,64}\Z")] = ""
@@ -180,6 +180,12 @@ class ClusterConfig(Settings, frozen=True):
         cells_by_name = self.group_cells_by_model()
         if "" in cells_by_name and (self.models or len(cells_by_name) > 1):
             raise ConfigError(f"cell {cells_by_name[''][0]} needs `model`")
+        initial_cells = set(range(self.initial_cell_count or 0))
+        if sum(not initial_cells.isdisjoint(cells) for cells in cells_by_name.values()) > 1:
+            raise ConfigError(
+                f"initial_cell_count is {self.initial_cell_count}, but it must count only the "
+                "initial cells of the first model"
+            )
         if missing_names := sorted(self.models.keys() - cells_by_name.keys()):
             raise ConfigError(f"[models] lists {missing_names}, which no cell has as its `model`")
         retired_names = {name for name, model in self.models.items() if model.retired}

@@ -5,7 +5,7 @@ import logging
 import os
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from contextlib import suppress
 from pathlib import Path
 
@@ -52,15 +52,24 @@ def read_reload_status(path: Path) -> ReloadStatus | None:
         return None
 
 
+def check_added_tenants(previous_names: Set[str], config: ClusterConfig) -> None:
+    """A table that outlasts its tenant's keys is valid, so that nothing blocks their removal."""
+    unknown_names = config.tenants.keys() - previous_names - set(config.auth.api_keys.values())
+    if unknown_names and config.auth.api_keys:
+        raise ConfigError(f"[tenants] names {sorted(unknown_names)}, which no API key maps to")
+
+
 def merge_reloaded_config(
     current: ClusterConfig, reloaded: ClusterConfig
 ) -> tuple[ClusterConfig, str | None]:
     """Return `reloaded` with the current values of `RESTART_KEYS`, and an error if any differs.
 
-    Raises `ConfigError` if `reloaded` turns authentication off, as a truncated file would.
+    Raises `ConfigError` if `reloaded` turns authentication off, as a truncated file would, or adds
+    settings for a tenant without a key, as a misspelled name would.
     """
     if current.auth.api_keys and not reloaded.auth.api_keys:
         raise ConfigError("`auth.api_keys` is empty; turning authentication off requires a restart")
+    check_added_tenants(current.tenants.keys(), reloaded)
     kept_values = {
         key: getattr(current, key)
         for key in RESTART_KEYS
