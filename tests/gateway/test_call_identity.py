@@ -107,3 +107,20 @@ def test_server_gets_its_own_ids_from_a_pretty_printed_body(http, server):
     http.post(CHAT, content=content).raise_for_status()
     _, output, result = server.requests[-1]["messages"]
     assert output["tool_calls"][0]["id"] == result["tool_call_id"] == "functions.run:0"
+
+
+@pytest.mark.parametrize("has_tool_call", [False, True])
+def test_branches_with_their_own_cache_keys_can_share_a_call_id(http, server, has_tool_call):
+    server.scripts = [build_tool_deltas("run", "{}")] * has_tool_call
+    messages = [build_message(f"Branch {has_tool_call}.")]
+    messages.append(send_chat(http, messages).json()["choices"][0]["message"])
+
+    def send_branch(cache_key, text):
+        server.scripts = [[{"content": cache_key}]]
+        body = {"messages": [*messages, build_message(text)], "prompt_cache_key": cache_key}
+        response = http.post(CHAT, json=body, headers={"X-Call-Id": "step"})
+        server.scripts = []
+        return response.raise_for_status().json()["choices"][0]["message"]["content"]
+
+    branches = [("a", "same"), ("b", "other"), ("c", "same")]
+    assert [send_branch(*branch) for branch in branches * 2] == ["a", "b", "c"] * 2

@@ -89,5 +89,8 @@ def test_tool_arguments_of_every_depth_are_delivered(scripted, is_streaming):
         assert "[" * depth in text
         return "invalid_json" in text
 
+    if is_streaming:  # A live stream sends the start of an object before its depth is known.
+        assert not any(map(is_marked_invalid, [*range(900, 1100, 5), 100_000]))
+        return
     limit = find_first_depth(is_marked_invalid)
     assert set(map(is_marked_invalid, range(limit - 5, limit + 5))) == {False, True}

@@ -8,8 +8,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from plas.gateway.compatible.chat import ChatRenderer
 from plas.gateway.compatible.custom_tools import InputReader
 from plas.gateway.compatible.messages import MessageRenderer
+from plas.gateway.compatible.responses_chain import ResponseId
+from plas.gateway.compatible.responses_rendering import ResponseRenderer
+from plas.gateway.compatible.responses_request import ResponsesRequest
 from plas.gateway.http.exchange import HttpError
 from plas.protocol.calls import TextDelta
 from plas.protocol.chat import FunctionCall, ToolCall
@@ -72,3 +76,61 @@ def test_custom_input_is_read_from_growing_arguments(text, ensure_ascii):
     arguments, reader = json.dumps({"input": text}, ensure_ascii=ensure_ascii), InputReader()
     prefixes = (arguments[: end + 1] for end in range(len(arguments)))
     assert "".join(map(reader.read_new_input, prefixes)) == text
+
+
+def create_response_renderer():
+    return ResponseRenderer(ResponsesRequest(), {}, ResponseId())
+
+
+def render_tool_stream(renderer, fragments, is_replay=False):
+    """Return the events for a server's `(index, text)` fragments of arguments."""
+    arguments, data = defaultdict(str), b""
+    for index, text in fragments:
+        delta = TextDelta(0, len(arguments[index]), text, index, f"id{index}", "run")
+        data += b"" if is_replay else renderer.render_preview(delta)
+        arguments[index] += text
+    tool_calls = [ToolCall(f"id{i}", FunctionCall("run", text)) for i, text in arguments.items()]
+    data += renderer.render_stream_end(build_call(tool_calls=msgspec.json.encode(tool_calls)))
+    return [json.loads(line[6:]) for line in data.splitlines() if line.startswith(b"data: {")]
+
+
+def test_late_fragment_stays_with_its_own_tool_call():
+    fragments = [(0, TEXTS[0]), (1, TEXTS[1]), (0, "\n")]
+    output = render_tool_stream(create_response_renderer(), fragments)[-1]["response"]["output"]
+    assert [item["arguments"] for item in output] == [TEXTS[0] + "\n", TEXTS[1]]
+    events = render_tool_stream(MessageRenderer("model"), fragments)
+    indexes = [event["index"] for event in events if "index" in event]
+    assert indexes == sorted(indexes)
+    (renderer := ChatRenderer("model", False)).render_stream_start(CALL)
+    delta = render_tool_stream(renderer, fragments)[-2]["choices"][0]["delta"]
+    assert delta == {"tool_calls": [{"index": 0, "function": {"arguments": "\n"}}]}
+
+
+def test_late_fragment_that_changes_a_closed_tool_call_ends_in_divergence():
+    with pytest.raises(HttpError, match="lost output"):
+        render_tool_stream(create_response_renderer(), [(0, "1"), (1, "{}"), (0, "2")])
+
+
+@settings(derandomize=True, max_examples=300, deadline=None)
+@given(st.lists(st.sampled_from(["", " ", "{", '"a"', ":1", "}", "x"]), min_size=1, max_size=6))
+def test_replayed_messages_stream_has_the_same_tool_input(pieces):
+    def read_input(is_replay):
+        fragments = [(0, piece) for piece in pieces]
+        events = render_tool_stream(MessageRenderer("model"), fragments, is_replay)
+        return "".join(event.get("delta", {}).get("partial_json", "") for event in events)
+
+    assert read_input(is_replay=False) == read_input(is_replay=True)
+
+
+def test_only_the_last_item_of_a_cut_response_is_incomplete():
+    call = msgspec.structs.replace(CALL, finish_reason="length")
+    output = json.loads(create_response_renderer().render_response(call))["output"]
+    assert [item["status"] for item in output] == ["completed"] * 3 + ["incomplete"]
+
+
+@pytest.mark.parametrize("channel", [REASONING_CHANNEL, TEXT_CHANNEL, 0])
+def test_keep_alive_after_output_does_not_replace_the_clients_response(channel):
+    renderer = create_response_renderer()
+    renderer.render_preview(TextDelta(0, 0, "a", channel, "id", "run"))
+    event = json.loads(renderer.render_keep_alive().partition(b"data: ")[2])
+    assert (event.get("response"), event["output_index"], event["delta"]) == (None, 0, "")

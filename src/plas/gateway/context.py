@@ -59,6 +59,9 @@ class Gateway:
         )
         self.owners.apply_config(config)
         self.server.log_access = log_access if config.gateway.access_log else None
+        self.server.identify_uploader = (
+            self._identify_uploader if self.authenticator.is_enabled else None
+        )
         self.server.limits = HttpLimits(
             body_bytes=config.limits.body_bytes,
             buffered_bytes=config.gateway.buffered_bytes,
@@ -77,6 +80,10 @@ class Gateway:
 
     def is_degraded(self) -> bool:
         return self.owners.cells.own_link.directory.is_degraded()
+
+    def _identify_uploader(self, exchange: Exchange) -> str:
+        """A client without a key must not occupy the memory that all tenants share."""
+        return self.authenticator.identify_caller(exchange)[0]
 
     def _handle_request(self, exchange: Exchange) -> None:
         if exchange.headers.get(_SHED_HEADER) == b"1" and self.is_degraded():

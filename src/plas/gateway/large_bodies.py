@@ -1,4 +1,4 @@
-"""Paces each tenant's large request bodies, which stall every process on their path.
+"""Limits and paces each tenant's large request bodies, which stall every process on their path.
 
 A body of 32 MB takes about 1 s from the gateway to the server. See journal/gateway-limits.md.
 """
@@ -11,10 +11,16 @@ from typing import Any
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.http.router import Handler
+from plas.protocol.segments import BYTES_PER_TOKEN, find_context_overflow
 
 MAX_UNPACED_BYTES = 8 * 1024 * 1024
 TENANT_BYTES_PER_S = 16 * 1024 * 1024
 MAX_DELAY_S = 20.0
+BYTES_PER_VALUE = 32
+"""Decoding and encoding one JSON value takes as long as this many bytes of a string."""
+MAX_UNPACED_VALUE_COUNT = MAX_UNPACED_BYTES // BYTES_PER_VALUE
+MIN_VALUE_LIMIT = 1 << 20
+"""A lower `limits.context_tokens` does not lower the limit on values, so truncation still works."""
 
 
 class LargeBodyPacer:
@@ -25,19 +31,47 @@ class LargeBodyPacer:
 
     def dispatch(self, handler: Handler, exchange: Exchange) -> Coroutine[Any, Any, None] | None:
         """Call `handler`, after a delay if the body is large and follows another of its tenant."""
-        if len(exchange.body) <= MAX_UNPACED_BYTES:
+        cost_bytes = max(len(exchange.body), BYTES_PER_VALUE * self._count_values(exchange))
+        if cost_bytes <= MAX_UNPACED_BYTES:
             return handler(exchange)
+        delay_s = self._reserve_time(exchange, cost_bytes, MAX_DELAY_S)
+        return self._call_later(delay_s, handler, exchange)
+
+    def admit_without_delay(self, exchange: Exchange) -> None:
+        """Raise `HttpError` for a body of many values that follows another of its tenant.
+
+        A delay would let a native call's dependents overtake it.
+        """
+        if (value_count := self._count_values(exchange)) > MAX_UNPACED_VALUE_COUNT:
+            self._reserve_time(exchange, BYTES_PER_VALUE * value_count, 0.0)
+
+    def _count_values(self, exchange: Exchange) -> int:
+        """Return a bound on the JSON values of a large body, those in tool arguments included."""
+        body = exchange.body
+        if len(body) <= 2 * MAX_UNPACED_VALUE_COUNT:  # Each value takes at least 2 bytes.
+            return 0
+        self._gateway.authenticator.get_tenant(exchange)
+        value_count = sum(map(body.count, (b",", b"[", b"{")))
+        context_tokens = self._gateway.config.limits.context_tokens
+        if value_count > max(MIN_VALUE_LIMIT, BYTES_PER_TOKEN * context_tokens):
+            overflow = find_context_overflow(value_count // BYTES_PER_TOKEN, context_tokens)
+            message = f"{overflow}; this estimate counts {value_count} commas and opening brackets"
+            raise HttpError(413, "context_limit_exceeded", message)
+        return value_count
+
+    def _reserve_time(self, exchange: Exchange, cost_bytes: int, max_delay_s: float) -> float:
+        """Return the delay after which the tenant's rate allows `cost_bytes`."""
         tenant, now = self._gateway.authenticator.get_tenant(exchange), time.monotonic()
         self._next_start_at = {key: at for key, at in self._next_start_at.items() if at > now}
         delay_s = self._next_start_at.get(tenant, now) - now
-        if delay_s > MAX_DELAY_S:
+        if delay_s > max_delay_s:
             message = (
-                f"the tenant's bodies above {MAX_UNPACED_BYTES} bytes exceed "
-                f"{TENANT_BYTES_PER_S} bytes per second"
+                f"the tenant's bodies above {MAX_UNPACED_BYTES} bytes or {MAX_UNPACED_VALUE_COUNT} "
+                f"values exceed {TENANT_BYTES_PER_S} bytes per second"
             )
-            raise HttpError(503, "too_many_uploads", message, delay_s - MAX_DELAY_S)
-        self._next_start_at[tenant] = now + delay_s + len(exchange.body) / TENANT_BYTES_PER_S
-        return self._call_later(delay_s, handler, exchange)
+            raise HttpError(503, "too_many_uploads", message, delay_s - max_delay_s)
+        self._next_start_at[tenant] = now + delay_s + cost_bytes / TENANT_BYTES_PER_S
+        return delay_s
 
     async def _call_later(self, delay_s: float, handler: Handler, exchange: Exchange) -> None:
         server, body_bytes = self._gateway.server, len(exchange.body)

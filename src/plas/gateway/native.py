@@ -12,6 +12,7 @@ from plas.gateway.errors import build_request_error, decode_json
 from plas.gateway.http.exchange import Exchange, HttpError, send_error
 from plas.gateway.http.router import Router
 from plas.gateway.identifiers import check_id
+from plas.gateway.large_bodies import LargeBodyPacer
 from plas.gateway.model_routes import ROUTE_ERROR_CODES
 from plas.gateway.multiplex import MultiplexedExchange
 from plas.gateway.native_bodies import (
@@ -66,7 +67,8 @@ class NativeOperation(Operation):
 
 
 class NativeApi:
-    def __init__(self, gateway: Gateway) -> None:
+    def __init__(self, gateway: Gateway, pacer: LargeBodyPacer) -> None:
+        self._pacer = pacer
         self._gateway = gateway
         self._owners = gateway.owners
 
@@ -86,6 +88,7 @@ class NativeApi:
     def _submit_call(self, exchange: Exchange, program_id: str, call_id: str) -> None:
         tenant = self._authorize(exchange, program_id)
         wait_s = _parse_wait_s(exchange)
+        self._pacer.admit_without_delay(exchange)
         body = decode_json(_request_decoder, exchange.body, "request body")
         depends_on = body.depends_on or ()
         if len(depends_on) > (limit := self._gateway.config.limits.dependencies_per_call):

@@ -162,9 +162,9 @@ def _build_example_arguments(schema: JsonObject) -> JsonObject:
     properties, required = schema.get("properties"), schema.get("required")
     if not isinstance(properties, dict) or not isinstance(required, list):
         return {}
-    arguments = {}
+    arguments, required_names = {}, {name for name in required if isinstance(name, str)}
     for name, definition in properties.items():
-        if name in required and isinstance(definition, dict):
+        if name in required_names and isinstance(definition, dict):
             choices = definition.get("enum")
             if isinstance(choices, list) and choices:
                 arguments[name] = choices[0]

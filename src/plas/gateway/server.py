@@ -35,12 +35,12 @@ logger = logging.getLogger(__name__)
 
 def build_gateway(config: ClusterConfig, cell: int) -> Gateway:
     gateway = Gateway(config, cell, send_api_error)
-    native_api = NativeApi(gateway)
+    pacer = LargeBodyPacer(gateway)
+    native_api = NativeApi(gateway, pacer)
     native_api.add_routes(gateway.router)
     multiplexed_router = Router()
     native_api.add_routes(multiplexed_router)
     gateway.router.add("GET", MULTIPLEX_PATH, partial(open_channel, gateway, multiplexed_router))
-    pacer = LargeBodyPacer(gateway)
     for path, post_handler in (
         ("/v1/chat/completions", chat.create_chat_completion),
         ("/v1/responses", responses.create_response),
@@ -117,11 +117,16 @@ async def _drain(gateway: Gateway, drain_requested: asyncio.Event) -> None:
     started_at, owners = time.monotonic(), gateway.owners
     timeout_s = gateway.config.gateway.drain_timeout_s
     message = "the gateway is shutting down; resubmit the same call ID"
-    gateway.server.stop_accepting()
-    while owners.pending_count:
+    server, handover_s, elapsed_s = gateway.server, min(HANDOVER_TIMEOUT_S, timeout_s), 0.0
+    server.stop_accepting()
+    while (
+        owners.pending_count
+        or (elapsed_s < handover_s and server.has_open_request())
+        or (elapsed_s < timeout_s and server.has_unsent_output())
+    ):
         owners.end_long_polls()
         elapsed_s = time.monotonic() - started_at
-        if elapsed_s >= min(HANDOVER_TIMEOUT_S, timeout_s):
+        if elapsed_s >= handover_s:
             for operation in list(owners.cells.iterate_operations()):
                 if elapsed_s >= timeout_s or not operation.has_started_response():
                     owners.fail(

@@ -17,10 +17,11 @@ from plas.gateway.compatible.rendering import Renderer
 from plas.gateway.compatible.requests import CompletionRequest
 from plas.gateway.compatible.submission import submit_request
 from plas.gateway.context import Gateway
+from plas.gateway.errors import build_request_error, decode_json
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.native_bodies import Timing, build_timing
 from plas.gateway.prompts import CallInput, PromptEncoder, encode_tools
-from plas.gateway.sampling import JsonObject, Parameters, TokenCount
+from plas.gateway.sampling import FunctionName, JsonObject, NamedToolChoice, Parameters, TokenCount
 from plas.protocol.calls import Admitted, Call
 from plas.protocol.chat import AnswerDetails, ToolCall, decode_details
 from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
@@ -35,12 +36,30 @@ class StreamOptions(msgspec.Struct, gc=False):
     include_usage: bool | None = None
 
 
+class ToolName(msgspec.Struct, gc=False):
+    function: FunctionName
+
+
+class AllowedTools(msgspec.Struct, gc=False):
+    mode: Literal["auto", "required"]
+    tools: list[ToolName]
+
+
+class ChatToolChoice(msgspec.Struct, gc=False):
+    """This has the fields of the types `function` and `allowed_tools`."""
+
+    type: Literal["function", "allowed_tools"]
+    function: FunctionName | None = None
+    allowed_tools: AllowedTools | None = None
+
+
 class ChatRequest(Parameters, Generic[MessageT, ToolsT], kw_only=True):
     """Other fields are forwarded to the server."""
 
     messages: Annotated[list[MessageT], msgspec.Meta(min_length=1)]
     model: ModelName = DEFAULT_MODEL
     tools: ToolsT = None  # type: ignore[assignment]
+    tool_choice: Literal["none", "auto", "required"] | ChatToolChoice | None = None  # type: ignore[assignment]
     max_completion_tokens: TokenCount | None = None
     stream: bool | None = None
     stream_options: StreamOptions | None = None
@@ -95,6 +114,8 @@ class ChatCompletion(msgspec.Struct, gc=False):
 
 _TEXT_CHUNK = b'%b[{"index":0,"delta":{"content":%b},"finish_reason":null}]}\n\n'
 _request_decoder = BodyDecoder(_RawChatRequest)
+_tools_decoder = msgspec.json.Decoder(list[msgspec.Raw])
+_tool_name_decoder = msgspec.json.Decoder(ToolName)
 _encode = msgspec.json.Encoder().encode
 
 
@@ -154,6 +175,9 @@ class ChatRenderer(Renderer):
             b'{"tool_calls":[{"index":%d,"function":{"arguments":%b}}]}' % (channel, value)
         )
 
+    def _render_late_arguments(self, channel: int, text: str) -> bytes:
+        return self._render_delta(channel, text)
+
     def _render_final_events(self, call: Call) -> bytes:
         finish_reason = _encode(call.finish_reason)
         timing = b',"timing":%b' % _encode(build_timing(call.timing))
@@ -179,12 +203,31 @@ def decode_chat_request(
     if body.user is not None:
         extensions["user"] = body.user
     body.max_tokens = body.max_completion_tokens or body.max_tokens
+    if isinstance(body.tool_choice, ChatToolChoice):
+        _apply_tool_choice(body, body.tool_choice)
     call = CallInput(
         body.messages, encode_tools(body.tools), body, separator=detect_separator(data)
     )
     call.extensions = extensions
     includes_usage = bool(body.stream_options and body.stream_options.include_usage)
     return body, call, ChatRenderer(body.model, includes_usage)
+
+
+def _apply_tool_choice(body: _RawChatRequest, choice: ChatToolChoice) -> None:
+    """Give `body` the `tool_choice` of `Parameters`. Servers get only the allowed tools."""
+    parameters: Parameters = body
+    if choice.type == "function" and choice.function is not None:
+        parameters.tool_choice = NamedToolChoice("function", choice.function)
+    elif choice.type == "allowed_tools" and (allowed := choice.allowed_tools) is not None:
+        names = {tool.function.name for tool in allowed.tools}
+        tools = [
+            tool
+            for tool in decode_json(_tools_decoder, body.tools or b"[]", "`tools`")
+            if decode_json(_tool_name_decoder, tool, "`tools`").function.name in names
+        ]
+        body.tools, parameters.tool_choice = msgspec.Raw(_encode(tools)), allowed.mode
+    else:
+        raise build_request_error(f"a `tool_choice` of type {choice.type!r} needs `{choice.type}`")
 
 
 def create_chat_completion(gateway: Gateway, exchange: Exchange) -> None:

@@ -1,7 +1,10 @@
 """Builds chat completions messages from the items of other APIs."""
 
+from collections import defaultdict
+
+from plas.gateway.errors import build_request_error
 from plas.gateway.sampling import JsonObject
-from plas.protocol.chat import ChatMessage, FunctionCall, ToolCall
+from plas.protocol.chat import MAX_PART_COUNT, ChatMessage, FunctionCall, ToolCall
 
 Part = str | JsonObject
 """Text, or another content part in chat completions format."""
@@ -9,6 +12,10 @@ Part = str | JsonObject
 
 def join_parts(parts: list[Part]) -> str | list[JsonObject]:
     """Return text as a string, so that a string and a list of one text part are the same prompt."""
+    if len(parts) > MAX_PART_COUNT:
+        raise build_request_error(
+            f"a message has {len(parts)} parts; the limit is {MAX_PART_COUNT}"
+        )
     texts = [part for part in parts if isinstance(part, str)]
     if len(texts) == len(parts):
         return "\n".join(texts)
@@ -18,6 +25,10 @@ def join_parts(parts: list[Part]) -> str | list[JsonObject]:
 def build_image_part(url: str, detail: str | None = None) -> JsonObject:
     image = {"url": url} if detail in (None, "auto") else {"url": url, "detail": detail}
     return {"type": "image_url", "image_url": image}
+
+
+def build_file_part(data_or_url: str) -> JsonObject:
+    return {"type": "file", "file": {"file_data": data_or_url}}
 
 
 def _open_output(messages: list[ChatMessage]) -> ChatMessage:
@@ -37,3 +48,32 @@ def append_tool_call(messages: list[ChatMessage], call_id: str, name: str, argum
 def append_reasoning(messages: list[ChatMessage], text: str) -> None:
     message = _open_output(messages)
     message.reasoning = message.reasoning_content = (message.reasoning or "") + text
+
+
+class MessageBuffer(list[ChatMessage]):
+    """Joins the pieces of each output once, because extending a string copies it."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._pieces: defaultdict[tuple[int, bool], list[str]] = defaultdict(list)
+        """By the index of their message, and by whether they are reasoning."""
+
+    def extend_text(self, text: str) -> None:
+        """The content of the last message must be a string."""
+        self._pieces[len(self) - 1, False].append(text)
+
+    def extend_reasoning(self, text: str) -> None:
+        if _open_output(self).reasoning:
+            self._pieces[len(self) - 1, True].append(text)
+        else:
+            append_reasoning(self, text)
+
+    def join_pieces(self) -> list[ChatMessage]:
+        """Return the complete messages."""
+        while self._pieces:
+            (index, is_reasoning), pieces = self._pieces.popitem()
+            if is_reasoning:
+                append_reasoning([self[index]], "".join(pieces))
+            else:
+                self[index].content = f"{self[index].content}{''.join(pieces)}"
+        return list(self)

@@ -5,6 +5,7 @@ client that leaves and repeats its request joins the call, which keeps its wait 
 journal/gateway-delivery.md.
 """
 
+import re
 import time
 from collections.abc import Callable
 from functools import partial
@@ -17,6 +18,7 @@ from plas.gateway.pending import Operation
 from plas.protocol import calls
 from plas.protocol.calls import Admitted, Call
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX
+from plas.protocol.segments import find_context_overflow
 
 REDIRECT_AFTER_S = FETCH_TIMEOUT_S - 20
 REDIRECT_DELAY_S = 1.0
@@ -26,6 +28,11 @@ _CLIENT_ERROR_STATUSES = (400, 413, 415, 422)
 """A server's other 4xx statuses, such as 401 and 404, are not caused by the client's request."""
 # The scheduler has already retried whatever a retry could fix.
 _NO_RETRY = b"x-should-retry: false\r\n"
+# The wording of vLLM, SGLang and llama.cpp.
+_search_context_tokens = re.compile(
+    r"(?:context (?:length|size)|maximum (?:model|allowed) length)\D{1,8}(\d{1,9})"
+).search
+_find_prompt_tokens = re.compile(r"(\d{1,9}) (?:input )?tokens|\(length (\d{1,9})\)").findall
 
 
 class Completion(Operation):
@@ -177,10 +184,19 @@ class StreamedCompletion(Completion):
         self._exchange.start_stream(self._id_headers, self._renderer.render_stream_start(call))
 
 
+def _describe_overflow(cause: str) -> str:
+    """Start a server's message with the wording that agents parse, if it states the context."""
+    if " tokens > " in cause or not (match := _search_context_tokens(cause)):
+        return cause
+    context_tokens = int(match[1])
+    token_counts = [int("".join(groups)) for groups in _find_prompt_tokens(cause)]
+    return f"{find_context_overflow(max([context_tokens, *token_counts]), context_tokens)}; {cause}"
+
+
 def _build_call_error(call: Call) -> HttpError:
     cause = call.error or ""
     if cause.startswith(CONTEXT_OVERFLOW_PREFIX):
-        message = cause.removeprefix(CONTEXT_OVERFLOW_PREFIX)
+        message = _describe_overflow(cause.removeprefix(CONTEXT_OVERFLOW_PREFIX))
         return HttpError(413, "context_limit_exceeded", message, headers=_NO_RETRY)
     if call.error_status in _CLIENT_ERROR_STATUSES:
         return HttpError(call.error_status, "invalid_request", cause, headers=_NO_RETRY)

@@ -7,6 +7,7 @@ that a submission translates are read, which are normally those of the last turn
 import asyncio
 from itertools import islice
 
+from plas.gateway.compatible.content import MessageBuffer
 from plas.gateway.compatible.requests import MissingInputError
 from plas.gateway.compatible.responses_chain import ResponseId, decode_item_id
 from plas.gateway.compatible.responses_request import InputItem, append_item
@@ -15,7 +16,7 @@ from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.tool_call_ids import tag_tool_call_id
 from plas.protocol.calls import Call, CallState, GetCall
-from plas.protocol.chat import ChatMessage, decode_tool_calls
+from plas.protocol.chat import decode_tool_calls
 
 MAX_CONCURRENT_READS = 16
 
@@ -32,7 +33,7 @@ class ItemReferences:
         """The ID of one referencing item, and the response, of each call that must be read."""
         self._resolved_bytes = 0
 
-    def append_item(self, messages: list[ChatMessage], item: InputItem) -> None:
+    def append_item(self, messages: MessageBuffer, item: InputItem) -> None:
         """Translate `item`. `check_complete` says whether a reference was skipped."""
         if item.type != "item_reference":
             append_item(messages, item)

@@ -142,7 +142,10 @@ class MessageRenderer(Renderer):
         return self._stop_block() + delta + _render_event("message_stop")
 
     def _repair_arguments(self, arguments: str) -> str:
-        return _encode_input(arguments).decode()
+        """The start of an object is streamed before its end is known, so a replay sends it too."""
+        return (
+            arguments if arguments.lstrip().startswith("{") else _encode_input(arguments).decode()
+        )
 
     def _start_block(self, channel: int, block: ThinkingBlock | TextBlock | ToolUseBlock) -> bytes:
         events = self._stop_block()

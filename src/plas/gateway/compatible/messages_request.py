@@ -8,6 +8,7 @@ from plas.gateway.compatible.content import (
     Part,
     append_reasoning,
     append_tool_call,
+    build_file_part,
     build_image_part,
     join_parts,
 )
@@ -46,6 +47,7 @@ class Source(msgspec.Struct, gc=False):
     media_type: str = ""
     data: str = ""
     url: str = ""
+    content: "str | list[Block]" = ""
 
 
 class ToolChange(msgspec.Struct, gc=False):
@@ -250,13 +252,25 @@ def _translate_content(content: str | list[Block] | JsonObject | None) -> str | 
     if isinstance(content, list):
         parts: list[Part] = []
         for block in content:
-            if block.type == "document":
-                if isinstance(block.citations, dict) and block.citations.get("enabled"):
-                    raise build_unsupported_error("citations", "servers do not generate them")
-                parts += filter(None, (block.title, block.context))
-            parts.append(_translate_block(block))
+            if block.type in ("document", "search_result"):
+                parts += _translate_document(block)
+            else:
+                parts.append(_translate_block(block))
         return join_parts(parts)
     return content or ""
+
+
+def _translate_document(block: Block) -> list[Part]:
+    if isinstance(block.citations, dict) and block.citations.get("enabled"):
+        raise build_unsupported_error("citations", "servers do not generate them")
+    source, heading = block.source, filter(None, (block.title, block.context))
+    if isinstance(source, str) and isinstance(block.content, list):  # A search result.
+        return [*heading, source, *map(_translate_block, block.content)]
+    if isinstance(source, Source) and source.type == "content":
+        if isinstance(source.content, str):
+            return [*heading, source.content]
+        return [*heading, *map(_translate_block, source.content)]
+    return [*heading, _translate_block(block)]
 
 
 def _translate_block(block: Block) -> Part:
@@ -273,10 +287,7 @@ def _translate_block(block: Block) -> Part:
             return source.data
         url = source.url or f"data:{source.media_type};base64,{source.data}"
         if source.type in ("base64", "url"):
-            is_image = block.type == "image"
-            return (
-                build_image_part(url) if is_image else {"type": "file", "file": {"file_data": url}}
-            )
+            return build_image_part(url) if block.type == "image" else build_file_part(url)
     raise build_request_error(f"a content block of type {block.type!r} is not supported here")
 
 

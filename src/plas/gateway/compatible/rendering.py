@@ -61,6 +61,8 @@ class Renderer(ABC):
         if delta.offset or channel < 0:
             return self._extend_channel(channel, delta.offset, delta.text)
         events = self._start_tool(channel, delta.tool_call_id, delta.tool_name)
+        if self._repair_arguments(delta.text) != delta.text:  # The result decides what is sent.
+            return events
         return events + self._extend_channel(channel, 0, delta.text)
 
     def render_stream_end(self, call: Call) -> bytes:
@@ -68,9 +70,7 @@ class Renderer(ABC):
         texts = {REASONING_CHANNEL: call.reasoning, TEXT_CHANNEL: call.text}
         tools = []
         for index, tool_call in enumerate(decode_tool_calls(call.tool_calls)):
-            arguments = tool_call.function.arguments
-            is_started = self._sent_texts.get(index)
-            texts[index] = arguments if is_started else self._repair_arguments(arguments)
+            texts[index] = self._repair_arguments(tool_call.function.arguments)
             tools.append((tool_call.id, tool_call.function.name))
         if tools[: len(self._sent_tools)] != self._sent_tools:
             raise _build_divergence_error()
@@ -81,6 +81,10 @@ class Renderer(ABC):
         if self._channel is not None:
             events = self._extend_channel(self._channel, 0, texts.pop(self._channel))
         for channel, text in texts.items():
+            if 0 <= channel < len(self._sent_tools):
+                if late_text := text[len(self._sent_texts[channel]) :]:
+                    events += self._render_late_arguments(channel, late_text)
+                continue
             if channel >= 0:
                 events += self._start_tool(channel, *tools[channel])
             if text:
@@ -88,8 +92,17 @@ class Renderer(ABC):
         return events + self._render_final_events(call)
 
     def _repair_arguments(self, arguments: str) -> str:
-        """Return what the stream sends for a tool call's whole `arguments`."""
+        """Return what the stream sends for a tool call's whole `arguments`.
+
+        If it returns a prefix unchanged, it must return all that starts with it unchanged.
+        """
         return arguments
+
+    def _render_late_arguments(self, channel: int, text: str) -> bytes:
+        """Render the rest of arguments that were complete JSON when their tool call was closed."""
+        if text.strip(" \t\r\n"):
+            raise _build_divergence_error()
+        return b""
 
     def _decode_tool_calls(self, call: Call) -> list[ToolCall]:
         """Return the tool calls of `call` with the IDs that the client gets."""
@@ -103,7 +116,7 @@ class Renderer(ABC):
 
     def _can_switch_channel(self, channel: int) -> bool:
         """Clients take a switch for the end of a tool call, so its arguments must be complete."""
-        if channel > len(self._sent_tools):
+        if channel >= 0 and channel != len(self._sent_tools):
             return False
         previous = self._channel
         return previous is None or previous < 0 or is_json(self._sent_texts[previous])

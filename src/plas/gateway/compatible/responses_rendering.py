@@ -84,14 +84,15 @@ class ResponseRenderer(Renderer):
         status, output = self._complete_response(call), self._response.output
         if call.reasoning:
             item_id = self._build_item_id(REASONING_CHANNEL)
-            output.append(ReasoningItem(item_id, status, [ReasoningText(call.reasoning)]))
+            output.append(ReasoningItem(item_id, "completed", [ReasoningText(call.reasoning)]))
         if call.text or not call.tool_calls:
             item_id = self._build_item_id(TEXT_CHANNEL)
-            output.append(MessageItem(item_id, status, [OutputText(call.text)]))
+            output.append(MessageItem(item_id, "completed", [OutputText(call.text)]))
         for index, tool_call in enumerate(self._decode_tool_calls(call)):
             item = self._build_tool_item(index, tool_call.id, tool_call.function.name)
-            _complete_tool_item(item, status, tool_call.function.arguments)
+            _complete_tool_item(item, "completed", tool_call.function.arguments)
             output.append(item)
+        output[-1].status = status
         return _encode(self._response)
 
     def render_stream_start(self, call: Admitted | Call) -> bytes:
@@ -100,8 +101,10 @@ class ResponseRenderer(Renderer):
 
     def render_keep_alive(self) -> bytes:
         # This is not a comment, because Codex measures its idle timeout between events.
-        response = msgspec.structs.replace(self._response, output=[])
-        return self._render_event("in_progress", response=response)
+        if self._channel is None:
+            return self._render_event("in_progress", response=self._response)
+        # At `in_progress`, the JavaScript SDK would replace the output that it has accumulated.
+        return self._render_delta_event(self._item_indexes[self._channel], "")
 
     def render_stream_error(self, error: HttpError) -> bytes:
         # The API has a fixed set of codes, and clients retry `server_error`.
@@ -137,10 +140,21 @@ class ResponseRenderer(Renderer):
             reader = self._input_readers.setdefault(channel, InputReader())
             if not (text := reader.read_new_input(self._sent_texts[channel])):
                 return b""
+        return events + self._render_delta_event(index, text)
+
+    def _render_late_arguments(self, channel: int, text: str) -> bytes:
+        events = super()._render_late_arguments(channel, text)
+        item = self._response.output[self._item_indexes[channel]]
+        assert isinstance(item, ToolCallItem)
+        _complete_tool_item(item, item.status, self._sent_texts[channel] + text)
+        return events
+
+    def _render_delta_event(self, index: int, text: str) -> bytes:
+        item = self._response.output[index]
         name, fields = _DELTA_FORMATS[type(item)]
         values = (name, name, self._event_count, _encode(item.id), index, _encode(text), fields)
         self._event_count += 1
-        return events + _DELTA_EVENT % values
+        return _DELTA_EVENT % values
 
     def _render_final_events(self, call: Call) -> bytes:
         events = b""

@@ -1,13 +1,14 @@
 """Requests of the OpenAI Responses API, and their chat completions form."""
 
-from typing import Any, Generic, Literal
+from typing import Annotated, Any, Generic, Literal
 
 import msgspec
 
 from plas.gateway.compatible.content import (
+    MessageBuffer,
     Part,
-    append_reasoning,
     append_tool_call,
+    build_file_part,
     build_image_part,
     join_parts,
 )
@@ -35,11 +36,14 @@ from plas.gateway.sampling import (
     Simulation,
     TokenCount,
     Tool,
+    ToolChoice,
 )
 from plas.protocol.chat import ChatMessage
 
 # The last turn must follow the history, and its output can be several items.
 HISTORY_SEARCH = HistorySearch(b"input", (ASSISTANT_FIELD, (b"type", b"function_call")), 6)
+MAX_TOOL_NAME_LENGTH = 256
+"""The name of a namespace is repeated for each of its tools."""
 _OUTPUT_ITEM_TYPES = ("function_call", "custom_tool_call", "reasoning", "item_reference")
 
 
@@ -50,6 +54,7 @@ class InputPart(msgspec.Struct, gc=False):
     image_url: str | None = None
     detail: str | None = None
     file_data: str | None = None
+    file_url: str | None = None
 
 
 class InputItem(msgspec.Struct, gc=False):
@@ -77,7 +82,7 @@ class ResponsesTool(msgspec.Struct, gc=False):
     """This has the fields of the types `function`, `custom` and `namespace`."""
 
     type: str
-    name: str = ""
+    name: Annotated[str, msgspec.Meta(max_length=MAX_TOOL_NAME_LENGTH)] = ""
     description: str | None = None
     parameters: JsonObject | None = None
     strict: bool | None = None
@@ -85,9 +90,13 @@ class ResponsesTool(msgspec.Struct, gc=False):
     tools: "list[ResponsesTool]" = []
 
 
-class FunctionChoice(msgspec.Struct, gc=False):
-    type: Literal["function", "custom"]
-    name: str
+class FunctionChoice(msgspec.Struct, gc=False, omit_defaults=True):
+    """This has the fields of the types `function`, `custom` and `allowed_tools`."""
+
+    type: Literal["function", "custom", "allowed_tools"]
+    name: str = ""
+    mode: Literal["auto", "required"] | None = None
+    tools: list[JsonObject] | None = None
 
 
 class TextFormat(msgspec.Struct, gc=False):
@@ -152,16 +161,27 @@ class OfferedTool(msgspec.Struct, gc=False):
 
 def collect_tools(request: ResponsesRequest[msgspec.Raw]) -> dict[str, OfferedTool]:
     """Return the tools by the name that the model sees."""
-    offered_tools = {}
+    offered_tools: dict[str, OfferedTool] = {}
     for index, entry in enumerate(request.tools or ()):
         namespace, tools = (
             (entry.name, entry.tools) if entry.type == "namespace" else (None, [entry])
         )
         for tool in tools:
             if tool.type in ("function", "custom"):
-                offered_tools[_qualify_name(namespace, tool.name)] = OfferedTool(namespace, tool)
+                name = _qualify_name(namespace, tool.name)
+                if name in offered_tools and offered_tools[name].namespace != namespace:
+                    raise build_request_error(f"`tools[{index}]` repeats the name {name!r}")
+                offered_tools[name] = OfferedTool(namespace, tool)
             else:
                 check_vendor_tool(index, tool.type, len(request.tools or ()))
+    choice = request.tool_choice
+    if isinstance(choice, FunctionChoice) and choice.type == "allowed_tools":
+        names = {str(entry.get("name")) for entry in choice.tools or ()}
+        return {
+            name: tool
+            for name, tool in offered_tools.items()
+            if not names.isdisjoint((name, tool.namespace, tool.definition.name))
+        }
     return offered_tools
 
 
@@ -172,7 +192,7 @@ def translate_request(
     _check_fields(request)
     instructions = [ChatMessage("system", request.instructions)] if request.instructions else []
     functions = [_translate_tool(name, tool.definition) for name, tool in tools.items()]
-    parameters = _build_parameters(request)
+    parameters = _build_parameters(request, tools)
     if request.text is not None:
         _add_text_options(request.text, parameters, extensions)
     return CallInput(
@@ -210,10 +230,10 @@ def _qualify_name(namespace: str | None, name: str) -> str:
     return f"{namespace}__{name}" if namespace else name
 
 
-def append_item(messages: list[ChatMessage], item: InputItem) -> None:
+def append_item(messages: MessageBuffer, item: InputItem) -> None:
     if item.type == "message":
         content = _translate_content(item.content)
-        if not (item.role == "assistant" and messages and _extend_output(messages[-1], content)):
+        if not (item.role == "assistant" and messages and _extend_output(messages, content)):
             messages.append(
                 ChatMessage("system" if item.role == "developer" else item.role, content)
             )
@@ -228,20 +248,21 @@ def append_item(messages: list[ChatMessage], item: InputItem) -> None:
     elif item.type == "reasoning":
         content = _translate_content(item.content or item.summary)
         if content and isinstance(content, str):
-            append_reasoning(messages, content)
+            messages.extend_reasoning(content)
         elif item.encrypted_content:
             raise build_unsupported_error("encrypted_content", "only its vendor can decrypt it")
     else:
         raise build_request_error(f"an input item of type {item.type!r} is not supported")
 
 
-def _extend_output(message: ChatMessage, content: str | list[JsonObject]) -> bool:
-    """Add text to a `message` that holds the reasoning or the tool calls of the same output."""
+def _extend_output(messages: MessageBuffer, content: str | list[JsonObject]) -> bool:
+    """Add text to the last message, if that holds reasoning or tool calls of the same output."""
+    message = messages[-1]
     if not (message.reasoning or message.tool_calls):
         return False
     if not (isinstance(message.content, str) and isinstance(content, str)):
         return False
-    message.content += content
+    messages.extend_text(content)
     return True
 
 
@@ -256,20 +277,36 @@ def _translate_part(part: InputPart) -> Part:
         return text
     if part.image_url is not None:
         return build_image_part(part.image_url, part.detail)
-    if part.file_data is not None:
-        return {"type": "file", "file": {"file_data": part.file_data}}
+    if (file_data := part.file_url if part.file_data is None else part.file_data) is not None:
+        return build_file_part(file_data)
     raise build_request_error(
-        f"a content part of type {part.type!r} needs `text`, `image_url` or `file_data`"
+        f"a content part of type {part.type!r} needs `text`, `image_url`, `file_data` or `file_url`"
     )
 
 
-def _build_parameters(request: ResponsesRequest[msgspec.Raw]) -> Parameters:
+def _translate_choice(choice: FunctionChoice, tools: dict[str, OfferedTool]) -> ToolChoice:
+    """The API names a tool without its namespace. `collect_tools` applies `allowed_tools`."""
+    if choice.type == "allowed_tools":
+        return choice.mode or "auto"
+    if not choice.name:
+        raise build_request_error(f"a `tool_choice` of type {choice.type!r} needs a `name`")
+    names = [name for name, tool in tools.items() if tool.definition.name == choice.name]
+    if choice.name in tools or not names:
+        names = [choice.name]
+    if len(names) > 1:
+        raise build_request_error(f"`tool_choice` matches several tools; name one of {names}")
+    return NamedToolChoice("function", FunctionName(names[0]))
+
+
+def _build_parameters(
+    request: ResponsesRequest[msgspec.Raw], tools: dict[str, OfferedTool]
+) -> Parameters:
     choice = request.tool_choice
     return Parameters(
         max_tokens=request.max_output_tokens or request.max_tokens,
         ignore_eos=request.ignore_eos,
         simulation=request.simulation,
-        tool_choice=NamedToolChoice("function", FunctionName(choice.name))
+        tool_choice=_translate_choice(choice, tools)
         if isinstance(choice, FunctionChoice)
         else choice,
         parallel_tool_calls=request.parallel_tool_calls,

@@ -12,6 +12,7 @@ from typing import Generic, TypeVar
 import msgspec
 from xxhash import xxh3_64_intdigest
 
+from plas.gateway.compatible.content import MessageBuffer
 from plas.gateway.compatible.history import expose_opening
 from plas.gateway.errors import decode_json
 from plas.gateway.hashing import EncodedMessage
@@ -34,7 +35,7 @@ class ItemFormat(Generic[ItemT]):
     array_name: str
     decoder: msgspec.json.Decoder[ItemT]
     is_output: Callable[[ItemT], bool]
-    append_item: Callable[[list[ChatMessage], ItemT], None]
+    append_item: Callable[[MessageBuffer, ItemT], None]
     unstable_turn_count: int
     """The bytes of this many last turns can change by the next request, so a key covers their
     translation instead."""
@@ -58,10 +59,10 @@ class Conversation(Generic[ItemT]):
         return self._format.is_output(self._decode_item(len(self._items) - 1))
 
     def translate_items(self, start: int = 0, end: int | None = None) -> list[ChatMessage]:
-        messages: list[ChatMessage] = []
+        messages = MessageBuffer()
         for index in range(len(self._items))[start:end]:
             self._format.append_item(messages, self._decode_item(index))
-        return messages
+        return messages.join_pieces()
 
     def translate_prompt(self, call: CallInput, prompts: PromptEncoder, is_whole: bool) -> None:
         """Append the items to `call.messages`, and set `call.keys`.
@@ -98,7 +99,7 @@ class Conversation(Generic[ItemT]):
 
         Call this after `translate_prompt`. It raises `HttpError` if it needs unparsed history.
         """
-        messages: list[ChatMessage] = []
+        messages = MessageBuffer()
         opening = expose_opening(self._items[: self._last_start])
         for index, item in enumerate(opening):
             if messages and messages[-1].role == "user":
@@ -106,7 +107,7 @@ class Conversation(Generic[ItemT]):
                 break
             decoded_item = decode_json(self._format.decoder, item, self._format.array_name, index)
             self._format.append_item(messages, decoded_item)
-        return [*self._preamble, *encode_messages(messages), *self._last_turn]
+        return [*self._preamble, *encode_messages(messages.join_pieces()), *self._last_turn]
 
     def _decode_item(self, index: int) -> ItemT:
         if index not in self._decoded_items:

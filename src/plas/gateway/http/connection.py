@@ -18,6 +18,10 @@ PARSE_STEP_BYTES = 2048
 so this bounds the number of queued requests, and a request with a JSON body takes one step."""
 LINGER_S = 5
 """How long a client can go on sending after an error, before a reset may discard that error."""
+TLS_CLOSE_INTERVAL_S = 1.0
+
+_TCP_INFO = struct.Struct("24xI92xQ16xI")
+"""`tcpi_unacked`, `tcpi_bytes_acked` and `tcpi_notsent_bytes` of Linux's `struct tcp_info`."""
 
 
 class HttpConnection(asyncio.Protocol):
@@ -42,6 +46,8 @@ class HttpConnection(asyncio.Protocol):
         self._is_blocked = False
         self._deadline_tick = server.tick + server.limits.idle_timeout_s
         self._write_deadline_tick = 0
+        self._acknowledged_bytes = -1
+        """At the last check of a client that had unsent output."""
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -117,21 +123,36 @@ class HttpConnection(asyncio.Protocol):
 
     def check_timeouts(self) -> None:
         tick, limits = self.server.tick, self.server.limits
-        if self._is_blocked:
-            if tick > self._write_deadline_tick:
+        is_overdue = self._exchange is None and tick > self._deadline_tick
+        if self._is_blocked or (is_overdue and self.has_unsent_output()):
+            # The transport's buffer shrinks only after the client has read megabytes.
+            if (acknowledged_bytes := self._read_tcp_info()[1]) != self._acknowledged_bytes:
+                self._acknowledged_bytes = acknowledged_bytes
+                self._write_deadline_tick = tick + limits.transfer_timeout_s
+            elif tick > self._write_deadline_tick:
                 self.abort()
-        elif self._exchange is None and tick > self._deadline_tick:
+        elif is_overdue:
             if self._parser is not None and self._parser.received_bytes:
-                message = f"the request did not arrive within {limits.transfer_timeout_s} s"
+                message = f"the request has stalled for {limits.transfer_timeout_s} s"
                 self._input_error = HttpError(408, "request_timeout", message)
                 self._process_input()
             else:
                 self.abort()
 
     def close_if_idle(self) -> None:
-        """Close the connection unless a request is arriving or being handled."""
-        if self._exchange is None and not (self._parser and self._parser.received_bytes):
+        """Close the connection unless a request is arriving, being handled or being answered."""
+        if not (self.has_open_request() or self.has_unsent_output()):
             self._transport.close()
+
+    def has_open_request(self) -> bool:
+        return self._exchange is not None or bool(self._parser and self._parser.received_bytes)
+
+    def has_unsent_output(self) -> bool:
+        """A client of an upgraded connection resends its requests, so that output is expendable."""
+        if self._upgraded_protocol is not None:
+            return False
+        unacknowledged_count, _, unsent_bytes = self._read_tcp_info()
+        return bool(unacknowledged_count or unsent_bytes or self._is_blocked)
 
     def abort(self) -> None:
         self._transport.abort()
@@ -143,6 +164,14 @@ class HttpConnection(asyncio.Protocol):
             client_socket = self._transport.get_extra_info("socket")
             client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, no_linger)
         self.abort()
+
+    def _read_tcp_info(self) -> tuple[int, ...]:
+        """Return the fields of `_TCP_INFO`, which are 0 once the socket is closed."""
+        if (client_socket := self._transport.get_extra_info("socket")) is not None:
+            with suppress(OSError):
+                info = client_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+                return _TCP_INFO.unpack(info)
+        return 0, 0, 0
 
     def _process_input(self) -> None:
         """Dispatch the queued requests in order, and parse further input once none is queued."""
@@ -161,7 +190,7 @@ class HttpConnection(asyncio.Protocol):
                     server.buffered_bytes -= end
                 else:
                     self._input_offset = end
-                if not parser.received_bytes:
+                if parser.is_reading_body or not parser.received_bytes:
                     self._deadline_tick = server.tick + server.limits.transfer_timeout_s
                 self._input_error = parser.parse(data[start:end])
             else:
@@ -210,4 +239,11 @@ class HttpConnection(asyncio.Protocol):
         if self._transport.can_write_eof():
             self._transport.write_eof()
         else:
-            asyncio.get_running_loop().call_later(1.0, self._transport.close)
+            asyncio.get_running_loop().call_later(TLS_CLOSE_INTERVAL_S, self._close_tls)
+
+    def _close_tls(self) -> None:
+        """A TLS shutdown has a timeout, after which it would discard unsent output."""
+        if self.has_unsent_output() and not self._transport.is_closing():
+            asyncio.get_running_loop().call_later(TLS_CLOSE_INTERVAL_S, self._close_tls)
+        else:
+            self._transport.close()

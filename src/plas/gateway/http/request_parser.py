@@ -41,6 +41,8 @@ class RequestParser:
         self._body_chunks: list[bytes | memoryview] = []
         self._body_bytes = 0
         self._is_bypassing = False
+        self._tenant = ""
+        self.is_reading_body = False
 
     def parse(self, data: bytes | memoryview) -> HttpError | None:
         """Return the error after which no further request of the connection can be parsed."""
@@ -71,7 +73,8 @@ class RequestParser:
         """Return what has arrived of the current request, and start the next one."""
         target = self._target.decode("utf-8", "replace")
         exchange = SocketExchange(method, target, self._headers, b"".join(self._body_chunks))
-        self._target, self._headers = b"", {}
+        self._server.upload_bytes[self._tenant] -= self._body_bytes
+        self._target, self._headers, self._tenant, self.is_reading_body = b"", {}, "", False
         self._body_chunks.clear()
         self._raw_headers.clear()
         self._body_bytes = self.received_bytes = self.missing_body_bytes = 0
@@ -80,6 +83,7 @@ class RequestParser:
     def close(self) -> None:
         """Release the incomplete request, and break the reference cycle with the parser."""
         self._server.buffered_bytes -= self._body_bytes
+        self._server.upload_bytes[self._tenant] -= self._body_bytes
         del self._parser
 
     def on_url(self, url: bytes) -> None:
@@ -89,6 +93,9 @@ class RequestParser:
         raw_headers = self._raw_headers
         self._headers = headers = {name.lower(): value for name, value in raw_headers.items()}
         self.missing_body_bytes = int(headers.get(b"content-length", 0))
+        self.is_reading_body = self.missing_body_bytes > 0 or b"transfer-encoding" in headers
+        if self.is_reading_body and (identify_uploader := self._server.identify_uploader):
+            self._tenant = identify_uploader(SocketExchange("", "", headers, b""))
         self._check_body_size(self.missing_body_bytes)
         if b"expect" in headers:
             self._connection.send_continue()
@@ -102,6 +109,7 @@ class RequestParser:
         self._body_bytes += chunk_bytes
         self.missing_body_bytes -= chunk_bytes
         self._server.buffered_bytes += chunk_bytes
+        self._server.upload_bytes[self._tenant] += chunk_bytes
         self._check_body_size(self._body_bytes)
 
     def on_message_complete(self) -> None:
@@ -137,7 +145,7 @@ class RequestParser:
             for header in self._headers.items()
             if header[0] not in (b"connection", b"proxy-connection", b"expect")
         )
-        self._target, self.received_bytes = b"", 0
+        self._target, self.received_bytes, self.missing_body_bytes = b"", 0, 0
         self._raw_headers.clear()
         self._parser = httptools.HttpRequestParser(self)
         return self.parse(head + b"\r\n" + remaining_data)
@@ -146,6 +154,6 @@ class RequestParser:
         limits = self._server.limits
         if body_bytes > limits.body_bytes:
             raise build_body_size_error(limits.body_bytes)
-        if self._server.is_over_buffer_limit(body_bytes):
+        if self._server.is_over_buffer_limit(body_bytes, self._tenant):
             message = f"incomplete requests exceed the limit of {limits.buffered_bytes} bytes"
             raise HttpError(503, "too_many_uploads", message, 1.0)

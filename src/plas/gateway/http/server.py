@@ -4,7 +4,7 @@ import asyncio
 import logging
 import resource
 import ssl
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 
 import msgspec
@@ -37,7 +37,7 @@ class HttpLimits(msgspec.Struct, frozen=True):
     """Of all responses that wait for their clients to read."""
     connection_count: int = msgspec.field(default_factory=compute_connection_limit)
     transfer_timeout_s: int = 60
-    """For a client to send one request, or to resume reading a response."""
+    """For the head of a request, and for a stall of its body or of a response."""
     idle_timeout_s: int = 300
     response_start_timeout_s: float = 50.0
     """See `Exchange.get_max_wait_s`."""
@@ -58,7 +58,11 @@ class HttpServer:
         """By route and status."""
         self.log_access: Callable[[Exchange], None] | None = None
         """Called when a response has ended or its client has left."""
+        self.identify_uploader: Callable[[Exchange], str] | None = None
+        """Gets a request without its body. Returns its tenant or "", or raises `HttpError`."""
         self.buffered_bytes = 0
+        self.upload_bytes: Counter[str] = Counter()
+        """The size of each tenant's incomplete bodies."""
         self.unsent_bytes = 0
         self.event_count = 0
         """Counts accepted connections and reads."""
@@ -75,9 +79,20 @@ class HttpServer:
     def connection_count(self) -> int:
         return len(self.connections)
 
-    def is_over_buffer_limit(self, request_bytes: int) -> bool:
-        """Small requests are always served, so that stalled uploads cannot block everybody."""
-        return self.buffered_bytes > self.limits.buffered_bytes and request_bytes > MAX_HEAD_BYTES
+    def is_over_buffer_limit(self, request_bytes: int, tenant: str = "") -> bool:
+        """Small requests are always served, so that stalled uploads cannot block everybody.
+
+        A tenant's other uploads count twice, so it leaves half of the limit to other tenants.
+        """
+        other_bytes = self.upload_bytes[tenant] - request_bytes if tenant else 0
+        total_bytes = self.buffered_bytes + other_bytes
+        return total_bytes > self.limits.buffered_bytes and request_bytes > MAX_HEAD_BYTES
+
+    def has_open_request(self) -> bool:
+        return any(connection.has_open_request() for connection in self.connections)
+
+    def has_unsent_output(self) -> bool:
+        return any(connection.has_unsent_output() for connection in self.connections)
 
     def record_unsent_bytes(self, connection: HttpConnection, unsent_bytes: int) -> None:
         """Above `limits.unsent_bytes`, close the connections that have been blocked longest."""

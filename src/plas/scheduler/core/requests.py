@@ -11,6 +11,7 @@ from plas.scheduler.core import route_check, submission
 from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.admission import Admission
 from plas.scheduler.core.attempts import Attempts, get_recorded_service_us
+from plas.scheduler.core.call_index import get_call_digest
 from plas.scheduler.core.call_views import describe_open_call
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.enrolment import Enrolment
@@ -92,6 +93,13 @@ class RequestHandler:
         if _collides_with_explicit_program(program, request):
             raise RequestError("program_finished", "another client has named this program")
         target = self._admission.select_program(program, request)
+        if _has_namesake_call(target, request):
+            if target is program:
+                code: calls.ErrorCode = (
+                    "call_not_found" if request.is_lookup else "program_finished"
+                )
+                raise RequestError(code, f"call {request.call_id!r} has another `prompt_cache_key`")
+            target = program
         if request.is_inferred or request.is_lookup:
             waiter.program_id = target.program_id
         call = submission.find_submitted_call(target, request)
@@ -257,6 +265,18 @@ def _collides_with_explicit_program(program: Program, request: calls.Submit) -> 
     """Return whether only the text of its session ID relates `request` to `program`."""
     is_named_by_session = request.is_session_alias and not (request.is_lookup or request.parent)
     return is_named_by_session and program.call_count > 0 and not program.session_alias
+
+
+def _has_namesake_call(program: Program, request: calls.Submit) -> bool:
+    """Return whether `program` has the ID of `request` for a call with another index entry.
+
+    Within a session, a call ID is unique whatever its `prompt_cache_key`.
+    """
+    if not request.is_inferred or request.is_session_alias:
+        return False
+    call = submission.find_call(program, request.call_id)
+    digest = call and (call.record if isinstance(call, OpenCall) else call).digest
+    return bool(digest) and digest != get_call_digest(request)
 
 
 def _build_unknown_call_error(program: Program, call_id: str) -> RequestError:

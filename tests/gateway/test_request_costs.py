@@ -1,0 +1,82 @@
+"""A request costs time and memory in proportion to its size, or is rejected before that work."""
+
+import json
+import tracemalloc
+
+import pytest
+
+from plas.gateway.compatible.content import MessageBuffer
+from plas.gateway.compatible.responses_request import InputItem, append_item
+from plas.gateway.sampling import Parameters, build_sampling
+from plas.protocol import calls
+from plas.protocol.chat import MAX_PART_COUNT
+
+CHAT, NATIVE = ("POST", "/v1/chat/completions"), ("PUT", "/v1/programs/p/calls/c")
+USER = {"role": "user", "content": "a"}
+
+
+def build_dense_body(value_count, is_in_arguments=False):
+    values = [[]] * (value_count // 2)
+    function = {"name": "f", "arguments": json.dumps(values)} if is_in_arguments else None
+    output = {"role": "assistant", "tool_calls": [{"id": "i", "function": function}]}
+    tools = [{"type": "function", "function": {"name": "f", "parameters": {"a": values}}}]
+    return {"messages": [USER, output]} if is_in_arguments else {"messages": [USER], "tools": tools}
+
+
+@pytest.mark.parametrize("is_in_arguments", [False, True])
+@pytest.mark.parametrize(("route", "status"), [(CHAT, 400), (NATIVE, 413)])
+def test_body_with_too_many_values_is_an_overflow(scripted, route, status, is_in_arguments):
+    actual_status, body = scripted.send(
+        *route, build_dense_body(1_100_000, is_in_arguments)
+    ).read_json()
+    assert (actual_status, " tokens > " in body["error"]["message"]) == (status, True)
+
+
+def test_dense_native_bodies_of_a_tenant_are_limited_in_rate(scripted, monkeypatch):
+    monkeypatch.setattr("plas.gateway.large_bodies.TENANT_BYTES_PER_S", 1)
+    body = build_dense_body(300_000)
+    first = scripted.send(*NATIVE, body)
+    scripted.owner.send_call(scripted.owner.receive(calls.Submit))
+    assert first.read_json()[0] == 200
+    assert scripted.send(*NATIVE, body).read_error() == (503, "too_many_uploads")
+
+
+def test_long_namespace_name_is_rejected(scripted):
+    tool = {"type": "namespace", "name": "n" * 257, "tools": [{"type": "function", "name": "f"}]}
+    request = scripted.send("POST", "/v1/responses", {"input": "a", "tools": [tool]})
+    assert request.read_error() == (400, "invalid_request")
+
+
+def test_message_with_too_many_text_blocks_is_rejected(scripted):
+    content = [{"type": "text", "text": "a"}] * (MAX_PART_COUNT + 1)
+    request = scripted.send("POST", "/v1/messages", {"messages": [USER | {"content": content}]})
+    assert request.read_error() == (400, "invalid_request")
+
+
+def test_required_names_are_not_compared_with_each_property():
+    """A comparison of all pairs would take several minutes, beyond the timeout of a test."""
+    schema = {
+        "properties": {f"a{index}": {} for index in range(400_000)},
+        "required": [[], "a7", *(f"b{index}" for index in range(400_000))],
+    }
+    tools = {"content": [{"type": "function", "function": {"name": "f", "parameters": schema}}]}
+    sampling = build_sampling(Parameters(tool_choice="required"), json.dumps(tools).encode(), 1, 0)
+    [tool_call] = json.loads(sampling.simulated_tool_calls)
+    assert json.loads(tool_call["function"]["arguments"]) == {"a7": "example"}
+
+
+@pytest.mark.parametrize("fields", [{"type": "reasoning"}, {"role": "assistant"}])
+def test_further_items_of_an_output_do_not_copy_its_text(fields):
+    messages, text_bytes = MessageBuffer(), 4 << 20
+    tracemalloc.start()
+    try:
+        append_item(messages, InputItem("function_call"))
+        append_item(messages, InputItem(content="a" * text_bytes, **fields))
+        tracemalloc.reset_peak()
+        append_item(messages, InputItem(content="b", **fields))
+        current_bytes, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes - current_bytes < text_bytes / 2
+    [message] = messages.join_pieces()
+    assert len(message.reasoning or message.content) == text_bytes + 1
