@@ -4,8 +4,7 @@
 
 An output starts with the digest of its prompt and a random nonce, from which every later word
 derives. The last message chooses its shape with `words=N tools=N reasoning=N`. The servers identify
-as vLLM, continue a final assistant message as a trimming template does, and allow one system
-message.
+as vLLM, and allow one system message.
 """
 
 import asyncio
@@ -64,20 +63,16 @@ def build_tool_call_id(head: str, index: int) -> str:
 
 
 def _iterate_deltas(body: Json) -> Iterator[Json]:
-    messages, earlier_text = list(body["messages"]), ""
-    if body.get("continue_final_message"):
-        earlier_text = messages.pop()["content"].rstrip()
+    messages = body["messages"]
     shape = _SHAPE.search(join_text(messages[-1].get("content")))
     word_count, tool_count, reasoning_count = map(int, shape.groups()) if shape else (1, 0, 0)
     tool_names = [tool["function"]["name"] for tool in body.get("tools", ())]
     digest = compute_digest(messages, tool_names)
-    head = f"{digest}-{earlier_text[17:29] or secrets.token_hex(6)}"
-    for word in build_words(head, 0 if earlier_text else reasoning_count):
+    head = f"{digest}-{secrets.token_hex(6)}"
+    for word in build_words(head, reasoning_count):
         yield {"reasoning": word}
-    length = 0
     for word in build_words(head, word_count):
-        if (length := length + len(word)) > len(earlier_text) or not earlier_text.startswith(head):
-            yield {"content": word}
+        yield {"content": word}
     for index in range(tool_count):
         start = {"index": index, "id": build_tool_call_id(head, index), "type": "function"}
         yield {"tool_calls": [{**start, "function": {"name": tool_names[0], "arguments": ""}}]}

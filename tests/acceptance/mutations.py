@@ -46,9 +46,9 @@ AGENT_MUTATIONS = (
     ("another prompt", "engine/adapter/conversation.py", "call.reasoning or None", "None"),
     (
         "the output for",
-        "engine/adapter/output.py",
-        "text, self.earlier_tokens + ",
-        "text, 1 + self.earlier_tokens + ",
+        "engine/adapter/attempt.py",
+        "output_tokens=output.completion.token_count",
+        "output_tokens=1 + output.completion.token_count",
     ),
     (
         "usage of",

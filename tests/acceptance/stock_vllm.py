@@ -10,6 +10,7 @@ import secrets
 import sys
 from pathlib import Path
 
+import openai
 import psutil
 
 from tests.acceptance.expectations import expect, failures
@@ -52,12 +53,18 @@ async def check_private_cache(sdks: dict[str, Sdks]) -> None:
 
 
 async def check_stream(sdks: Sdks, key: str) -> bool:
-    """A token is four bytes, so a repeat or a gap in a continued output changes its length."""
+    """A token is four bytes, so a repeat or a gap in an output changes its length."""
     create = sdks.openai.chat.completions.create
     options = {"model": "any", "max_tokens": OUTPUT_TOKENS, "extra_headers": {"X-Call-Id": key}}
     options["messages"] = [{"role": "user", "content": secrets.token_hex(2000)}]
-    stream = await create(stream=True, **options)
-    text = "".join([c.choices[0].delta.content or "" async for c in stream if c.choices])
+    text = None
+    while text is None:
+        try:
+            stream = await create(stream=True, **options)
+            text = "".join([c.choices[0].delta.content or "" async for c in stream if c.choices])
+        except openai.APIError as error:
+            if error.code != "stream_diverged":  # A retry samples another output.
+                raise
     stored = await create(**options)
     counts = (len(text) / 4, stored.usage.completion_tokens)
     return stored.choices[0].message.content == text and counts == (OUTPUT_TOKENS, OUTPUT_TOKENS)

@@ -3,6 +3,7 @@
 import os
 import signal
 from collections.abc import Callable, Iterator
+from contextlib import nullcontext
 
 import anthropic
 import httpx
@@ -194,34 +195,41 @@ def test_final_assistant_message_is_continued_across_a_crash(
 
 
 @pytest.mark.parametrize(
-    ("victim", "letter", "expected_max_tokens"),
-    [
-        ("server", "w", [30, 30]),
-        ("server", "v", [30, 30, 20]),
-        ("engine", "v", [30, 30, 20]),
-        ("scheduler", "w", [30]),
-    ],
+    ("victim", "letter"), [("server", "w"), ("server", "v"), ("engine", "v"), ("scheduler", "w")]
 )
-def test_stream_continues_after_a_crash(
-    server, cluster, client, victim, letter, expected_max_tokens
+def test_stream_after_a_crash_is_one_response_or_ends_in_an_error(
+    server, cluster, client, victim, letter
 ):
     """With another `letter`, the server samples another output after the crash."""
     server.token_limit = 10
     body = {"messages": [{"role": "user", "content": "count"}], "max_tokens": 30}
+    text, expected_text = "", build_text(0, 30, letter)
+    with nullcontext() if letter == "w" else pytest.raises(AssertionError, match="stream_diverged"):
+        for chunk in stream_chat(cluster.url, body):
+            text += get_chunk_text(chunk)
+            if text == build_text(0, 10) and server.token_limit:
+                server.letter = letter
+                if victim == "server":
+                    server.stop()
+                    wait_until(lambda: client.get_cluster().engine_count == 0)
+                    server.start()
+                else:
+                    os.kill(cluster.read_processes(victim)[0]["pid"], signal.SIGKILL)
+                server.token_limit = None
+    assert text == (expected_text if letter == "w" else build_text(0, 10))
+    assert "".join(map(get_chunk_text, stream_chat(cluster.url, body))) == expected_text
+    call = client.get_call("p", "c0")
+    assert (call.text, call.usage.output_tokens) == (expected_text, 30)
+    assert call.attempt_count == len(server.requests) == (1 if victim == "scheduler" else 2)
+    assert {(len(item["messages"]), item["max_tokens"]) for item in server.requests} == {(1, 30)}
+
+
+def test_cancelled_stream_counts_its_output(server, cluster, client):
+    server.token_limit = 10
+    body = {"messages": [{"role": "user", "content": "count"}], "max_tokens": 30}
     text = ""
     for chunk in stream_chat(cluster.url, body):
-        text += get_chunk_text(chunk)
-        if text == build_text(0, 10) and server.token_limit:
-            server.letter = letter
-            if victim == "server":
-                server.stop()
-                wait_until(lambda: client.get_cluster().engine_count == 0)
-                server.start()
-            else:
-                os.kill(cluster.read_processes(victim)[0]["pid"], signal.SIGKILL)
-            server.token_limit = None
-    assert text == build_text(0, 10) + build_text(10, 30, letter)
-    call = client.get_call("p", "c0")
-    assert (call.text, call.usage.output_tokens) == (text, 30)
-    assert call.attempt_count == (1 if victim == "scheduler" else 2)
-    assert [request["max_tokens"] for request in server.requests] == expected_max_tokens
+        if (text := text + get_chunk_text(chunk)) == build_text(0, 10):
+            break
+    call = client.cancel_call("p", "c0")
+    assert (call.status, call.usage.output_tokens) == ("cancelled", 10)

@@ -22,9 +22,9 @@ def build_conversation(*message_lists, output=None, **options):
     return assemble_conversation(parts, json.dumps(options).encode())
 
 
-def build_body(conversation, partial_text="", salt=None, kind="vllm", **fields):
+def build_body(conversation, salt=None, kind="vllm", **fields):
     info = ServerInfo(kind=kind, model="m", **fields)
-    return json.loads(encode_request(Request(conversation, 5, partial_text), info, salt))
+    return json.loads(encode_request(Request(conversation, 5), info, salt))
 
 
 def test_unknown_fields_and_key_order_are_kept():
@@ -54,10 +54,10 @@ def test_history_has_the_reasoning_of_outputs_and_the_last_tools():
 
 
 @pytest.mark.parametrize("content", ["1 2", [{"type": "text", "text": "1 2"}]])
-def test_continuation_extends_the_final_message_of_the_client(content):
+def test_final_message_of_the_client_is_continued(content):
     messages = [USER, {"role": "assistant", "content": content}]
-    body = build_body(build_conversation(messages, continue_final_message=True), " 3")
-    assert body["messages"] == [USER, {"role": "assistant", "content": "1 2 3"}]
+    body = build_body(build_conversation(messages, continue_final_message=True))
+    assert body["messages"] == messages
     assert (body["continue_final_message"], body["add_generation_prompt"]) == (True, False)
 
 
@@ -80,12 +80,6 @@ def test_final_message_keeps_its_parts_unless_the_server_needs_a_string():
 def test_option_that_changes_the_answer_to_a_user_message_reaches_the_server(options):
     conversation = build_conversation([USER], **options)
     assert build_body(conversation).items() >= options.items()
-    assert not conversation.is_continuable()
-
-
-def test_request_with_tools_is_not_continued():
-    assert build_conversation([USER]).is_continuable()
-    assert not build_conversation([{"role": "tools", "content": TOOLS}, USER]).is_continuable()
 
 
 @pytest.mark.parametrize("kind", ["vllm", "sglang", "generic"])

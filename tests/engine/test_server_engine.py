@@ -41,13 +41,12 @@ from tests.engine.server_harness import (
 PROMOTED = Priority(overdue_in_s=10.0)
 
 
-def take_progress(harness):
+def take_deltas(harness):
     harness.engine.report_progress(harness.now, 0.0, streaming_only=False)
     reports = harness.list_reports(Progress)
     harness.engine.reports.clear()
-    return "".join(item.text for item in reports), [
-        delta for item in reports for delta in item.deltas or ()
-    ]
+    assert not any(item.text for item in reports)
+    return [delta for item in reports for delta in item.deltas or ()]
 
 
 def test_waiting_calls_start_in_order_of_attained_service():
@@ -109,8 +108,8 @@ def test_promoted_call_preempts_the_latest_request_if_no_slot_becomes_free(is_st
     harness = Harness(max_num_seqs=2)
     for attempt_id in range(2):
         harness.dispatch_call(attempt_id, is_streaming=is_streaming)
-        if is_streaming:
-            harness.generate_tokens(attempt_id, 2 * QUANTUM_TOKENS)
+        if is_streaming:  # The server's parser withholds the output.
+            harness.send_delta(attempt_id, Delta(), 2 * QUANTUM_TOKENS)
     harness.advance_time(PREEMPTION_DELAY_S)
     harness.dispatch_call(2)
     assert list(harness.open_requests) == [0, 1]
@@ -121,14 +120,17 @@ def test_promoted_call_preempts_the_latest_request_if_no_slot_becomes_free(is_st
     assert (result.outcome, result.finish_reason) == ("aborted", PREEMPTED_CAUSE)
     bound_us = compute_call_service_us(PROMPT_TOKENS, 0, 1000)
     assert result.service_us + result.unconfirmed_service_us >= bound_us
-    checkpoint = "".join(item.text for item in harness.list_reports(Progress) if item.attempt_id)
-    assert checkpoint == "x" * 2 * QUANTUM_TOKENS * is_streaming
 
 
 @pytest.mark.parametrize(
     ("fields", "delta"),
-    [({}, Delta(reasoning="hmm")), ({"priority": PROMOTED}, Delta("x")), ({"attempt": 4}, Delta())],
-    ids=["stream that could diverge", "promoted", "late attempt"],
+    [
+        ({}, Delta(reasoning="hmm")),
+        ({}, Delta("x")),
+        ({"priority": PROMOTED}, Delta()),
+        ({"attempt": 4}, Delta()),
+    ],
+    ids=["streamed reasoning", "streamed text", "promoted", "late attempt"],
 )
 def test_request_that_cannot_move_is_not_preempted(fields, delta):
     harness = Harness()
@@ -148,97 +150,44 @@ def test_request_is_streamed_only_if_the_client_streams(is_streaming):
     assert "stream_interval" not in body
 
 
-def test_retry_repeats_the_request_if_the_server_repeats_the_checkpoint():
+@pytest.mark.parametrize("text", ["a bc", "a c", "a"])
+def test_retry_repeats_the_request_and_returns_its_whole_response(text):
     harness = Harness()
     harness.dispatch_call(0, resumed_text="a b", resumed_tokens=2)
     body = harness.open_requests[0]
     assert (len(body["messages"]), body["max_tokens"]) == (1, 1000)
-    harness.send_delta(0, Delta("a"))
-    assert take_progress(harness) == ("", [])
-    harness.send_delta(0, Delta(" bc"))
-    assert take_progress(harness) == ("c", [])
-    result = harness.complete_request(0)
-    assert (result.text, result.output_tokens, result.unconfirmed_service_us) == ("a bc", 2, 0)
-
-
-@pytest.mark.parametrize(
-    "choice", [Choice(Delta(" c")), Choice(Delta(reasoning="hmm")), Choice(Delta(), "stop")]
-)
-def test_retry_continues_a_checkpoint_that_the_server_contradicts(choice):
-    harness = Harness()
-    harness.dispatch_call(0, resumed_text="a b", resumed_tokens=2)
-    harness.send_delta(0, Delta("a"))
-    harness.engine.accept_chunk(0, Chunk([choice], Usage(PROMPT_TOKENS, 2)), 0.0)
+    harness.send_delta(0, Delta(text), 2)
     harness.advance_time(0.0)
-    continuation = harness.open_requests[0]
-    assert continuation["messages"][-1] == {"role": "assistant", "content": "a b"}
-    assert continuation["max_tokens"] == 1000 - 2
-    harness.send_delta(0, Delta("\n    pass"), 2)
-    assert take_progress(harness) == ("\n    pass", [])
-    result = harness.complete_request(0, Usage(PROMPT_TOKENS + 2, 2))
-    assert (result.text, result.reasoning, result.output_tokens) == ("a b\n    pass", "", 4)
-    assert (result.prompt_tokens, result.decode_tokens) == (PROMPT_TOKENS, 4)
-    bound_us = compute_call_service_us(PROMPT_TOKENS, 0, 1000)
-    assert result.service_us < bound_us < result.service_us + result.unconfirmed_service_us
-
-
-def test_continuation_that_is_parsed_as_reasoning_is_discarded():
-    harness = Harness()
-    harness.dispatch_call(0, resumed_text="a b", resumed_tokens=2)
-    for delta in (Delta("other"), Delta(reasoning=" c")):
-        harness.send_delta(0, delta)
-        harness.advance_time(0.0)
-    body = harness.open_requests[0]
-    assert (len(body["messages"]), body["max_tokens"]) == (1, 1000)
-    harness.send_delta(0, Delta("new"))
-    assert take_progress(harness) == ("", [OutputDelta(TEXT_CHANNEL, 0, "new")])
+    assert harness.open_requests[0] is body
+    assert take_deltas(harness) == [OutputDelta(TEXT_CHANNEL, 0, text)]
     result = harness.complete_request(0)
-    assert (result.text, result.reasoning, result.output_tokens) == ("new", "", 1)
+    assert (result.text, result.output_tokens, result.unconfirmed_service_us) == (text, 2, 0)
 
 
 @settings(derandomize=True, deadline=None)
-@given(st.lists(st.lists(st.sampled_from(["a", "b", " ", "ab "]), max_size=5), max_size=5))
-def test_reported_text_is_a_prefix_of_the_result_after_any_failures(outputs):
-    harness, reported_text = Harness(), ""
-    harness.dispatch_call(0)
-    for tokens in outputs:
-        for token in tokens:
-            harness.send_delta(0, Delta(token))
-            harness.advance_time(0.0)
-            reported_text += take_progress(harness)[0]
-        harness.engine.fail_request(0, "unknown", 0.0)
-        harness.engine.retry_request(0, 0.0)
-    for _ in range(2):
-        harness.send_delta(0, Delta("end"))
-        harness.advance_time(0.0)
-    assert harness.complete_request(0).text.startswith(reported_text + "end")
-
-
-@pytest.mark.parametrize(
-    ("kind", "options", "token_count"),
-    [
-        ("generic", {}, 1),
-        ("vllm", {"response_format": {"type": "json_object"}}, 1),
-        ("vllm", {"structured_outputs": {"regex": "x+"}}, 1),
-        ("vllm", {"stop": "END"}, 1),
-        ("vllm", {}, None),
-    ],
+@given(
+    st.sampled_from(["vllm", "generic"]),
+    st.sampled_from([1, None]),
+    st.lists(st.lists(st.sampled_from(["a", "b", " ", "ab\n"]), max_size=5), min_size=1),
 )
-def test_output_that_cannot_be_continued_is_streamed_and_not_checkpointed(
-    kind, options, token_count
+def test_each_request_is_streamed_from_its_start_and_the_last_is_the_result(
+    kind, token_count, outputs
 ):
     harness = Harness(kind)
-    sampling = Sampling(1000, options=json.dumps(options).encode())
-    harness.dispatch_call(0, sampling=sampling, is_streaming=True)
-    harness.dispatch_call(1, priority=PROMOTED)
-    harness.send_delta(0, Delta("a"), token_count)
-    assert harness.list_reports(Progress)[0].deltas == [OutputDelta(TEXT_CHANNEL, 0, "a")]
-    for _ in range(QUANTUM_TOKENS):
-        harness.send_delta(0, Delta("b"), token_count)
-    harness.advance_time(1.0)
-    checkpoint, deltas = take_progress(harness)
-    assert (checkpoint, deltas[1:]) == ("", [OutputDelta(TEXT_CHANNEL, 1, "b" * QUANTUM_TOKENS)])
-    assert harness.complete_request(0).text == "a" + "b" * QUANTUM_TOKENS
+    harness.dispatch_call(0)
+    body = harness.open_requests[0]
+    for index, tokens in enumerate(outputs):
+        if index:
+            harness.engine.fail_request(0, "unknown", 0.0)
+            harness.engine.retry_request(0, 0.0)
+        text = ""
+        for token in tokens:
+            harness.send_delta(0, Delta(token), token_count)
+            assert take_deltas(harness) == [OutputDelta(TEXT_CHANNEL, len(text), token)]
+            text += token
+        assert harness.open_requests[0] == body
+    result = harness.complete_request(0)
+    assert (result.text, result.output_tokens) == (text, len(outputs[-1]))
 
 
 def test_reasoning_and_tool_arguments_are_streamed_and_repeated_for_a_new_reader():
@@ -247,42 +196,19 @@ def test_reasoning_and_tool_arguments_are_streamed_and_repeated_for_a_new_reader
     harness.send_delta(0, Delta(reasoning="hmm"))
     harness.send_delta(0, Delta("text"))
     harness.send_delta(0, Delta(tool_calls=[ToolCallDelta(0, None, FunctionDelta("f", "{"))]))
-    checkpoint, (reasoning, text, tool) = take_progress(harness)
-    assert (checkpoint, reasoning, text) == (
-        "",
+    reasoning, text, tool = take_deltas(harness)
+    assert (reasoning, text) == (
         OutputDelta(REASONING_CHANNEL, 0, "hmm"),
         OutputDelta(TEXT_CHANNEL, 0, "text"),
     )
     assert (tool.channel, tool.text, tool.tool_name) == (0, "{", "f")
     harness.send_delta(0, Delta(tool_calls=[ToolCallDelta(0, None, FunctionDelta(None, "}"))]))
-    assert take_progress(harness)[1] == [OutputDelta(0, 1, "}")]
+    assert take_deltas(harness) == [OutputDelta(0, 1, "}")]
     harness.engine.handle_command(Stream(0, 0), 0.0)
-    assert [delta.text for delta in take_progress(harness)[1]] == ["hmm", "text", "{}"]
+    assert [delta.text for delta in take_deltas(harness)] == ["hmm", "text", "{}"]
     result = harness.complete_request(0)
     assert (result.reasoning, result.text, result.finish_reason) == ("hmm", "text", "stop")
     assert json.loads(result.tool_calls)[0]["id"] == tool.tool_call_id != ""
-
-
-@settings(derandomize=True, deadline=None)
-@given(st.lists(st.text("a \n", min_size=1, max_size=3), min_size=1, max_size=8))
-def test_checkpoint_is_the_output_without_trailing_whitespace(tokens):
-    harness = Harness()
-    harness.dispatch_call(0)
-    for token in tokens:
-        harness.send_delta(0, Delta(token))
-    harness.engine.abandon_attempts("down", 0.0)
-    token_count = max((index + 1 for index, token in enumerate(tokens) if token.strip()), default=0)
-    assert sum(item.output_tokens for item in harness.list_reports(Progress)[-1:]) == token_count
-    assert take_progress(harness) == ("".join(tokens).rstrip(), [])
-
-
-def test_checkpoint_at_max_tokens_needs_no_continuation():
-    harness = Harness()
-    harness.dispatch_call(0, resumed_text="whole", resumed_tokens=1000)
-    harness.send_delta(0, Delta("other"))
-    result = harness.get_result(0)
-    assert (result.outcome, result.text, result.finish_reason) == ("completed", "whole", "length")
-    assert not harness.open_requests
 
 
 @pytest.mark.parametrize(

@@ -5,7 +5,7 @@ import pytest
 from plas.engine.adapter.chunks import Delta
 from plas.engine.adapter.gauges import QueueDetector, ServerLoad
 from plas.engine.adapter.slots import QUEUED_DELAY_S, REJECTED_DELAY_S, SlotLimit
-from plas.protocol.engines import Finished, Progress, ReturnCalls
+from plas.protocol.engines import Finished, ReturnCalls
 from plas.protocol.priority import Priority
 from plas.protocol.segments import pack_segment
 from tests.engine.server_harness import Harness
@@ -75,9 +75,8 @@ def test_slow_server_returns_only_attempts_that_can_move():
     harness = Harness(max_num_seqs=6)
     harness.dispatch_call(0, is_streaming=False)
     harness.dispatch_call(1)
-    harness.generate_tokens(1, 5)
     harness.dispatch_call(2)
-    harness.send_delta(2, Delta(reasoning="A retry could contradict this."))
+    harness.send_delta(2, Delta("A retry could contradict this."))
     harness.dispatch_call(3, priority=Priority(overdue_in_s=0.0))
     harness.dispatch_call(4, attempt=4, priority=Priority(slowdown_target=2.0))
     harness.dispatch_call(5, prompt=pack_segment(5, 1000), priority=Priority(slowdown_target=2.0))
@@ -88,5 +87,3 @@ def test_slow_server_returns_only_attempts_that_can_move():
         assert [result.attempt_id for result in results] == expected_ids
     assert {result.outcome for result in results} == {"aborted"}
     assert sorted(harness.open_requests) == [2, 3, 4, 5]
-    checkpoints = [item.text for item in harness.list_reports(Progress) if item.attempt_id == 1]
-    assert "".join(checkpoints) == "xxxxx"

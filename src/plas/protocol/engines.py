@@ -86,7 +86,7 @@ class Dispatch(Command):
     """How long the call has been runnable without progress."""
     is_streaming: bool = False
     resumed_text: str = ""
-    """Output of lost attempts, which this attempt prefills and continues."""
+    """Output of lost attempts, which a simulated engine prefills and continues."""
     resumed_tokens: int = 0
     priority: Priority = BACKGROUND_PRIORITY
 
@@ -196,7 +196,7 @@ REASONING_CHANNEL = -2
 
 
 class OutputDelta(msgspec.Struct, array_like=True, gc=False):
-    """Output that is streamed but not checkpointed, because a retry could not continue it.
+    """Output of a real server, which is not checkpointed because a retry cannot continue it.
 
     Another attempt of the call generates that output again, and can contradict it.
     """
@@ -222,7 +222,7 @@ class Progress(Work):
     deltas: list[OutputDelta] | None = None
     """Follows `text`, for streaming attempts only. `Stream` and a snapshot repeat it from 0."""
     output_tokens: int | None = None
-    """Tokens up to the end of `text`. None stands for the resumed tokens plus `decode_tokens`."""
+    """Tokens of the output so far. None stands for the resumed tokens plus `decode_tokens`."""
 
 
 CONTEXT_OVERFLOW_PREFIX = "context_limit_exceeded: "

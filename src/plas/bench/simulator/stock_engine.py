@@ -47,8 +47,8 @@ class StockEngine(ServerEngine):
             ceiling_us=UNLIMITED_CEILING_US,
             waited_s=0.0,
             is_streaming=request.is_streamed,
-            resumed_text=request.partial_text,
-            resumed_tokens=self._attempts[dispatch.attempt_id].output.earlier_tokens,
+            resumed_text="",
+            resumed_tokens=0,
         )
         self._backend.handle_command(command, self._now)
 
@@ -105,13 +105,12 @@ class StockEngine(ServerEngine):
             self.fail_request(attempt_id, "none", now)
             self.end_attempt(attempt_id, "failed", report.finish_reason, now, status=400)
             return
-        text = report.text[len(self._attempts[attempt_id].output.get_text()) :]
+        text = report.text[len(self._attempts[attempt_id].output.completion.text) :]
         self.accept_chunk(
             attempt_id, Chunk([Choice(Delta(text), report.finish_reason)], usage), now
         )
-        if self._sent.pop(attempt_id, None) is not None:  # A contradiction cancels the request.
-            self.complete_request(attempt_id, now)
+        del self._sent[attempt_id]
+        self.complete_request(attempt_id, now)
 
     def _build_usage(self, attempt_id: int, output_tokens: int) -> Usage:
-        command = self._sent[attempt_id]
-        return Usage(command.prompt_tokens + command.resumed_tokens, output_tokens)
+        return Usage(self._sent[attempt_id].prompt_tokens, output_tokens)

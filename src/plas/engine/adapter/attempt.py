@@ -74,17 +74,13 @@ class Attempt:
     def count_decode_tokens(self) -> int:
         return self._decode_tokens + self.output.completion.token_count
 
-    def count_remaining_tokens(self) -> int:
-        return self.dispatch.sampling.max_tokens - self.output.earlier_tokens
-
     def count_max_output_tokens(self) -> int:
-        return min(self.count_remaining_tokens(), self._context_tokens)
+        return min(self.dispatch.sampling.max_tokens, self._context_tokens)
 
     def prepare_request(self) -> None:
         """Bound the service of the next request. The conversation must be loaded."""
         assert self.conversation is not None
         max_prompt_tokens = self.conversation.max_prompt_tokens or self._context_tokens
-        max_prompt_tokens += len(self.output.earlier_text.encode())
         self._bound_us = self._bound_service_us(min(max_prompt_tokens, self._context_tokens))
 
     def needs_grant(self) -> bool:
@@ -137,26 +133,21 @@ class Attempt:
         self._decode_tokens += token_count
         self._bound_us, self.last_extent = 0, extent
         if usage is not None:
-            # The prompt of a continuation ends with the earlier output.
-            own_tokens = max(1, prompt_tokens - self.output.earlier_tokens)
-            self._prompt_tokens = self._prompt_tokens or own_tokens
+            self._prompt_tokens = max(1, prompt_tokens)
             self._cached_tokens = min(reported_tokens or 0, self._prompt_tokens)
 
     def build_work(self, now: float) -> Work:
         return Work(*self._get_totals(), waited_s=now - self.progressed_at)
 
     def has_unreported_output(self) -> bool:
-        return (
-            self.count_decode_tokens() > self._reported_tokens
-            or self.output.has_unreported_checkpoint()
-        )
+        return self.count_decode_tokens() > self._reported_tokens
 
     def build_progress(self, now: float, *, from_start: bool = False) -> Progress:
         output = self.output
         if from_start:
             output.rewind_deltas()
-        offset, text, output_tokens = output.take_checkpoint(from_start)
-        progress = Progress(*self._get_totals(), offset, text, output_tokens=output_tokens)
+        output_tokens = output.completion.token_count
+        progress = Progress(*self._get_totals(), 0, "", output_tokens=output_tokens)
         self._reported_tokens, self.reported_at = progress.decode_tokens, now
         progress.waited_s = now - self.progressed_at
         if self.is_streaming:
@@ -168,7 +159,7 @@ class Attempt:
     def build_finished(self, outcome: Outcome, reason: str, now: float) -> Finished:
         """Describe the end of the attempt, whose requests have all been settled."""
         output = self.output
-        text, tool_calls = output.get_text(), output.encode_tool_calls()
+        text, tool_calls = output.completion.text, output.encode_tool_calls()
         return Finished(
             engine=self.dispatch.engine,
             attempt_id=self.dispatch.attempt_id,
@@ -190,7 +181,7 @@ class Attempt:
             reasoning=output.completion.reasoning,
             unconfirmed_service_us=self._unconfirmed_us,
             first_token_s=self._first_token_s,
-            output_tokens=output.earlier_tokens + output.completion.token_count,
+            output_tokens=output.completion.token_count,
             details=output.encode_details(),
         )
 

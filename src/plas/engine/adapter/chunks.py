@@ -75,12 +75,6 @@ class Completion(msgspec.Struct):
     has_null_content: bool = False
     token_count: int = 0
     """The server's count. Without one it is the number of deltas, which is a lower bound."""
-    is_continuable: bool = True
-    """The output is only text, and the server has counted its tokens."""
-    checkpoint_length: int = 0
-    checkpoint_tokens: int = 0
-    """The longest prefix of `text` that another request can continue, and its token count. It does
-    not end in whitespace, which a chat template can trim and the model would then repeat."""
     usage: Usage | None = None
     timings: Timings | None = None
     finish_reason: str | None = None
@@ -106,18 +100,11 @@ class Completion(msgspec.Struct):
                 self.has_output = True
                 if not reported_tokens:
                     self.token_count += 1
-                    self.is_continuable = False
             if reasoning:
                 self.reasoning += reasoning
-                self.is_continuable = False
-            if delta.tool_calls:
-                for tool_call_delta in delta.tool_calls:
-                    self._add_tool_call_delta(tool_call_delta)
-                self.is_continuable = False
+            for tool_call_delta in delta.tool_calls or ():
+                self._add_tool_call_delta(tool_call_delta)
             if delta.content:
-                if self.is_continuable and (stripped := delta.content.rstrip()):
-                    self.checkpoint_length = len(self.text) + len(stripped)
-                    self.checkpoint_tokens = self.token_count
                 self.text += delta.content
             if choice.finish_reason:
                 self.finish_reason = choice.finish_reason

@@ -131,7 +131,7 @@ class ServerClient:
         buffer = _Buffer()
         try:
             async with asyncio.timeout(timeout_s):
-                status = await self.pool.send_request(path, buffer.append, body)
+                status = await self.pool.send_request(path, buffer.append, body, is_idempotent=True)
         except TimeoutError as error:
             raise ServerError(f"{path} did not answer within {timeout_s:g} s") from error
         except OSError as error:
@@ -147,7 +147,9 @@ class ServerClient:
         parser = _ResponseParser(on_chunk)
         path = "/v1/chat/completions"
         try:
-            status = await self.pool.send_request(path, parser.parse, body, headers)
+            status = await self.pool.send_request(
+                path, parser.parse, body, headers, is_idempotent=False
+            )
             if status == 200:
                 parser.parse_document()
         except (msgspec.DecodeError, UnicodeError, RecursionError) as error:

@@ -6,7 +6,6 @@ and a general HTTP client would also wake a task for each of them.
 
 import asyncio
 import ssl
-import time
 from collections.abc import Callable
 from typing import cast
 from urllib.parse import urlsplit
@@ -102,7 +101,6 @@ class ConnectionPool:
         self._path_prefix = parts.path
         self._headers = _format_headers({"Host": parts.netloc, **headers})
         self._idle: dict[_Connection, None] = {}
-        self._reuses_connections = True
 
     async def send_request(
         self,
@@ -110,42 +108,51 @@ class ConnectionPool:
         handle_body: BodyHandler,
         body: bytes = b"",
         headers: dict[str, str] | None = None,
+        *,
+        is_idempotent: bool,
     ) -> int:
-        """POST the JSON `body`, or GET if it is empty, and return the status. Raises `OSError`."""
+        """POST the JSON `body`, or GET if it is empty, and return the status. Raises `OSError`.
+
+        A server can close an idle connection at any time, and it is then unknown whether it has
+        received the request. Only a request that can be repeated therefore reuses a connection.
+        """
         head = f"{'POST' if body else 'GET'} {self._path_prefix}{path} HTTP/1.1\r\n{self._headers}"
         if body:
             head += f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n"
         if headers:
             head += _format_headers(headers)
+        if not is_idempotent:
+            head += "Connection: close\r\n"
         request = (f"{head}\r\n".encode(), body)
-        if (connection := self._take_idle_connection()) is None:
-            return await self._exchange(await self._connect(), request, handle_body)
-        sent_at = time.monotonic()
-        try:
-            return await self._exchange(connection, request, handle_body)
-        except ConnectionError as error:
-            if connection.status or time.monotonic() - sent_at > IDLE_TIMEOUT_S:
-                raise
-            # llama.cpp announces keep-alive, and then closes the connection after a stream.
+        if is_idempotent and (connection := self._take_idle_connection()) is not None:
             try:
-                connection = await self._connect()
-            except ConnectError:
-                raise error from None  # The server has crashed, and can have begun the request.
-        self._reuses_connections = False
-        return await self._exchange(connection, request, handle_body)
+                return await self._exchange(connection, request, handle_body, keeps_alive=True)
+            except ConnectionError:
+                if connection.status:
+                    raise
+        connection = await self._connect()
+        return await self._exchange(connection, request, handle_body, keeps_alive=is_idempotent)
 
     def close(self) -> None:
         for connection in list(self._idle):
             self._close_connection(connection)
 
     async def _exchange(
-        self, connection: _Connection, request: tuple[bytes, bytes], handle_body: BodyHandler
+        self,
+        connection: _Connection,
+        request: tuple[bytes, bytes],
+        handle_body: BodyHandler,
+        *,
+        keeps_alive: bool,
     ) -> int:
         try:
             status = await connection.send_request(request, handle_body)
         except BaseException:
             connection.transport.abort()
             raise
+        if not keeps_alive:
+            connection.transport.abort()
+            return status
         self._idle[connection] = None
         connection.idle_timer = asyncio.get_running_loop().call_later(
             IDLE_TIMEOUT_S, self._close_connection, connection
@@ -153,7 +160,7 @@ class ConnectionPool:
         return status
 
     def _take_idle_connection(self) -> _Connection | None:
-        while self._idle and self._reuses_connections:
+        while self._idle:
             connection, _ = self._idle.popitem()
             connection.idle_timer.cancel()
             if not connection.transport.is_closing():

@@ -15,31 +15,6 @@ MESSAGE_TEMPLATE_TOKENS = 32
 RENDERED_JSON_RATIO = 3
 """A template can print JSON with indentation and with escapes for non-ASCII characters."""
 
-CONTINUABLE_OPTIONS = frozenset(
-    {
-        "chat_template_kwargs",
-        "continue_final_message",
-        "cache_salt",
-        "logit_bias",
-        "min_p",
-        "parallel_tool_calls",
-        "reasoning_effort",
-        "repetition_penalty",
-        "temperature",
-        "top_k",
-        "top_p",
-        "user",
-    }
-)
-"""These options act on a continuation as on the uninterrupted output. Any other option can have
-state that a new request would reset, as a grammar, a seed, `stop` and `min_tokens` do."""
-CONTINUABLE_VALUES = {
-    "tool_choice": (b'"auto"', b'"none"'),
-    "response_format": (b'{"type":"text"}',),
-    "presence_penalty": (b"0", b"0.0"),
-    "frequency_penalty": (b"0", b"0.0"),
-}
-
 
 class _MessageOutline(msgspec.Struct, gc=False):
     role: str
@@ -64,13 +39,6 @@ class Conversation(msgspec.Struct, gc=False):
     options: dict[str, msgspec.Raw] = {}
     max_prompt_tokens: int | None = None
     """An upper bound of the server's count, or None if the prompt has a media part."""
-
-    def is_continuable(self) -> bool:
-        """A tool parser would read the start of a continuation as the start of the output."""
-        return self.tools is None and all(
-            name in CONTINUABLE_OPTIONS or bytes(value) in CONTINUABLE_VALUES.get(name, ())
-            for name, value in self.options.items()
-        )
 
     def list_stop_sequences(self) -> list[str]:
         stop = msgspec.json.decode(self.options.get("stop", b"null")) or []

@@ -121,8 +121,6 @@ class ServerEngine:
     def accept_conversation(self, attempt_id: int, conversation: Conversation, now: float) -> None:
         attempt = self._attempts[attempt_id]
         attempt.conversation = conversation
-        if self._is_generic or not (attempt.is_streamed and conversation.is_continuable()):
-            attempt.output.disable_continuation()
         self._enqueue_attempt(attempt, now)
         self.advance(now)
 
@@ -133,11 +131,6 @@ class ServerEngine:
         completion = attempt.output.completion
         earlier_tokens, had_output = completion.token_count, completion.has_output
         completion.add_chunk(chunk)
-        if attempt.output.contradicts_checkpoint():
-            self._cancel_operation(attempt, now)
-            self._enqueue_attempt(attempt, now)
-            self.next_event_at = now
-            return True
         # The known servers send their first chunk at the first token, even if a parser holds that.
         is_start = request.first_step is None and bool(chunk.choices) and not self._is_generic
         if completion.token_count > earlier_tokens or is_start:
@@ -258,9 +251,7 @@ class ServerEngine:
     def _enqueue_attempt(self, attempt: Attempt, now: float) -> None:
         self._waiting[attempt.dispatch.attempt_id] = attempt
         attempt.prepare_request()
-        if attempt.count_remaining_tokens() <= 0:
-            self._finish_attempt(attempt, "completed", "length", now)
-        elif attempt.needs_grant():
+        if attempt.needs_grant():
             self.reports.append(attempt.build_progress(now))
 
     def _send_requests(self, now: float) -> None:
@@ -294,8 +285,7 @@ class ServerEngine:
         is_limited = dispatch.sampling.max_tokens < self._context_tokens
         request = Request(
             conversation=conversation,
-            max_tokens=attempt.count_remaining_tokens() if is_limited else None,
-            partial_text=attempt.output.earlier_text,
+            max_tokens=dispatch.sampling.max_tokens if is_limited else None,
             ignore_eos=dispatch.sampling.ignore_eos,
             rank=attempt.scheduling.level - batching.PROMOTED_LEVEL,
             session_id=self.requests.cache.open_session(dispatch),
@@ -339,10 +329,10 @@ class ServerEngine:
         request.attempt.settle_request(extent, cached_share, elapsed_us)
 
     def _close_request(self, request: OpenRequest, extent: WorkExtent, now: float) -> None:
-        """End an incomplete request, and keep its checkpoint."""
+        """End an incomplete request."""
         self._settle_request(request, extent, now)
         self.requests.remove_request(request, b"", now)
-        request.attempt.output.truncate_to_checkpoint()
+        request.attempt.output.discard_completion()
         request.attempt.queued_at = now
 
     def _cancel_operation(self, attempt: Attempt, now: float) -> None:
@@ -357,8 +347,6 @@ class ServerEngine:
         self._cancel_operation(attempt, now)
         del self._attempts[attempt.dispatch.attempt_id]
         self._waiting.pop(attempt.dispatch.attempt_id, None)
-        if attempt.output.has_unreported_checkpoint():
-            self.reports.append(attempt.build_progress(now))
         finished = attempt.build_finished(outcome, reason, now)
         finished.error_status = status
         self.reports.append(finished)

@@ -18,8 +18,7 @@ PREEMPTION_DELAY_S = 30.0
 
 
 def _can_move(attempt: Attempt) -> bool:
-    completion = attempt.output.completion
-    can_diverge = attempt.is_streaming and completion.has_output and not completion.is_continuable
+    can_diverge = attempt.is_streaming and attempt.output.completion.has_output
     return not (
         can_diverge
         or attempt.dispatch.attempt > MAX_MOVED_ATTEMPT

@@ -1,4 +1,4 @@
-"""The output of an attempt across its requests, and the part of it that has been reported."""
+"""The output of an attempt, and the part of it that has been streamed."""
 
 import msgspec
 from xxhash import xxh3_64_hexdigest
@@ -9,56 +9,21 @@ from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL, Dispatch, Out
 
 
 class Output:
-    """Streamed text that a retry can continue is the checkpoint. Other output is only streamed.
+    """A result is the whole response to one request, so no output is checkpointed.
 
-    A retry repeats the client's request, because a continuation is tokenized differently and can
-    change the answer. Only a server that contradicts the checkpoint, and so has no single answer,
-    is asked to continue it.
+    A retry repeats the client's request and streams from offset 0. The gateway skips what it has
+    sent, and ends a stream that the retry contradicts.
     """
 
     def __init__(self, dispatch: Dispatch) -> None:
         self.completion = Completion()
         """The output of the current request."""
-        self.earlier_text, self.earlier_tokens = "", 0
-        """The checkpoint that the current request continues."""
-        self._expected_text, self._expected_tokens = dispatch.resumed_text, dispatch.resumed_tokens
-        """The checkpoint that the current request must repeat."""
         self._dispatch = dispatch
-        self._can_continue = True
-        self._reported_length = len(dispatch.resumed_text)
         self._streamed_lengths: dict[int, int] = {}
 
-    def disable_continuation(self) -> None:
-        """Generate the output from its start, and checkpoint none of it."""
-        self._can_continue = self.completion.is_continuable = False
-        self._expected_text, self._expected_tokens, self._reported_length = "", 0, 0
-
-    def contradicts_checkpoint(self) -> bool:
-        expected_text, completion = self._expected_text, self.completion
-        if not expected_text:
-            return self._is_misparsed_continuation()
-        if not expected_text.startswith(completion.text[: len(expected_text)]):
-            return True
-        has_ended = completion.finish_reason is not None or not completion.is_continuable
-        return has_ended and completion.checkpoint_length < len(expected_text)
-
-    def truncate_to_checkpoint(self) -> None:
-        """Prepare for another request."""
-        if self._is_misparsed_continuation():
-            self.earlier_text, self.earlier_tokens = "", 0
-            self.disable_continuation()
-        elif self.contradicts_checkpoint():
-            self.earlier_text, self.earlier_tokens = self._expected_text, self._expected_tokens
-            self._expected_text, self._expected_tokens = "", 0
-        elif self.earlier_text:
-            self.earlier_text, self.earlier_tokens = self._get_checkpoint()
-        else:
-            self._expected_text, self._expected_tokens = self._get_checkpoint()
-        self.completion = Completion(is_continuable=self._can_continue)
+    def discard_completion(self) -> None:
+        self.completion = Completion()
         self.rewind_deltas()
-
-    def get_text(self) -> str:
-        return self.earlier_text + self.completion.text
 
     def encode_tool_calls(self) -> bytes:
         return msgspec.json.encode(self._list_tool_calls()) if self.completion.tool_calls else b""
@@ -68,8 +33,8 @@ class Output:
         return bool(tool_calls) and is_json(tool_calls[-1].function.arguments)
 
     def encode_details(self) -> bytes:
-        """Return `Finished.details`. Those of a continuation describe another prompt."""
-        if (usage := self.completion.usage) is None or self.earlier_text:
+        """Return `Finished.details`."""
+        if (usage := self.completion.usage) is None:
             return b""
         details = AnswerDetails(
             usage.prompt_tokens_details,
@@ -78,29 +43,15 @@ class Output:
         )
         return msgspec.json.encode(details)
 
-    def has_unreported_checkpoint(self) -> bool:
-        length = len(self.earlier_text) + self.completion.checkpoint_length
-        return max(length, len(self._expected_text)) > self._reported_length
-
-    def take_checkpoint(self, from_start: bool) -> tuple[int, str, int]:
-        """Return the offset and text of the checkpoint's unreported part, and all its tokens."""
-        checkpoint, token_count = self._get_checkpoint()
-        offset = 0 if from_start else self._reported_length
-        self._reported_length = len(checkpoint)
-        return offset, checkpoint[offset:], token_count
-
     def rewind_deltas(self) -> None:
         self._streamed_lengths.clear()
 
     def take_deltas(self) -> list[OutputDelta]:
-        """Return the output beyond the checkpoint that has not been streamed."""
+        """Return the output that has not been streamed."""
         completion = self.completion
-        if completion.is_continuable:
-            return []  # Only trailing whitespace is left, which a continuation could contradict.
-        checkpoint_length = len(self.earlier_text) + completion.checkpoint_length
         deltas = [
             self._take_delta(REASONING_CHANNEL, completion.reasoning),
-            self._take_delta(TEXT_CHANNEL, self.get_text(), checkpoint_length),
+            self._take_delta(TEXT_CHANNEL, completion.text),
         ]
         deltas = [delta for delta in deltas if delta.text]
         for index, tool_call in enumerate(self._list_tool_calls()):
@@ -113,21 +64,10 @@ class Output:
                 deltas.append(delta)
         return deltas
 
-    def _is_misparsed_continuation(self) -> bool:
-        """Some reasoning parsers take all output for reasoning until they see its end marker."""
-        return bool(self.earlier_text and self.completion.reasoning)
-
-    def _take_delta(self, channel: int, text: str, min_offset: int = 0) -> OutputDelta:
-        offset = self._streamed_lengths.get(channel, min_offset)
+    def _take_delta(self, channel: int, text: str) -> OutputDelta:
+        offset = self._streamed_lengths.get(channel, 0)
         self._streamed_lengths[channel] = len(text)
         return OutputDelta(channel, offset, text[offset:])
-
-    def _get_checkpoint(self) -> tuple[str, int]:
-        completion = self.completion
-        if completion.checkpoint_length < len(self._expected_text):
-            return self._expected_text, self._expected_tokens
-        text = self.earlier_text + completion.text[: completion.checkpoint_length]
-        return text, self.earlier_tokens + completion.checkpoint_tokens
 
     def _list_tool_calls(self) -> list[ToolCall]:
         """Return the tool calls, with an ID in place of any that the server has left out."""

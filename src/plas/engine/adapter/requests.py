@@ -15,8 +15,6 @@ class Request(msgspec.Struct, gc=False):
     conversation: Conversation
     max_tokens: int | None
     """With None, the output can fill the server's context."""
-    partial_text: str = ""
-    """The earlier output, which the request continues."""
     ignore_eos: bool = False
     rank: int = 0
     """A request with a lower rank has the higher priority."""
@@ -46,7 +44,7 @@ def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) 
             del body["tool_choice"]  # The server rejects any other value, which requires a tool.
         body.pop("parallel_tool_calls", None)
     if "add_generation_prompt" not in body:  # Otherwise the client has set the server's options.
-        _add_continuation(body, request.partial_text, needs_string=info.kind == "sglang")
+        _continue_final_message(body, needs_string=info.kind == "sglang")
     if info.priority_sign:
         body["priority"] = info.priority_sign * request.rank
     if request.is_streamed:
@@ -66,20 +64,19 @@ def _request_running_usage(body: dict[str, Any], info: ServerInfo) -> None:
         body["stream_options"]["continuous_usage_stats"] = True
 
 
-def _add_continuation(body: dict[str, Any], partial_text: str, needs_string: bool) -> None:
-    """Continue the client's final assistant message, if it asks for that, and `partial_text`."""
+def _continue_final_message(body: dict[str, Any], needs_string: bool) -> None:
+    """Continue the client's final assistant message, if it asks for that."""
     messages = body["messages"]
-    message: dict[str, Any] = {"role": "assistant"}
-    is_requested = bytes(body.pop("continue_final_message", b"")) == b"true" and bool(messages)
-    if is_requested:
-        *earlier_messages, last_message = split_messages(messages[-1])
-        decoded = msgspec.json.decode(last_message)
-        is_requested = decoded["role"] == "assistant" and not decoded.get("tool_calls")
-        if is_requested:
-            message, messages[-1:] = decoded, earlier_messages
-    if partial_text or message.get("content"):
-        if partial_text or needs_string:  # A server has its own separator for content parts.
-            message["content"] = _join_text(message.get("content")) + partial_text
+    if bytes(body.pop("continue_final_message", b"")) != b"true" or not messages:
+        return
+    *earlier_messages, last_message = split_messages(messages[-1])
+    message = msgspec.json.decode(last_message)
+    if message["role"] != "assistant" or message.get("tool_calls"):
+        return
+    messages[-1:] = earlier_messages
+    if message.get("content"):
+        if needs_string:  # Other servers have their own separator for content parts.
+            message["content"] = _join_text(message["content"])
         messages.append(message)
         body |= {"continue_final_message": True, "add_generation_prompt": False}
 

@@ -94,6 +94,8 @@ class Attempts:
         self._last_attempt_id = attempt_id = self._last_attempt_id + 1
         ceiling_us = self._grant_us + prefill_us
         sampling = record.sampling
+        if engine.spec.is_server or not record.text:  # The output starts again.
+            record.text, record.output_tokens = "", 0
         if engine.spec.is_server:
             ceiling_us = max(ceiling_us, self._estimate_max_service_us(call, engine.spec))
         elif call.prompt_tokens + sampling.max_tokens > self._limits.context_tokens:

@@ -116,9 +116,10 @@ class ReportHandler:
         record = call.record
         offset = len(record.text)
         new_text = progress.text[offset - progress.text_offset :]
+        if new_text or progress.output_tokens is not None:
+            record.output_tokens = _count_output_tokens(attempt, progress)
         if new_text:
             record.text += new_text
-            record.output_tokens = _count_output_tokens(attempt, progress)
             if call.streams:
                 self._waiters.send_preview(call, OutputDelta(TEXT_CHANNEL, offset, new_text))
         for delta in progress.deltas or ():

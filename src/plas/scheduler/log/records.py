@@ -76,13 +76,15 @@ class CallUpdate(Record):
     wait_started_at: float
     text_length: int
     new_text: str = ""
-    """The end of `CallRecord.text`, which has `text_length` characters in total."""
+    """The end of `CallRecord.text`, which has `text_length` characters in total.
+
+    A `text_length` of 0 discards the text."""
 
     def apply(self, record: CallRecord) -> None:
         record.cancel_reason, record.attempt_count = self.cancel_reason, self.attempt_count
         record.prefill_tokens, record.output_tokens = self.prefill_tokens, self.output_tokens
         record.wait_started_at = self.wait_started_at
-        record.text += self.new_text
+        record.text = (record.text + self.new_text) if self.text_length else ""
         assert len(record.text) == self.text_length, f"the log lacks output of {self.call_id!r}"
 
 

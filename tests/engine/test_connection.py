@@ -1,0 +1,51 @@
+"""Which requests share a connection, and which are sent again if it closes."""
+
+import asyncio
+import contextlib
+import json
+
+import pytest
+
+from plas.engine.adapter.client import ServerClient, ServerError
+from tests.engine.helpers import TIMEOUT_S
+
+DOCUMENT = json.dumps({"choices": [{"message": {"content": "a"}, "finish_reason": "stop"}]})
+
+
+@contextlib.asynccontextmanager
+async def connect_client(responses):
+    """Yield a client. Each request takes one of `responses`, and None closes the connection."""
+
+    async def serve_connection(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(EOFError, ConnectionError):
+            while await reader.readuntil(b"{}") and (response := responses.pop(0)) is not None:
+                writer.write(response.encode())
+
+    async with await asyncio.start_server(serve_connection, "127.0.0.1", 0) as server:
+        client = ServerClient(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", None)
+        with contextlib.closing(client.pool):
+            yield client
+
+
+def build_response(body):
+    return f"HTTP/1.1 200 OK\r\nContent-Length: {len(body)}\r\n\r\n{body}"
+
+
+def request_completions(responses, count):
+    """Return the chunks of `count` consecutive requests."""
+    chunks = []
+
+    async def send_requests():
+        async with connect_client(responses) as client, asyncio.timeout(TIMEOUT_S):
+            for _ in range(count):
+                await client.stream_completion(b"{}", chunks.append)
+
+    asyncio.run(send_requests())
+    return chunks
+
+
+def test_completion_that_the_server_can_have_run_is_not_sent_again():
+    responses = [build_response(DOCUMENT), None, build_response(DOCUMENT)]
+    with pytest.raises(ServerError) as raised:
+        request_completions(responses, 2)
+    assert (raised.value.get_work_extent(), len(responses)) == ("unknown", 1)
