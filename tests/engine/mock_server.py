@@ -55,8 +55,8 @@ def merge_events(events: list[dict[str, Any]]) -> dict[str, Any]:
 class MockServer:
     """Generates `max_tokens` numbered words, continuing a final assistant message.
 
-    The last user message selects other behaviour: `invalid`, `error`, `busy`, `unavailable`,
-    `abort`, `reason` or `tool`.
+    The last user message selects other behaviour: `invalid`, `error`, `limited`, `busy`,
+    `unavailable`, `abort`, `reason` or `tool`.
     """
 
     def __init__(self, port: int) -> None:
@@ -127,7 +127,8 @@ class MockServer:
         if instruction != "Hello" or body.get("max_tokens") not in (1, CANARY_TOKENS):
             self.requests.append(dict(body))
             self.headers.append({name.lower(): value for name, value in request.headers.items()})
-        statuses = {"invalid": 400, "error": 500, "busy": 200 if is_repeated else 429}
+        statuses = {"invalid": 400, "error": 500, "limited": 429}
+        statuses["busy"] = 200 if is_repeated else 429
         if (status := statuses.get(str(instruction), self.completion_status)) != 200:
             return web.json_response({"error": f"mock {instruction}"}, status=status)
         if self.open_request_count == self.max_open_request_count:

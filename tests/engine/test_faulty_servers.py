@@ -137,6 +137,14 @@ def test_error_that_follows_a_request_fails_only_that_request(fleet):
     assert "has left" not in fleet.read_engine_log()
 
 
+def test_call_that_always_gets_429_from_a_healthy_server_fails(fleet):
+    fleet.create_servers(1)
+    fleet.start("--time-scale=20")
+    fleet.client.submit_call("p", "c0", build_request("limited", 4))
+    call = fleet.client.get_call("p", "c0", TIMEOUT_S)
+    assert (call.status, "HTTP 429: mock limited" in str(call.error)) == ("failed", True)
+
+
 def test_work_that_never_began_is_not_charged(fleet):
     fleet.create_servers(1)
     fleet.start()

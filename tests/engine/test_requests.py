@@ -7,7 +7,7 @@ import zstandard
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from plas.engine.adapter.conversation import assemble_conversation
+from plas.engine.adapter.conversation import InvalidPromptError, assemble_conversation
 from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.server_info import ServerInfo
 from plas.protocol.calls import Call, PromptPart, Timing
@@ -90,6 +90,49 @@ def test_client_cannot_choose_the_cache_salt_of_another_tenant(kind):
 
     assert get_salt("a") == get_salt("a")
     assert len({get_salt("a"), get_salt("b"), get_salt("b", cache_salt=get_salt("a"))}) == 3
+
+
+@pytest.mark.parametrize("part_type", ["image_url", "text"])
+def test_tenants_share_no_media_uuid(part_type):
+    part = {"type": part_type, "image_url": None, "uuid": "image-1"}
+    conversation = build_conversation([USER], [{"role": "user", "content": [part]}])
+    first, repeated, other, unsalted = (
+        build_body(conversation, salt=salt)["messages"] for salt in ("a", "a", "b", None)
+    )
+    assert first == repeated != other
+    first[1]["content"][0]["uuid"] = "image-1"
+    assert first == unsalted == [USER, {"role": "user", "content": [part]}]
+
+
+@pytest.mark.parametrize("messages", [[], [{"role": "assistant", "content": ""}]])
+def test_prompt_of_only_tools_gets_a_tenant_marker(messages):
+    tools_message = {"role": "tools", "content": TOOLS}
+    conversation = build_conversation([tools_message, *messages], continue_final_message=True)
+    body = build_body(conversation, salt="a", kind="generic", needs_tenant_marker=True)
+    assert [message["role"] for message in body["messages"]] == ["system"]
+
+
+JSON_VALUES = st.recursive(
+    st.sampled_from([None, True, 1, "", "a"]),
+    lambda values: (
+        st.lists(values, max_size=2)
+        | st.dictionaries(st.sampled_from(["type", "text", "uuid", "function"]), values)
+    ),
+    max_leaves=4,
+)
+ROLES = st.sampled_from(["system", "user", "assistant", "tools"])
+
+
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(st.lists(st.fixed_dictionaries({"role": ROLES, "content": JSON_VALUES}), max_size=3))
+def test_any_prompt_is_encoded_or_reported_as_invalid(messages):
+    try:
+        conversation = build_conversation(messages, continue_final_message=True)
+        body = build_body(conversation, salt="a", kind="sglang", needs_tenant_marker=True)
+    except InvalidPromptError as error:
+        assert "the JSON of the request is invalid" in str(error)
+    else:
+        assert body["messages"][0]["content"].startswith("[session ")
 
 
 def test_llama_cpp_caches_no_prompt_of_a_tenant():

@@ -243,6 +243,15 @@ def test_only_sent_requests_are_lost_with_the_server():
     assert waiting.service_us == 0
 
 
+@pytest.mark.parametrize(("extent", "outcome"), [("elapsed", "interrupted"), ("none", "aborted")])
+def test_error_before_the_loss_of_the_server_counts_if_the_request_can_have_run(extent, outcome):
+    harness = Harness()
+    harness.dispatch_call(0)
+    harness.engine.fail_request(0, extent, 0.5)
+    harness.engine.abandon_attempts("down", 1.0)
+    assert harness.get_result(0).outcome == outcome
+
+
 def test_grant_for_a_prompt_with_an_image_covers_the_context_length():
     harness = Harness()
     content = [{"type": "image_url", "image_url": {"url": "data:,"}}]

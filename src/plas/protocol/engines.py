@@ -228,11 +228,15 @@ class Progress(Work):
 CONTEXT_OVERFLOW_PREFIX = "context_limit_exceeded: "
 """Starts the cause of a failure if the prompt exceeds the engine's context length."""
 
+OVERLOAD_STATUSES = (429, 503)
+"""A real server is full or limits its rate. vLLM answers 503 beyond `--max-num-queued-reqs`."""
+
 Outcome = Literal[
     "completed",
     "failed",  # Final: the engine rejects the call, and would reject it again.
     "aborted",  # Not the call's fault: an `Abort`, a long wait or a faulty server. It is retried.
     "errored",  # A healthy server failed on this call. It is retried a few times, elsewhere.
+    "interrupted",  # A server that can be faulty failed on this call. It counts as `lost` does.
     "lost",  # The engine stopped during the call, which is charged its ceiling and retried.
 ]
 

@@ -211,4 +211,4 @@ class Attempt:
         matched = self.output.completion.stop_sequence
         if matched is None or self.conversation is None or self.output.ends_with_whole_tool_call():
             return None
-        return matched if matched in self.conversation.list_stop_sequences() else None
+        return matched if self.conversation.has_stop_sequence(matched) else None

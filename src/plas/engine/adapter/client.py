@@ -11,11 +11,10 @@ import msgspec
 from plas.engine.adapter.attempt import WorkExtent
 from plas.engine.adapter.chunks import Chunk
 from plas.engine.adapter.connection import ConnectError, ConnectionPool
+from plas.protocol.engines import OVERLOAD_STATUSES
 
 FETCH_TIMEOUT_S = 3.0
 INVALID_REQUEST_STATUSES = (400, 413, 422)
-OVERLOAD_STATUSES = (429, 503)
-"""vLLM answers 503 beyond `--max-num-queued-reqs`."""
 TRUNCATING_FINISH_REASONS = ("abort", "error")
 # The wording of vLLM, SGLang and llama.cpp.
 CONTEXT_OVERFLOW_PATTERN = re.compile(
@@ -106,7 +105,9 @@ class _ResponseParser(_Buffer):
         if chunk.error is not None:
             # A server can reject a request after it has sent the headers of the stream.
             code = chunk.error.get("code") if isinstance(chunk.error, dict) else None
-            status = code if isinstance(code, int) and not self._has_output else None
+            status = (
+                code if type(code) is int and 400 <= code < 600 and not self._has_output else None
+            )
             raise ServerError(f"error event: {_get_error_message(chunk.error)}", status)
         for choice in chunk.choices:
             if choice.finish_reason:

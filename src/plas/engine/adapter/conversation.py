@@ -3,6 +3,10 @@
 Messages, tools and options stay encoded, so the server gets every field in the client's order.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
 import msgspec
 
 from plas.protocol.calls import Call, PromptPart
@@ -16,6 +20,10 @@ RENDERED_JSON_RATIO = 3
 """A template can print JSON with indentation and with escapes for non-ASCII characters."""
 
 
+class InvalidPromptError(Exception):
+    """A call's messages, tools or options cannot be turned into a request."""
+
+
 class _MessageOutline(msgspec.Struct, gc=False):
     role: str
     content: msgspec.Raw = msgspec.Raw(b"null")
@@ -24,6 +32,8 @@ class _MessageOutline(msgspec.Struct, gc=False):
 
 class _ContentPart(msgspec.Struct, gc=False):
     type: object = None
+    uuid: object = None
+    """With this, vLLM takes a part of any `type` for media."""
 
 
 _outline_decoder = msgspec.json.Decoder(list[_MessageOutline])
@@ -39,10 +49,28 @@ class Conversation(msgspec.Struct, gc=False):
     options: dict[str, msgspec.Raw] = {}
     max_prompt_tokens: int | None = None
     """An upper bound of the server's count, or None if the prompt has a media part."""
+    has_media_uuid: bool = False
 
-    def list_stop_sequences(self) -> list[str]:
-        stop = msgspec.json.decode(self.options.get("stop", b"null")) or []
-        return [stop] if isinstance(stop, str) else stop
+    def has_stop_sequence(self, text: str) -> bool:
+        stop = msgspec.json.decode(self.options.get("stop", b"null"))
+        return text in stop if isinstance(stop, list) else text == stop
+
+
+@contextmanager
+def raise_as_invalid_prompt() -> Iterator[None]:
+    """Guard a pure function of a client's JSON, so that its errors fail only that call."""
+    try:
+        yield
+    except RecursionError as error:
+        raise InvalidPromptError("the JSON of the request is nested too deeply") from error
+    except Exception as error:
+        raise InvalidPromptError(f"the JSON of the request is invalid: {error}") from error
+
+
+def join_text(content: str | list[dict[str, Any]] | None) -> str:
+    if isinstance(content, list):
+        return "".join(str(part.get("text", "")) for part in content)
+    return content or ""
 
 
 def split_messages(messages: msgspec.Raw) -> list[msgspec.Raw]:
@@ -50,8 +78,9 @@ def split_messages(messages: msgspec.Raw) -> list[msgspec.Raw]:
     return _array_decoder.decode(b"[%b]" % messages)
 
 
+@raise_as_invalid_prompt()
 def assemble_conversation(parts: list[PromptPart], options: bytes) -> Conversation:
-    """Raises `RecursionError` or `msgspec.DecodeError` if a part or `options` is not decodable."""
+    """Raises `InvalidPromptError`."""
     conversation = Conversation(options=_options_decoder.decode(options) if options else {})
     template_tokens, json_bytes, has_media = TEMPLATE_TOKENS, len(options), False
     for part in parts:
@@ -67,6 +96,7 @@ def assemble_conversation(parts: list[PromptPart], options: bytes) -> Conversati
             elif memoryview(outline.content)[0] == ord("["):
                 content_parts = _content_decoder.decode(outline.content)
                 has_media |= any(content_part.type != "text" for content_part in content_parts)
+                conversation.has_media_uuid |= any(item.uuid is not None for item in content_parts)
         if has_tools:
             messages = zip(_array_decoder.decode(content), outlines, strict=True)
             conversation.messages += [raw for raw, item in messages if item.role != TOOLS_ROLE]
@@ -77,7 +107,7 @@ def assemble_conversation(parts: list[PromptPart], options: bytes) -> Conversati
             json_bytes += len(part.output.tool_calls)
         template_tokens += MESSAGE_TEMPLATE_TOKENS * (len(outlines) + 1)
     # A token covers at least one byte of text. The size of a media part bounds nothing.
-    if not has_media:
+    if not (has_media or conversation.has_media_uuid):
         json_bytes += len(conversation.tools or b"")
         text_bytes = sum(map(len, conversation.messages)) + RENDERED_JSON_RATIO * json_bytes
         conversation.max_prompt_tokens = template_tokens + text_bytes

@@ -197,10 +197,14 @@ class ServerEngine:
         self.advance(now)
 
     def abandon_attempts(self, reason: str, now: float) -> None:
-        """End every attempt. One on which the server cannot have worked is not lost."""
+        """End every attempt. Only one on which the server can still be working is lost."""
         for attempt_id, attempt in list(self._attempts.items()):
-            is_lost = attempt_id in self.requests.by_attempt or attempt.last_extent == "unknown"
-            self._finish_attempt(attempt, "lost" if is_lost else "aborted", reason, now)
+            outcome: Outcome = "aborted"
+            if attempt_id in self.requests.by_attempt or attempt.last_extent == "unknown":
+                outcome = "lost"
+            elif attempt.last_extent == "elapsed":
+                outcome = "interrupted"
+            self._finish_attempt(attempt, outcome, reason, now)
 
     def advance(self, now: float) -> None:
         self.next_event_at = math.inf

@@ -11,8 +11,8 @@ from typing import Any
 import msgspec
 
 from plas.engine.adapter.chunks import Chunk
-from plas.engine.adapter.client import OVERLOAD_STATUSES, ServerClient, ServerError
-from plas.engine.adapter.conversation import assemble_conversation
+from plas.engine.adapter.client import ServerClient, ServerError
+from plas.engine.adapter.conversation import InvalidPromptError, assemble_conversation
 from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.gauges import follow_load
@@ -27,6 +27,7 @@ from plas.engine.host.server import EngineHost
 from plas.protocol.calls import PromptPart
 from plas.protocol.engines import (
     CONTEXT_OVERFLOW_PREFIX,
+    OVERLOAD_STATUSES,
     CountPrompt,
     Dispatch,
     EngineSpec,
@@ -152,8 +153,8 @@ class Enrolment:
                 conversation.options.setdefault(BUDGET_OPTION, msgspec.Raw(b"%d" % budget_tokens))
             salt = self._get_tenant_salt(dispatch.tenant)
             overflow = await self._token_counter.enforce_limit(dispatch, conversation, salt)
-        except (RecursionError, msgspec.DecodeError, UnicodeError) as error:
-            self._reject_json(attempt_id, error)
+        except InvalidPromptError as error:
+            self._end_attempt(attempt_id, "failed", str(error), 400)
             return
         if overflow:
             self._end_attempt(attempt_id, "failed", CONTEXT_OVERFLOW_PREFIX + overflow, 400)
@@ -165,9 +166,9 @@ class Enrolment:
         attempt_id = dispatch.attempt_id
         try:
             await self._stream_completion(dispatch, request)
-        except (RecursionError, msgspec.DecodeError, UnicodeError) as error:
+        except InvalidPromptError as error:
             self.engine.fail_request(attempt_id, "none", self._host.clock.get_time())
-            self._reject_json(attempt_id, error)
+            self._end_attempt(attempt_id, "failed", str(error), 400)
         except ServerError as error:
             extent = error.get_work_extent()
             self.engine.fail_request(attempt_id, extent, self._host.clock.get_time())
@@ -203,10 +204,6 @@ class Enrolment:
                 raise
             await self._stream_completion(dispatch, request)
 
-    def _reject_json(self, attempt_id: int, error: Exception) -> None:
-        cause = "nested too deeply" if isinstance(error, RecursionError) else f"invalid: {error}"
-        self._end_attempt(attempt_id, "failed", f"the JSON of the request is {cause}", 400)
-
     async def _handle_error(self, attempt_id: int, error: ServerError) -> None:
         if error.is_invalid_request():
             prefix = CONTEXT_OVERFLOW_PREFIX if error.is_context_overflow() else ""
@@ -217,6 +214,7 @@ class Enrolment:
         logger.info("a request to %s failed, with status %s", self.engine.spec.name, error.status)
         requests, now = self.engine.requests, self._host.clock.get_time()
         is_rejection = error.status in OVERLOAD_STATUSES
+        has_run = error.get_work_extent() != "none"
         if is_full := error.is_overload() and requests.had_concurrency(now):
             delay_s = REJECTED_DELAY_S if is_rejection else QUEUED_DELAY_S
             requests.slots.decrease(len(requests.by_attempt), delay_s, now)
@@ -225,8 +223,9 @@ class Enrolment:
         if not (can_retry and is_full and requests.by_attempt):
             is_healthy = await self._breaker.check_health()
             if not (can_retry and is_healthy):
-                is_load_error = error.status == 429 or (is_full and not is_rejection)
-                outcome: Outcome = "errored" if is_healthy and not is_load_error else "aborted"
+                outcome: Outcome = "errored" if is_healthy else "interrupted"
+                if (is_full and not is_rejection) or (not is_healthy and not has_run):
+                    outcome = "aborted"
                 self._end_attempt(attempt_id, outcome, f"the server failed: {error}", error.status)
                 return
             await asyncio.sleep(BUSY_RETRY_INTERVAL_S)

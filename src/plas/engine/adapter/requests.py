@@ -1,11 +1,16 @@
 """Encodes a chat completions request with the parameters in which the kinds of servers differ."""
 
-import hashlib
 from typing import Any
 
 import msgspec
 
-from plas.engine.adapter.conversation import Conversation, split_messages
+from plas.engine.adapter.conversation import (
+    Conversation,
+    join_text,
+    raise_as_invalid_prompt,
+    split_messages,
+)
+from plas.engine.adapter.isolation import isolate_media_cache, isolate_prefix_cache
 from plas.engine.adapter.server_info import ServerInfo
 
 
@@ -23,10 +28,16 @@ class Request(msgspec.Struct, gc=False):
     """A server's parsers read a stream differently, so this must be the client's own choice."""
 
 
+@raise_as_invalid_prompt()
 def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) -> bytes:
-    """Return the JSON body. Requests with different values of `tenant_salt` share no cache."""
+    """Return the JSON body, or raise `InvalidPromptError`.
+
+    Requests with different values of `tenant_salt` share no cache.
+    """
     conversation = request.conversation
     messages: list[Any] = list(conversation.messages)
+    if conversation.has_media_uuid and tenant_salt is not None:
+        messages = isolate_media_cache(messages, tenant_salt)
     body: dict[str, Any] = {
         **conversation.options,
         "model": info.model,
@@ -52,7 +63,7 @@ def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) 
     if info.kind == "vllm" and request.session_id:
         body["session_id"] = request.session_id
     if tenant_salt is not None:
-        _isolate_cache(body, info, tenant_salt)
+        isolate_prefix_cache(body, info, tenant_salt)
     return msgspec.json.encode(body)
 
 
@@ -76,40 +87,6 @@ def _continue_final_message(body: dict[str, Any], needs_string: bool) -> None:
     messages[-1:] = earlier_messages
     if message.get("content"):
         if needs_string:  # Other servers have their own separator for content parts.
-            message["content"] = _join_text(message["content"])
+            message["content"] = join_text(message["content"])
         messages.append(message)
         body |= {"continue_final_message": True, "add_generation_prompt": False}
-
-
-def _isolate_cache(body: dict[str, Any], info: ServerInfo, tenant_salt: str) -> None:
-    if info.kind == "llama.cpp":
-        body["cache_prompt"] = False  # llama.cpp cannot partition its cache.
-        return
-    client_salt = bytes(body.pop("cache_salt", b""))
-    salt = hashlib.sha256(tenant_salt.encode() + client_salt).hexdigest()
-    if info.accepts_cache_salt:
-        body["cache_salt"] = salt
-    if info.needs_tenant_marker:
-        _insert_marker(body, f"[session {salt[:16]}]")
-
-
-def _insert_marker(body: dict[str, Any], marker: str) -> None:
-    """Start the system prompt and the tools with `marker`. A template can put either first."""
-    if "tools" in body:
-        body["tools"] = tools = msgspec.json.decode(body["tools"])
-        if isinstance(tools[0], dict) and isinstance(function := tools[0].get("function"), dict):
-            description = f"{marker} {function.pop('description', None) or ''}"
-            tools[0]["function"] = {"description": description, **function}
-    first_message, *later_messages = split_messages(body["messages"][0])
-    message = msgspec.json.decode(first_message)
-    if message["role"] in ("system", "developer"):
-        message["content"] = f"{marker}\n{_join_text(message.get('content'))}"
-        body["messages"][:1] = [message, *later_messages]
-    else:
-        body["messages"].insert(0, {"role": "system", "content": marker})
-
-
-def _join_text(content: str | list[dict[str, Any]] | None) -> str:
-    if isinstance(content, list):
-        return "".join(str(part.get("text", "")) for part in content)
-    return content or ""

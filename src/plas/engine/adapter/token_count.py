@@ -3,7 +3,7 @@
 import msgspec
 
 from plas.engine.adapter.client import ServerClient, ServerError
-from plas.engine.adapter.conversation import Conversation, assemble_conversation
+from plas.engine.adapter.conversation import Conversation, InvalidPromptError, assemble_conversation
 from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.server_info import ServerInfo
 from plas.protocol.calls import PromptPart
@@ -38,8 +38,8 @@ class TokenCounter:
             parts = [PromptPart(command.content, None)]
             conversation = assemble_conversation(parts, command.options)
             report.token_count = await self._count_tokens(conversation, tenant_salt)
-        except (RecursionError, msgspec.DecodeError, UnicodeError) as error:
-            report.error, report.is_invalid = f"the JSON of the request is invalid: {error}", True
+        except InvalidPromptError as error:
+            report.error, report.is_invalid = str(error), True
         except ServerError as error:
             report.error = f"the server did not count the tokens: {error}"
             report.is_invalid = error.is_invalid_request()
@@ -84,7 +84,7 @@ class TokenCounter:
                 body = msgspec.json.encode({"content": prompt, "add_special": True})
             data = await client.fetch("/tokenize", body, TIMEOUT_S)
             result = msgspec.json.decode(data, type=_Tokens)
-        except msgspec.DecodeError:
+        except (msgspec.DecodeError, UnicodeError, RecursionError):
             return None
         except ServerError as error:
             # Some versions of SGLang accept only text, and reject the format of the request.

@@ -22,6 +22,7 @@ from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import build_parent_context, decode_summary, measure_result
 from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.programs import Programs
+from plas.scheduler.core.retries import ISOLATION_LOSS_COUNT, MAX_LOSS_COUNT, record_failure
 from plas.scheduler.core.state import (
     Attempt,
     CallPhase,
@@ -36,10 +37,6 @@ from plas.scheduler.core.usage import UsageTotals
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.log.records import CallSummary
 
-# A call that makes its real server fail this often is probably the cause of the failures.
-MAX_REPORTED_LOSSES = 16
-MAX_SERVER_ERRORS = 3
-"""A call fails once healthy servers have answered it with an error this many times."""
 MAX_AVOIDED_ENGINES = 4
 
 
@@ -61,6 +58,8 @@ class Lifecycle:
     ) -> None:
         self.held_calls: dict[OpenCall, None] | None = None
         """Runnable calls that the policy gets once the hosts have attached after a takeover."""
+        self.isolated_calls: dict[OpenCall, None] = {}
+        """The calls with `ISOLATION_LOSS_COUNT` losses. Only the first one is scheduled."""
         self._limits = limits
         self._policy = policy
         self._commits = commits
@@ -124,6 +123,11 @@ class Lifecycle:
         for call in sorted(held_calls, key=lambda call: call.program.attained_service_us):
             self._enqueue(call, now)
 
+    def start_isolated_call(self, now: float) -> None:
+        call = next(iter(self.isolated_calls), None)
+        if call is not None and call.phase is CallPhase.ISOLATED:
+            self._enqueue(call, now)
+
     def cancel_call(self, call: OpenCall, reason: str, now: float) -> None:
         if call.phase is CallPhase.FINAL:  # The cancellation of a dependency has ended it.
             return
@@ -175,8 +179,12 @@ class Lifecycle:
         call, program = attempt.call, attempt.program
         self._close_attempt(attempt, charge_us, report, now)
         if call is not None:
-            if report is None:
+            self.isolated_calls.pop(call, None)
+            if report is None and call.loss_count < MAX_LOSS_COUNT:
                 self._enqueue(call, now)
+            elif report is None:
+                error = f"{MAX_LOSS_COUNT} engines have failed while they ran this call"
+                self.start_calls(self._terminate_call(call, "failed", error, now), now)
             elif report.outcome != "completed":
                 self._retry_or_fail(call, attempt.engine, report, now)
             elif unblocked := self._complete_call(call, attempt.engine, report, now):
@@ -188,14 +196,10 @@ class Lifecycle:
     def _retry_or_fail(
         self, call: OpenCall, engine: EngineHandle | None, report: Finished, now: float
     ) -> None:
-        call.error_count += report.outcome == "errored"
-        call.loss_count += report.outcome == "lost"
         if report.outcome == "failed":
             can_retry = self._require_larger_context(call, engine, report)
         else:
-            can_retry = (
-                call.error_count < MAX_SERVER_ERRORS and call.loss_count < MAX_REPORTED_LOSSES
-            )
+            can_retry = record_failure(call, report, now)
         if not can_retry:
             error, error_status = report.finish_reason, report.error_status
             self.start_calls(self._terminate_call(call, "failed", error, now, error_status), now)
@@ -226,9 +230,13 @@ class Lifecycle:
         program = call.program
         if call.queued_at is None:
             call.queued_at = now
+        if is_isolated := call.loss_count >= ISOLATION_LOSS_COUNT:
+            self.isolated_calls[call] = None
         if self.held_calls is not None:
             call.phase, call.prompt = CallPhase.HELD, b""
             self.held_calls[call] = None
+        elif is_isolated and call is not next(iter(self.isolated_calls)):
+            call.phase, call.prompt = CallPhase.ISOLATED, b""
         elif program.scheduled_count >= self._limits.concurrent_calls_per_program:
             # Each whole prompt is a copy, so only the scheduled calls of a fan-out hold one.
             call.phase, call.prompt = CallPhase.DEFERRED, b""
@@ -254,6 +262,7 @@ class Lifecycle:
     def _withdraw(self, call: OpenCall, now: float) -> None:
         """Remove the call from the queue or engine that its phase names."""
         program, attempt = call.program, call.attempt
+        self.isolated_calls.pop(call, None)
         if attempt is not None:
             attempt.call = call.attempt = None
             abort = Abort(attempt.record.engine, attempt.record.attempt_id)

@@ -101,6 +101,8 @@ class ReportHandler:
         # Short programs get the first choice of the remaining engines.
         for attempt in sorted(attempts, key=lambda attempt: attempt.program.attained_service_us):
             self._counters.attempts_lost += 1
+            if attempt.call and attempt.engine and attempt.engine.spec.is_server:
+                attempt.call.loss_count += 1  # Only a real server's host reads the call's text.
             self._lifecycle.end_attempt(attempt, attempt.record.ceiling_us, None, now)
 
     def _handle_progress(self, link: HostLink, progress: Progress, now: float) -> None:

@@ -289,6 +289,7 @@ class Shard:
         elapsed_wall_s = (now - self._ticked_at) / self._time_scale
         self._ticked_at = now
         self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)
+        self.lifecycle.start_isolated_call(now)
         self._reports.drain_rebalanced_engines(now)
         self._reports.release_drained_engines()
         self.waiters.tick(now)

@@ -13,6 +13,7 @@ class CallPhase(Enum):
     BLOCKED = auto()  # A dependency is not final.
     HELD = auto()  # It is runnable, but the hosts have not attached since a takeover.
     DEFERRED = auto()  # It is runnable, but its program is at the limit on concurrent calls.
+    ISOLATED = auto()  # It is runnable, but another call that keeps being lost runs first.
     QUEUED = auto()  # The policy has it.
     BOUND = auto()  # It has an open attempt.
     FINAL = auto()
@@ -155,7 +156,9 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     """The state of `record` in the log, or None before the call's first commit."""
     error_count: int = 0
     loss_count: int = 0
-    """Attempts that ended with the outcomes `errored` and `lost` under this owner."""
+    rejection_count: int = 0
+    first_rejected_at: float = 0.0
+    """The attempts that have failed under this owner, as `retries` counts them."""
     avoided_engines: tuple[str, ...] = ()
     """Names of the engines on which its latest attempts failed. Placement prefers others."""
     min_context_tokens: int = 0

@@ -1,0 +1,19 @@
+# A request that killed servers, or always got 429, was retried without end
+
+**Found by** a model, testing 0.3.0.
+
+**Symptom.** A prompt on which vLLM's engine died killed each server as soon as it rejoined. A request that a
+healthy server always answered with 429 never ended, and its client never saw the message.
+
+**Cause.** Both ended their attempts as `aborted`, which has no limit. Where the limit of 16 losses did apply, it
+also failed the calls that had shared the server at each crash.
+
+**Fix.** scheduler/core/retries.py holds all limits. An error of a server that then proves faulty ends the attempt
+as `interrupted`, which counts as a loss but is not charged the whole grant. Calls with six losses run one at a
+time in their shard, so only the cause reaches 16. A 429 or 503 from a server that answers a canary fails the call
+after five attempts and 90 s, which outlasts a rate limit per minute. Three 503s no longer suffice.
+
+**Cost.** After six crashes under the same calls, those calls run serially. The counts restart at a takeover.
+
+**Tests.** tests/scheduler/test_retries.py, and `test_call_that_always_gets_429_from_a_healthy_server_fails`
+(tests/engine/test_faulty_servers.py).

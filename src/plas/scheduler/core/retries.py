@@ -1,0 +1,31 @@
+"""Limits on the attempts of a call that real servers fail, reject or crash on."""
+
+from plas.protocol.engines import OVERLOAD_STATUSES, Finished
+from plas.scheduler.core.state import OpenCall
+
+MAX_SERVER_ERRORS = 3
+"""A call fails once healthy servers have answered it with an error this many times."""
+MIN_REJECTION_COUNT = 5
+REJECTION_TIMEOUT_S = 90.0
+"""A call fails once servers that accept other requests have answered it with 429 or 503 this many
+times and for this long, which exceeds the window of a rate limit per minute."""
+ISOLATION_LOSS_COUNT = 6
+"""Calls that have been lost this often run one at a time. Further losses then count only against
+the call that causes them, and not against those that have shared its engines."""
+MAX_LOSS_COUNT = 16
+"""A call that has been lost this often is taken for the cause, and fails."""
+
+
+def record_failure(call: OpenCall, report: Finished, now: float) -> bool:
+    """Count an attempt that has ended without a result. Return whether `call` may have another."""
+    if report.outcome in ("lost", "interrupted"):
+        call.loss_count += 1
+    elif report.outcome == "errored" and report.error_status in OVERLOAD_STATUSES:
+        if not call.rejection_count:
+            call.first_rejected_at = now
+        call.rejection_count += 1
+        has_timed_out = now - call.first_rejected_at >= REJECTION_TIMEOUT_S
+        return not (has_timed_out and call.rejection_count >= MIN_REJECTION_COUNT)
+    elif report.outcome == "errored":
+        call.error_count += 1
+    return call.error_count < MAX_SERVER_ERRORS and call.loss_count < MAX_LOSS_COUNT
