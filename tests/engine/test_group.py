@@ -4,9 +4,18 @@ import random
 
 from plas.engine.host.group import EngineGroup
 from plas.engine.simulated.engine import SimulatedEngine
-from plas.protocol.engines import CommandFrame, Dispatch, EngineSpec, Progress, Sampling, Stream
+from plas.protocol.engines import (
+    CommandFrame,
+    Dispatch,
+    Drained,
+    EngineSpec,
+    Progress,
+    Sampling,
+    Stream,
+)
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import PolicySettings
+from tests.engine.server_harness import Harness
 
 
 class Owner:
@@ -48,6 +57,21 @@ def test_streams_are_reported_from_their_dispatch_or_from_a_stream_command():
     owner.group.fail_engine(0, "stopped")
     owner.group.report_streams(0.3)
     assert owner.take_progress_ids(0.3) == [2]
+
+
+def test_event_of_a_drained_server_sets_no_timer_in_its_former_group():
+    owner, harness = Owner(), Harness()
+    owner.send_commands(0.0)
+    owner.group.add_engine(harness.engine, 0.0)
+    harness.dispatch_call(0)
+    harness.complete_request(0)
+    owner.group.drain_engine(0)
+    owner.send_commands(0.0, Drained(0))
+    harness.engine.accept_kv_events([], 0.0)
+    owner.group.collect_reports(harness.engine)
+    assert harness.engine.next_event_at < 2.0 < owner.group.next_event_at
+    owner.group.advance(2.0)
+    assert owner.group.drained == [harness.engine]
 
 
 def test_other_attempts_are_reported_once_per_progress_interval():

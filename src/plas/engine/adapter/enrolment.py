@@ -102,10 +102,13 @@ class Enrolment:
         self._start_operation(dispatch, self._send_request(dispatch, request))
 
     def count_prompt(self, command: CountPrompt) -> None:
+        shard = self._host.get_engine_shard(command.engine)
+
         async def report_count() -> None:
             salt = self._get_tenant_salt(command.tenant)
             report = await self._token_counter.answer_command(command, salt)
-            self._host.update_engine(self.engine, lambda _: self.engine.reports.append(report))
+            if self._host.get_engine_shard(command.engine) == shard:  # Query IDs are per shard.
+                self._host.update_engine(self.engine, lambda _: self.engine.reports.append(report))
 
         self._count_tasks.add(task := self._task_group.create_task(report_count()))
         task.add_done_callback(self._count_tasks.discard)

@@ -189,7 +189,8 @@ class EngineGroup:
             self._reports += engine.reports
             engine.reports.clear()
         index = engine.spec.engine
-        if engine.next_event_at < self._scheduled_at.get(index, math.inf):
+        is_member = self.engines.get(index) is engine  # A drained server still sends KV events.
+        if engine.next_event_at < self._scheduled_at.get(index, math.inf) and is_member:
             self._scheduled_at[index] = engine.next_event_at
             heapq.heappush(self._events, (engine.next_event_at, index))
 

@@ -137,6 +137,9 @@ class EngineHost:
         self._schedule_flush()
         return group.shard
 
+    def get_engine_shard(self, index: int) -> int:
+        return self._group_by_engine[index].shard
+
     def count_cell_engines(self) -> int:
         return sum(owner.engine_count for owner in self._directory.owners)
 
@@ -155,7 +158,7 @@ class EngineHost:
 
     async def fetch_prompt(self, dispatch: Dispatch) -> Prompt:
         """Ask until an owner answers. An owner that does not know the attempt aborts it."""
-        shard = self._group_by_engine[dispatch.engine].shard
+        shard = self.get_engine_shard(dispatch.engine)
         while True:
             if (connection := self._directory.get_owner(shard).connection) is not None:
                 request_id, future = next(self._request_ids), asyncio.Future[AnyReply | None]()
