@@ -47,8 +47,8 @@ AGENT_MUTATIONS = (
     (
         "the output for",
         "engine/adapter/attempt.py",
-        "output_tokens=output.completion.token_count",
-        "output_tokens=1 + output.completion.token_count",
+        "output_tokens=output.completion.final",
+        "output_tokens=1 + output.completion.final",
     ),
     (
         "usage of",

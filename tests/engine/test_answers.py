@@ -1,5 +1,6 @@
 """A server's response becomes the call's result unchanged, and its work is charged."""
 
+import contextlib
 import itertools
 import json
 
@@ -8,8 +9,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from plas.engine.adapter.chunks import Chunk, Delta, FunctionDelta, ToolCallDelta
-from plas.engine.adapter.client import _ResponseParser
+from plas.engine.adapter.chunks import Chunk, Delta, FunctionDelta, ToolCallDelta, Usage
+from plas.engine.adapter.client import _ResponseParser, _StreamEndedError
 from plas.protocol.chat import decode_tool_calls
 from plas.protocol.engines import Progress, Sampling
 from tests.engine.server_harness import Harness
@@ -68,6 +69,36 @@ def test_tool_call_is_streamed_with_its_whole_name(names):
     assert list_functions(harness.complete_request(0)) == [("read_file", "{}")]
 
 
+@pytest.mark.parametrize(
+    ("fragments", "expected"),
+    [
+        ([("a", "f", "{}"), ("b", "f", "[]")], [("f", "{}"), ("f", "[]")]),
+        ([("a", "f", ""), ("b", "g", "["), (None, None, "]")], [("f", ""), ("g", "[]")]),
+        ([("a", "f", "{"), ("b", "f", "}")], [("f", "{}")]),
+        ([("a", "f", ""), ("b", None, "{}")], [("f", "{}")]),
+        ([(None, "f", ""), ("a", "f", "{}")], [("f", "{}")]),
+    ],
+    ids=["whole calls", "no arguments", "ID per fragment", "ID without a name", "late ID"],
+)
+def test_tool_calls_with_one_index_are_separated_by_their_ids(fragments, expected):
+    harness = Harness()
+    harness.dispatch_call(0)
+    for tool_call_id, name, arguments in fragments:
+        delta = ToolCallDelta(0, tool_call_id, FunctionDelta(name, arguments))
+        harness.send_delta(0, Delta(tool_calls=[delta]))
+    assert list_functions(harness.complete_request(0)) == expected
+
+
+@pytest.mark.parametrize("running_tokens", [1, None])
+def test_final_usage_replaces_a_higher_running_count(running_tokens):
+    harness = Harness()
+    harness.dispatch_call(0)
+    for text in "abc":
+        harness.send_delta(0, Delta(text), running_tokens)
+    result = harness.complete_request(0, Usage(10, 2))
+    assert (result.output_tokens, result.decode_tokens) == (2, 3)
+
+
 def test_call_of_a_streaming_client_is_streamed_before_the_client_reconnects():
     harness = Harness()
     harness.dispatch_call(0, is_streaming=False, sampling=Sampling(10, is_streamed=True))
@@ -85,8 +116,9 @@ def test_response_is_parsed_however_it_is_split(is_streamed, text, offsets):
     chunks = []
     parser = _ResponseParser(chunks.append)
     offsets = [0, *sorted(offsets), len(body) + 200]
-    for start, end in itertools.pairwise(offsets):
-        parser.parse(200, body[start:end])
+    with pytest.raises(_StreamEndedError) if is_streamed else contextlib.nullcontext():
+        for start, end in itertools.pairwise(offsets):
+            parser.parse(200, body[start:end])
     parser.parse_document()
     assert [chunk.choices[0].message.content for chunk in chunks] == [text]
 

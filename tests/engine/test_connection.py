@@ -1,4 +1,4 @@
-"""Which requests share a connection, and which are sent again if it closes."""
+"""When a completion request ends, and that it is never sent twice."""
 
 import asyncio
 import contextlib
@@ -49,3 +49,12 @@ def test_completion_that_the_server_can_have_run_is_not_sent_again():
     with pytest.raises(ServerError) as raised:
         request_completions(responses, 2)
     assert (raised.value.get_work_extent(), len(responses)) == ("unknown", 1)
+
+
+@pytest.mark.parametrize(
+    "last_event", ["[DONE]", '{"choices":null,"usage":{"prompt_tokens":1,"completion_tokens":1}}']
+)
+def test_stream_ends_at_its_last_event_although_the_connection_stays_open(last_event):
+    events = ['{"choices":[{"delta":null,"finish_reason":"stop"}]}', last_event]
+    response = "HTTP/1.1 200 OK\r\n\r\n" + "".join(f"data: {event}\n\n" for event in events)
+    assert request_completions([response], 1)[0].choices[0].finish_reason == "stop"

@@ -181,7 +181,7 @@ class Attempt:
             reasoning=output.completion.reasoning,
             unconfirmed_service_us=self._unconfirmed_us,
             first_token_s=self._first_token_s,
-            output_tokens=output.completion.token_count,
+            output_tokens=output.completion.final_token_count or output.completion.token_count,
             details=output.encode_details(),
         )
 

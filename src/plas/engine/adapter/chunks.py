@@ -4,7 +4,7 @@ from typing import Annotated, Any
 
 import msgspec
 
-from plas.protocol.chat import FunctionCall, ToolCall, get_token_count
+from plas.protocol.chat import FunctionCall, ToolCall, get_token_count, is_json
 
 TokenCount = Annotated[int, msgspec.Meta(ge=0, le=1 << 26)]
 
@@ -28,8 +28,11 @@ class Delta(msgspec.Struct, gc=False, frozen=True):
     reasoning: str | None = None
 
 
+_EMPTY_DELTA = Delta()
+
+
 class Choice(msgspec.Struct, gc=False):
-    delta: Delta = Delta()
+    delta: Delta | None = None
     finish_reason: str | None = None
     # The stop string or the stop token's ID, as vLLM and as SGLang name it.
     stop_reason: Any = None
@@ -59,7 +62,7 @@ class Timings(msgspec.Struct, gc=False):
 
 
 class Chunk(msgspec.Struct, gc=False):
-    choices: list[Choice] = []
+    choices: list[Choice] | None = None
     usage: Usage | None = None
     timings: Timings | None = None
     error: Any = None
@@ -75,11 +78,15 @@ class Completion(msgspec.Struct):
     has_null_content: bool = False
     token_count: int = 0
     """The server's count. Without one it is the number of deltas, which is a lower bound."""
+    final_token_count: int | None = None
+    """The count of a usage that no output has followed. It can be below an earlier count."""
     usage: Usage | None = None
     timings: Timings | None = None
     finish_reason: str | None = None
     stop_sequence: str | None = None
-    _tool_calls_by_index: dict[int | None, ToolCall] = {}
+    _tool_calls_by_key: dict[tuple[int | None, str], ToolCall] = {}
+    _latest_ids: dict[int | None, str] = {}
+    """A key is an index and the server's ID. A delta without an ID has the latest of its index."""
 
     def add_chunk(self, chunk: Chunk) -> None:
         reported_tokens = 0
@@ -89,15 +96,15 @@ class Completion(msgspec.Struct):
             self.timings, reported_tokens = chunk.timings, chunk.timings.predicted_n
         if reported_tokens > self.token_count:
             self.token_count = reported_tokens
-        for choice in chunk.choices:
-            delta = choice.delta
+        for choice in chunk.choices or ():
+            delta = choice.delta or _EMPTY_DELTA
             if choice.message is not None:
                 delta, self.has_null_content = choice.message, choice.message.content is None
                 for index, tool_call_delta in enumerate(delta.tool_calls or ()):
                     tool_call_delta.index = index
             reasoning = delta.reasoning or delta.reasoning_content
             if delta.content or reasoning or delta.tool_calls:
-                self.has_output = True
+                self.has_output, self.final_token_count = True, None
                 if not reported_tokens:
                     self.token_count += 1
             if reasoning:
@@ -110,16 +117,33 @@ class Completion(msgspec.Struct):
                 self.finish_reason = choice.finish_reason
                 if isinstance(stop := choice.stop_reason or choice.matched_stop, str):
                     self.stop_sequence = stop
+        if chunk.usage is not None:
+            self.final_token_count = chunk.usage.completion_tokens
 
     def _add_tool_call_delta(self, delta: ToolCallDelta) -> None:
-        tool_call = self._tool_calls_by_index.get(delta.index)
-        # Some servers send no index, so that only a new ID starts the next call.
-        if tool_call is None or (delta.index is None and delta.id and delta.id != tool_call.id):
-            tool_call = self._tool_calls_by_index[delta.index] = ToolCall("", FunctionCall("", ""))
-            self.tool_calls.append(tool_call)
+        index, latest_id = delta.index, self._latest_ids.get(delta.index, "")
+        key = (index, delta.id or latest_id)
+        if (tool_call := self._tool_calls_by_key.get(key)) is None:
+            tool_call = self._tool_calls_by_key.get((index, latest_id))
+            if tool_call is None or _starts_next_call(delta, tool_call, latest_id):
+                tool_call = ToolCall("", FunctionCall("", ""))
+                self.tool_calls.append(tool_call)
+            self._tool_calls_by_key[key] = tool_call
+        self._latest_ids[index] = key[1]
         tool_call.id = tool_call.id or delta.id or ""
         if delta.function is not None:
             # A name arrives in fragments, or whole in one or in every delta.
             if delta.function.name and delta.function.name != tool_call.function.name:
                 tool_call.function.name += delta.function.name
             tool_call.function.arguments += delta.function.arguments or ""
+
+
+def _starts_next_call(delta: ToolCallDelta, previous: ToolCall, previous_id: str) -> bool:
+    """Return whether `delta`, which has a new ID and the index of `previous`, is another call.
+
+    Some servers give all calls one index, or none. Others give each fragment its own ID.
+    """
+    if delta.index is None:
+        return True
+    arguments, has_name = previous.function.arguments, delta.function and delta.function.name
+    return bool(previous_id and has_name and (not arguments or is_json(arguments)))

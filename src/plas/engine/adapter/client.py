@@ -61,6 +61,10 @@ class ServerError(Exception):
         return "elapsed" if self.status == 500 else "unknown"
 
 
+class _StreamEndedError(Exception):
+    """The stream is complete, whether or not the server ends its response."""
+
+
 class _Buffer:
     """Collects the body of a response."""
 
@@ -93,8 +97,13 @@ class _ResponseParser(_Buffer):
         lines = data.split(b"\n")
         self.data[:] = lines.pop()
         for line in lines:
-            if line.startswith(b"data:") and line[5:14].strip() != b"[DONE]":
-                self._deliver_chunk(_decode_chunk(line[5:]))
+            if not line.startswith(b"data:"):
+                continue
+            if line[5:14].strip() == b"[DONE]":
+                raise _StreamEndedError
+            self._deliver_chunk(chunk := _decode_chunk(line[5:]))
+            if self.is_finished and chunk.usage is not None and not chunk.choices:
+                raise _StreamEndedError
 
     def parse_document(self) -> None:
         """Deliver an unstreamed response, which has ended."""
@@ -109,12 +118,12 @@ class _ResponseParser(_Buffer):
                 code if type(code) is int and 400 <= code < 600 and not self._has_output else None
             )
             raise ServerError(f"error event: {_get_error_message(chunk.error)}", status)
-        for choice in chunk.choices:
+        for choice in chunk.choices or ():
             if choice.finish_reason:
                 if choice.finish_reason in TRUNCATING_FINISH_REASONS:
                     raise ServerError(f"finish_reason is {choice.finish_reason!r}")
                 self.is_finished = True
-            if not self._has_output:
+            if not self._has_output and choice.delta is not None:
                 self._has_output = any(msgspec.structs.astuple(choice.delta))
         self._on_chunk(chunk)
 
@@ -153,6 +162,8 @@ class ServerClient:
             )
             if status == 200:
                 parser.parse_document()
+        except _StreamEndedError:
+            status = 200
         except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
             part = "an event of the stream" if parser.is_stream else "the response"
             raise ServerError(f"{part} is not valid: {error}") from error
