@@ -62,6 +62,7 @@ class MockServer:
     def __init__(self, port: int) -> None:
         self.url = f"http://127.0.0.1:{port}"
         self.model: dict[str, Any] = {"id": "mock", "max_model_len": CONTEXT_TOKENS}
+        self.response_model: str | None = None
         self.documents: dict[str, str] = {}
         """The bodies of further GET routes, by path."""
         self.requests: list[dict[str, Any]] = []
@@ -172,7 +173,8 @@ class MockServer:
 
         def build_event(choices: list[dict[str, Any]]) -> dict[str, Any]:
             has_usage = not choices or body.get("stream_options", {}).get("continuous_usage_stats")
-            return {"choices": choices, "usage": usage if has_usage else None}
+            usage_field = {"usage": usage if has_usage else None}
+            return {"choices": choices, "model": self.response_model, **usage_field}
 
         deltas = self._build_deltas(instruction, first_index, body["max_tokens"])
         for index, delta in enumerate(deltas, first_index):

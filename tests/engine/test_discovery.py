@@ -8,6 +8,7 @@ import pytest
 from plas.engine.adapter.chunks import Completion
 from plas.engine.adapter.client import ServerClient, ServerError
 from plas.engine.adapter.discovery import (
+    ProbeRejectedError,
     discover_server,
     fetch_model,
     parse_vllm_cache_tokens,
@@ -100,6 +101,13 @@ def test_vllm_is_recognized_and_its_missing_option_is_named(server):
     assert ["--kv-events-config" in warning for warning in info.warnings] == [True]
     server.documents["/kv_event_sources"] = '{"0": {"endpoint": "tcp://*:5557"}}'
     assert run_discovery(server).kv_event_endpoint == "tcp://127.0.0.1:5557"
+
+
+@pytest.mark.parametrize("owner", ["vllm", "sglang", "llamacpp"])
+def test_known_server_that_rejects_a_plain_request_is_not_enrolled(server, owner):
+    server.model["owned_by"], server.completion_status = owner, 400
+    with pytest.raises(ProbeRejectedError, match="rejects a plain test request: HTTP 400"):
+        run_discovery(server)
 
 
 def test_sglang_is_recognized(server):

@@ -66,11 +66,14 @@ class Chunk(msgspec.Struct, gc=False):
     usage: Usage | None = None
     timings: Timings | None = None
     error: Any = None
+    model: Any = None
 
 
 class Completion(msgspec.Struct):
     """What one request has returned so far."""
 
+    model: str = ""
+    """The name in the response, if it has one."""
     text: str = ""
     reasoning: str = ""
     tool_calls: list[ToolCall] = []
@@ -89,6 +92,8 @@ class Completion(msgspec.Struct):
     """A key is an index and the server's ID. A delta without an ID has the latest of its index."""
 
     def add_chunk(self, chunk: Chunk) -> None:
+        if isinstance(chunk.model, str) and chunk.model:
+            self.model = chunk.model
         reported_tokens = 0
         if chunk.usage is not None:
             self.usage, reported_tokens = chunk.usage, chunk.usage.completion_tokens

@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 import msgspec
 from prometheus_client.parser import text_string_to_metric_families
 
+from plas.engine.adapter.canary import CANARY_MESSAGE
 from plas.engine.adapter.chunks import Completion
 from plas.engine.adapter.client import ServerClient, ServerError
 from plas.engine.adapter.conversation import Conversation
@@ -34,6 +35,10 @@ _Document = TypeVar("_Document")
 
 class ModelMismatchError(ServerError):
     """The server does not serve the fleet's model."""
+
+
+class ProbeRejectedError(ServerError):
+    """The server rejects a plain request, as it does with a wrong chat template."""
 
 
 class _ModelMetadata(msgspec.Struct):
@@ -106,6 +111,7 @@ async def discover_server(
     elif isolates_tenants:
         await _test_cache_salt(client, info)
     if info.kind == reported_kind != "generic":
+        info.response_model = (await send_plain_probe(client, info)).model
         await _test_options(client, info)
     info.cache_tokens = settings.cache_tokens or info.cache_tokens
     info.max_num_seqs = settings.concurrency or info.max_num_seqs
@@ -127,16 +133,27 @@ async def send_probe(
     """Return the completion of `text`, or None if it is invalid. Raises `ServerError`."""
     message = msgspec.Raw(msgspec.json.encode({"role": "user", "content": text}))
     request = Request(Conversation([message], tools), max_tokens, rank=rank)
+    with contextlib.suppress(ProbeRejectedError):
+        return await _complete_probe(client, encode_request(request, info, salt))
+    return None
+
+
+async def send_plain_probe(client: ServerClient, info: ServerInfo) -> Completion:
+    """Raises `ProbeRejectedError` or another `ServerError`."""
+    request = Request(Conversation([CANARY_MESSAGE]), 1)
+    return await _complete_probe(client, encode_request(request, info, None))
+
+
+async def _complete_probe(client: ServerClient, body: bytes) -> Completion:
     completion = Completion()
     try:
         async with asyncio.timeout(PROBE_TIMEOUT_S):
-            body = encode_request(request, info, salt)
             await client.stream_completion(body, completion.add_chunk)
     except TimeoutError as error:
         raise ServerError(f"no completion within {PROBE_TIMEOUT_S:g} s") from error
     except ServerError as error:
         if error.is_invalid_request():
-            return None
+            raise ProbeRejectedError(f"it rejects a plain test request: {error}") from error
         raise
     return completion
 

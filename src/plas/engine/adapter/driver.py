@@ -4,7 +4,7 @@ import asyncio
 import logging
 
 from plas.engine.adapter.client import ServerClient, ServerError
-from plas.engine.adapter.discovery import discover_server, send_probe
+from plas.engine.adapter.discovery import ProbeRejectedError, discover_server, send_plain_probe
 from plas.engine.adapter.enrolment import Enrolment
 from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.health import PROBE_INTERVAL_S, STALL_TIMEOUT_S, StallError
@@ -40,11 +40,11 @@ class ServerDriver:
     async def run(self, shard: int) -> None:
         """Run until cancelled. The engine starts in `shard`."""
         stall_timeout_s, rejoin_delay_s = STALL_TIMEOUT_S, 0.0
-        loop = asyncio.get_running_loop()
+        loop, fault = asyncio.get_running_loop(), None
         try:
             await asyncio.sleep(PROBE_INTERVAL_S)  # The cell's model arrives meanwhile.
             while True:
-                info = await self._wait_until_healthy(needs_canary=rejoin_delay_s > 0)
+                info = await self._wait_until_healthy(fault)
                 enrolment = Enrolment(
                     self._host,
                     self._config,
@@ -67,15 +67,15 @@ class ServerDriver:
         finally:
             self._client.pool.close()
 
-    async def _wait_until_healthy(self, needs_canary: bool) -> ServerInfo:
+    async def _wait_until_healthy(self, fault: ServerError | None) -> ServerInfo:
         client, logged_error = self._client, ""
         while True:
             try:
                 model = await self._model.fetch_entry(client)
                 isolates_tenants = bool(self._config.auth.api_keys)
                 info = await discover_server(client, self._settings, model, isolates_tenants)
-                if needs_canary:
-                    await send_probe(client, info)
+                if fault is not None:
+                    await self._confirm_recovery(info, fault)
                 if self._host.is_draining:
                     await asyncio.Future()
                 self._model.check_name(info.model)
@@ -85,6 +85,14 @@ class ServerDriver:
                     logged_error = str(error)
                     logger.warning("server %s is not enrolled: %s", self._settings.url, error)
             await asyncio.sleep(PROBE_INTERVAL_S)
+
+    async def _confirm_recovery(self, info: ServerInfo, fault: ServerError) -> None:
+        try:
+            await send_plain_probe(self._client, info)
+        except ProbeRejectedError:
+            # An unknown server can reject the probe and still accept its clients' requests.
+            if isinstance(fault, ProbeRejectedError) and self._host.count_cell_engines():
+                raise
 
     def _log_enrolment(self, info: ServerInfo, spec: EngineSpec) -> None:
         logger.info(

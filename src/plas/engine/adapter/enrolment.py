@@ -177,6 +177,8 @@ class Enrolment:
             self.engine.fail_request(attempt_id, extent, self._host.clock.get_time())
             await self._handle_error(attempt_id, error)
         else:
+            attempt = self.engine.requests.by_attempt[attempt_id].attempt
+            await self._breaker.check_completion(attempt.output.completion)
             self._busy_counts.pop(attempt_id, None)
             self._end_operation(attempt_id, partial(self.engine.complete_request, attempt_id))
 
@@ -209,6 +211,8 @@ class Enrolment:
 
     async def _handle_error(self, attempt_id: int, error: ServerError) -> None:
         if error.is_invalid_request():
+            if not error.is_context_overflow():
+                await self._breaker.check_rejection()
             prefix = CONTEXT_OVERFLOW_PREFIX if error.is_context_overflow() else ""
             reason = f"{prefix}the server rejected the request: {error}"
             self._end_attempt(attempt_id, "failed", reason, error.status)

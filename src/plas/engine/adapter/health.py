@@ -12,8 +12,14 @@ from collections.abc import Awaitable
 from functools import partial
 
 from plas.engine.adapter.canary import CANARY_TIMEOUT_S, send_canary
+from plas.engine.adapter.chunks import Completion
 from plas.engine.adapter.client import ServerClient, ServerError
-from plas.engine.adapter.discovery import ModelMismatchError, fetch_model
+from plas.engine.adapter.discovery import (
+    ModelMismatchError,
+    ProbeRejectedError,
+    fetch_model,
+    send_plain_probe,
+)
 from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.gauges import ServerLoad, fetch_load
@@ -54,6 +60,9 @@ class CircuitBreaker:
         self._stall_timeout_s = stall_timeout_s
         self._is_open = False
         self._healthy_until = 0.0
+        self._fault: ServerError | None = None
+        self._has_answered = False
+        self._response_models = {"", info.model, info.response_model}
         self._has_failure = asyncio.Event()
         self._check_result: asyncio.Future[bool] = asyncio.Future()
 
@@ -65,6 +74,33 @@ class CircuitBreaker:
         self._has_failure.set()
         return await asyncio.shield(self._check_result)
 
+    async def check_completion(self, completion: Completion) -> None:
+        """Return unless the response is another model's, in which case `wait_for_fault` does."""
+        self._has_answered = True
+        if (name := completion.model) in self._response_models:
+            return
+        if self._info.response_model:
+            await self._raise_fault(ModelMismatchError(f"it has answered with the model {name!r}"))
+        try:  # A proxy can name any of its deployments.
+            await fetch_model(self._client, self._info.model)
+            self._response_models.add(name)
+        except ModelMismatchError as error:
+            await self._raise_fault(error)
+        except ServerError:
+            pass  # The next response repeats the check.
+
+    async def check_rejection(self) -> None:
+        """Return unless the server rejects all requests, and another one can take its calls."""
+        if self._has_answered or self._info.response_model or self._host.count_cell_engines() < 2:
+            return
+        try:
+            await send_plain_probe(self._client, self._info)
+            self._has_answered = True
+        except ProbeRejectedError as error:
+            await self._raise_fault(error)
+        except ServerError:
+            pass  # The next rejection repeats the check.
+
     async def wait_for_fault(self) -> ServerError:
         """Return the fault once the server has one, and none of its requests makes progress."""
         while True:
@@ -72,6 +108,8 @@ class CircuitBreaker:
                 await self._wait_for_check_trigger()
             except ModelMismatchError as error:
                 return error
+            if self._fault is not None:
+                return self._fault
             self._has_failure.clear()
             check_result, self._check_result = self._check_result, asyncio.Future()
             try:
@@ -85,6 +123,13 @@ class CircuitBreaker:
             self._host.update_engine(self._engine, partial(self._engine.set_faulty, self._is_open))
             check_result.set_result(is_answered)
 
+    async def _raise_fault(self, fault: ServerError) -> None:
+        """Make `wait_for_fault` return `fault`, and wait for the cancellation that follows."""
+        self._fault = fault
+        self._has_failure.set()
+        self._host.update_engine(self._engine, partial(self._engine.set_faulty, True))
+        await asyncio.Future()
+
     async def _wait_for_check_trigger(self) -> None:
         while True:
             started_at = self._host.clock.get_time()
@@ -94,19 +139,18 @@ class CircuitBreaker:
             self._model.check_name(self._info.model)
             if self._has_failure.is_set() or self._is_open:
                 return
-            if self._engine.requests.received_at > started_at:
-                continue
+            has_tokens = self._engine.requests.received_at > started_at
             is_trusted = asyncio.get_running_loop().time() < self._healthy_until
             has_slot = self._engine.requests.has_free_slot()
             timeout_s = SILENCE_TIMEOUT_S if has_slot else self._get_stall_timeout_s()
-            if not is_trusted and self._is_stalled(timeout_s):
+            if not (has_tokens or is_trusted) and self._is_stalled(timeout_s):
                 return
             try:
                 await fetch_model(self._client, self._info.model)
             except ModelMismatchError:
                 raise
             except ServerError as error:
-                if not is_trusted or error.is_unreachable():
+                if not has_tokens and (not is_trusted or error.is_unreachable()):
                     return
 
     async def _test_server(self) -> bool:

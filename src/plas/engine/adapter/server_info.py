@@ -25,6 +25,8 @@ class ServerInfo(msgspec.Struct, kw_only=True):
 
     kind: ServerKind
     model: str
+    response_model: str = ""
+    """The name in the response to a test request, if there was one. It can be an alias."""
     context_tokens: int | None = None
     cache_tokens: int | None = None
     max_num_seqs: int | None = None

@@ -141,7 +141,8 @@ class EngineHost:
         return self._group_by_engine[index].shard
 
     def count_cell_engines(self) -> int:
-        return sum(owner.engine_count for owner in self._directory.owners)
+        announced_count = sum(owner.engine_count for owner in self._directory.owners)
+        return max(announced_count, len(self._group_by_engine))  # Announcements lag.
 
     def get_cell_model(self) -> str:
         """Return the name of the cell's model, or "" if it is not known yet."""

@@ -1,0 +1,17 @@
+# A replaced model answered under the old name
+
+**Found by** a model, testing 0.3.0.
+
+**Symptom.** After a proxy switched a server's URL to another model under load, 42 of 44 answers were that model's.
+
+**Cause.** The adapter skipped its probe of `/v1/models` while tokens arrived, did not read `model` in responses, and
+llama.cpp ignores the `model` of a request.
+
+**Fix.** The probe also runs under load. A response is committed only if it names the cell's model, or the alias
+that the server used for the test request at its enrolment. A generic server gets no test request, so each new name
+is checked against its `/v1/models`. A server that fails either check leaves, and its calls are retried.
+
+**Cost.** Two more probes per second and busy server. A server that repeats the request's `model`, or sends none,
+can still answer with another model until the next probe, 0.5 s later.
+
+**Tests.** tests/engine/test_wrong_servers.py.
