@@ -2,12 +2,14 @@
 
 With --config, the engines join the cell's shards. With --standalone, each simulated engine serves
 HTTP by itself, first come first served, so that another router can be measured in front of them.
+SIGHUP reloads the keys and the limits.
 """
 
 import argparse
 import asyncio
 import random
 import socket
+from collections.abc import Callable
 from pathlib import Path
 
 import uvloop
@@ -30,6 +32,7 @@ from plas.protocol.engines import SIMULATED_MODEL, EngineSpec
 from plas.protocol.rpc import split_address
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.ports import join_address
+from plas.runtime.reload import reload_on_hangup
 from plas.runtime.security import is_loopback
 
 
@@ -139,6 +142,7 @@ async def _run_host(config: ClusterConfig, arguments: argparse.Namespace) -> Non
     )
     shard_count = config.get_shard_count(arguments.cell) or 1
     services = [host.run()]
+    config_handlers: list[Callable[[ClusterConfig], None]] = []
     if arguments.server_url:
         # The adapter loads NumPy and ZeroMQ, which a host of simulated engines does not need.
         from plas.engine.adapter.driver import ServerDriver
@@ -149,10 +153,19 @@ async def _run_host(config: ClusterConfig, arguments: argparse.Namespace) -> Non
             spec, shard = _build_spec(arguments, index, shard_count)
             driver = ServerDriver(host, config, spec=spec, settings=settings, model=model)
             services.append(driver.run(shard))
+            config_handlers.append(driver.apply_config)
     else:
         for index in range(arguments.engines):
             spec, shard = _build_spec(arguments, index, shard_count)
             host.add_engine(SimulatedEngine(spec, config.policy, random.Random()), shard)
+
+    def apply_config(reloaded: ClusterConfig) -> None:
+        for handle_config in config_handlers:
+            handle_config(reloaded)
+
+    reload_on_hangup(
+        config, lambda: load_node_config(arguments.config, arguments.cell), apply_config
+    )
     await run_until_stopped(services, lambda: host.drain(arguments.drain_timeout_s))
 
 

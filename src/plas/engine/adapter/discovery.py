@@ -109,7 +109,10 @@ async def discover_server(
     elif info.kind == "llama.cpp":
         await _inspect_llama_cpp(client, info)
     elif isolates_tenants:
-        await _test_cache_salt(client, info)
+        await probe_cache_salt(client, info)
+    else:  # If a reload turns authentication on, the marker applies until a test has ended.
+        info.accepts_cache_salt, info.needs_tenant_marker = False, True
+        info.is_cache_salt_untested = True
     if info.kind == reported_kind != "generic":
         info.response_model = (await send_plain_probe(client, info)).model
         await _test_options(client, info)
@@ -267,13 +270,16 @@ async def _test_options(client: ServerClient, info: ServerInfo) -> None:
         )
 
 
-async def _test_cache_salt(client: ServerClient, info: ServerInfo) -> None:
+async def probe_cache_salt(client: ServerClient, info: ServerInfo) -> None:
     """Trust `cache_salt` only if a prompt is cached under the same salt and not under another."""
     text = _build_uncached_text()
-    info.accepts_cache_salt = await send_probe(client, info, text, salt="a") is not None
-    same_salt_tokens = await _probe_cached_tokens(client, info, text, salt="a")
-    if not same_salt_tokens or await _probe_cached_tokens(client, info, text, salt="b"):
-        info.needs_tenant_marker = True
+    trial = msgspec.structs.replace(info, accepts_cache_salt=True, needs_tenant_marker=False)
+    trial.accepts_cache_salt = await send_probe(client, trial, text, salt="a") is not None
+    same_salt_tokens = await _probe_cached_tokens(client, trial, text, salt="a")
+    is_shared = not same_salt_tokens or await _probe_cached_tokens(client, trial, text, salt="b")
+    info.accepts_cache_salt, info.needs_tenant_marker = trial.accepts_cache_salt, bool(is_shared)
+    info.is_cache_salt_untested = False
+    if is_shared:
         info.warnings.append(
             "shows no effect of cache_salt, so each system prompt starts with a line that differs "
             "by tenant; if the server is vLLM, SGLang or llama.cpp, set --server-kind"

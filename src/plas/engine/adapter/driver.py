@@ -36,6 +36,12 @@ class ServerDriver:
         self._settings = settings
         self._model = model
         self._client = ServerClient(settings.url, settings.api_key)
+        self._enrolment: Enrolment | None = None
+
+    def apply_config(self, config: ClusterConfig) -> None:
+        self._config = config
+        if self._enrolment is not None:
+            self._enrolment.apply_config(config)
 
     async def run(self, shard: int) -> None:
         """Run until cancelled. The engine starts in `shard`."""
@@ -45,7 +51,7 @@ class ServerDriver:
             await asyncio.sleep(PROBE_INTERVAL_S)  # The cell's model arrives meanwhile.
             while True:
                 info = await self._wait_until_healthy(fault)
-                enrolment = Enrolment(
+                self._enrolment = enrolment = Enrolment(
                     self._host,
                     self._config,
                     self._client,

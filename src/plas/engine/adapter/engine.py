@@ -80,13 +80,15 @@ class ServerEngine:
         self.spec = info.build_spec(spec)
         self.reports: list[EngineReport] = []
         self.next_event_at = math.inf
+        self.limits = limits
+        """A reload replaces them."""
         self.requests = OpenRequests(self.spec, info.max_num_seqs, time_scale)
         self._pacer = Pacer(self.requests, self.spec.cache_tokens)
         self._server = server
         self._settings = settings
         self._time_scale = time_scale
+        self._info = info
         self._is_generic = info.kind == "generic"
-        self._context_tokens = info.context_tokens or limits.context_tokens
         self._attempts: dict[int, Attempt] = {}
         self._waiting: dict[int, Attempt] = {}
         self._is_suspended = self._is_faulty = False
@@ -245,9 +247,8 @@ class ServerEngine:
         self.advance(now)
 
     def _add_attempt(self, dispatch: Dispatch, now: float) -> None:
-        attempt = Attempt(
-            dispatch, self.requests.calibration.timing_model, self._context_tokens, now
-        )
+        context_tokens = self._info.context_tokens or self.limits.context_tokens
+        attempt = Attempt(dispatch, self.requests.calibration.timing_model, context_tokens, now)
         self._attempts[dispatch.attempt_id] = self._waiting[dispatch.attempt_id] = attempt
         self._next_review_at = min(self._next_review_at, now + REVIEW_INTERVAL_S * self._time_scale)
         self._server.load_conversation(dispatch)
@@ -286,7 +287,7 @@ class ServerEngine:
         # An unknown server can withhold a tool call without a chunk that shows its start.
         is_opaque = not attempt.is_streamed or (self._is_generic and conversation.tools is not None)
         self.requests.add_request(attempt, now, is_opaque=is_opaque)
-        is_limited = dispatch.sampling.max_tokens < self._context_tokens
+        is_limited = dispatch.sampling.max_tokens < attempt.context_tokens
         request = Request(
             conversation=conversation,
             max_tokens=dispatch.sampling.max_tokens if is_limited else None,

@@ -13,6 +13,7 @@ import msgspec
 from plas.engine.adapter.chunks import Chunk
 from plas.engine.adapter.client import ServerClient, ServerError
 from plas.engine.adapter.conversation import InvalidPromptError, assemble_conversation
+from plas.engine.adapter.discovery import probe_cache_salt
 from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.gauges import follow_load
@@ -37,6 +38,7 @@ from plas.runtime.config import ClusterConfig
 
 BUSY_RETRY_INTERVAL_S = 0.5
 MAX_BUSY_RETRY_COUNT = 2
+SALT_TEST_RETRY_INTERVAL_S = 5.0
 BUDGET_OPTION = "thinking_token_budget"
 
 logger = logging.getLogger(__name__)
@@ -66,17 +68,24 @@ class Enrolment:
             time_scale=config.time_scale,
         )
         self._host = host
-        self._config = config
         self._client = client
         self._info = info
         self._breaker = CircuitBreaker(
             host, self.engine, client, info=info, model=model, stall_timeout_s=stall_timeout_s
         )
         self._tasks: dict[int, asyncio.Task[None]] = {}
-        self._token_counter = TokenCounter(client, info, config.limits.context_tokens)
         self._count_tasks: set[asyncio.Task[None]] = set()
         self._busy_counts: Counter[int] = Counter()
         self._task_group = asyncio.TaskGroup()
+        self._has_api_keys = asyncio.Event()
+        self.apply_config(config)
+
+    def apply_config(self, config: ClusterConfig) -> None:
+        """Use the API keys and the limits of `config` for the requests that follow."""
+        self._config, self.engine.limits = config, config.limits
+        self._token_counter = TokenCounter(self._client, self._info, config.limits.context_tokens)
+        if config.auth.api_keys:
+            self._has_api_keys.set()
 
     async def serve(self, shard: int) -> tuple[int, ServerError]:
         """Join `shard` and serve until a fault. Return the engine's last shard and the fault."""
@@ -88,8 +97,9 @@ class Enrolment:
                     self._client, self._info, self.engine.requests, self._host.clock.get_time
                 )
             )
+            salt_test = self._task_group.create_task(self._test_cache_salt())
             fault = await self._breaker.wait_for_fault()
-            for task in (subscription, polling, *self._count_tasks):
+            for task in (subscription, polling, salt_test, *self._count_tasks):
                 task.cancel()
             reason = f"the server failed: {fault}"
             self.engine.abandon_attempts(reason, self._host.clock.get_time())
@@ -142,6 +152,17 @@ class Enrolment:
 
         if self._info.kv_event_endpoint is not None:
             await receive_kv_events(self._info.kv_event_endpoint, deliver_events)
+
+    async def _test_cache_salt(self) -> None:
+        await self._has_api_keys.wait()
+        while self._info.is_cache_salt_untested:
+            try:
+                await probe_cache_salt(self._client, self._info)
+            except ServerError:
+                await asyncio.sleep(SALT_TEST_RETRY_INTERVAL_S)
+            else:
+                if self._info.needs_tenant_marker:
+                    logger.warning("%s %s", self.engine.spec.name, self._info.warnings[-1])
 
     async def _load_conversation(self, dispatch: Dispatch) -> None:
         attempt_id = dispatch.attempt_id

@@ -38,6 +38,7 @@ class ServerInfo(msgspec.Struct, kw_only=True):
     accepts_cache_salt: bool = True
     needs_tenant_marker: bool = False
     """`cache_salt` has no verified effect, so only different prompts separate tenants' caches."""
+    is_cache_salt_untested: bool = False
     kv_event_endpoint: str | None = None
     warnings: list[str] = []
     """Each names an option that the server lacks, and the consequence."""
