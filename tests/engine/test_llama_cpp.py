@@ -114,6 +114,16 @@ def test_answer_equals_that_of_llama_cpp(server, start_cluster):
             assert request_chat(client, cluster.url, case, is_streamed) == expected
 
 
+def test_default_output_limit_of_the_server_applies_only_without_max_tokens(server, start_cluster):
+    server.start("--context-shift", "--n-predict", "7")
+    cluster = start_cluster("--server-url", server.url)
+    with Client(cluster.url) as client:
+        for max_tokens in (None, 9):
+            request = build_request("Tell a long story", max_tokens, temperature=0.0)
+            call = client.run_call(f"p{max_tokens}", "c0", request)
+            assert call.usage.output_tokens == (max_tokens or 7)
+
+
 def test_calls_that_overflow_a_shared_cache_together_all_complete(server, start_cluster):
     server.start("--parallel", "4", "--kv-unified", "--ctx-size", "256")
     cluster = start_cluster("--server-url", server.url)

@@ -30,6 +30,7 @@ from plas.protocol.engines import (
     Stream,
 )
 from plas.protocol.priority import PREEMPTED_CAUSE, WAIT_TIMEOUT_CAUSE, Priority
+from plas.protocol.settings import Limits
 from tests.engine.server_harness import (
     CONTEXT_TOKENS,
     PROMPT_PARTS,
@@ -85,10 +86,27 @@ def test_request_waits_for_its_grant_and_for_the_lease():
     assert list(harness.open_requests) == [0]
 
 
-def test_call_without_an_output_limit_sends_none():
-    harness = Harness()
-    harness.dispatch_call(0, sampling=Sampling(CONTEXT_TOKENS))
-    assert "max_tokens" not in harness.open_requests[0]
+@pytest.mark.parametrize(
+    ("kind", "default_tokens", "requested_tokens", "expected"),
+    [
+        ("vllm", None, Limits().context_tokens, None),
+        ("vllm", None, 2 * CONTEXT_TOKENS, CONTEXT_TOKENS),
+        ("sglang", None, CONTEXT_TOKENS, None),
+        ("llama.cpp", None, 2 * CONTEXT_TOKENS, 2 * CONTEXT_TOKENS),
+        ("llama.cpp", None, Limits().context_tokens, CONTEXT_TOKENS),
+        ("llama.cpp", 7, Limits().context_tokens, 7),
+    ],
+)
+def test_request_has_an_output_limit_that_its_charge_covers(
+    kind, default_tokens, requested_tokens, expected
+):
+    """`Limits.context_tokens` stands for a client that has set no limit."""
+    harness = Harness(kind, default_max_tokens=default_tokens)
+    harness.dispatch_call(0, sampling=Sampling(requested_tokens))
+    assert harness.open_requests[0].get("max_tokens") == expected
+    harness.engine.handle_command(Abort(0, 0), 0.0)
+    max_service_us = compute_call_service_us(PROMPT_TOKENS, 0, expected or CONTEXT_TOKENS)
+    assert harness.get_result(0).unconfirmed_service_us >= max_service_us
 
 
 def test_promoted_call_interrupts_no_recent_request_and_gets_the_next_slot():

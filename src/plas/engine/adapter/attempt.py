@@ -48,13 +48,15 @@ class Attempt:
         self.is_streamed = dispatch.is_streaming or dispatch.sampling.is_streamed
         """The server is asked for a stream."""
         self.conversation: Conversation | None = None
+        self.max_tokens: int | None = None
+        """That of its requests. With None, only the context limits the output."""
         self.output = Output(dispatch)
         self.arrived_at = self.queued_at = self.reported_at = now
         self.progressed_at = now - dispatch.waited_s
         self.last_extent: WorkExtent = "none"
         # The totals of the requests that have ended.
         self.service_us = self._unconfirmed_us = self._prefill_tokens = self._decode_tokens = 0
-        self.context_tokens = context_tokens
+        self._context_tokens = context_tokens
         self._step_overhead_us = int(cost_model.step_overhead_s * 1e6)
         self._bound_us = 0
         """The most service that the current request can get."""
@@ -75,13 +77,13 @@ class Attempt:
         return self._decode_tokens + self.output.completion.token_count
 
     def count_max_output_tokens(self) -> int:
-        return min(self.dispatch.sampling.max_tokens, self.context_tokens)
+        return self.max_tokens or self._context_tokens
 
     def prepare_request(self) -> None:
         """Bound the service of the next request. The conversation must be loaded."""
         assert self.conversation is not None
-        max_prompt_tokens = self.conversation.max_prompt_tokens or self.context_tokens
-        self._bound_us = self._bound_service_us(min(max_prompt_tokens, self.context_tokens))
+        max_prompt_tokens = self.conversation.max_prompt_tokens or self._context_tokens
+        self._bound_us = self._bound_service_us(min(max_prompt_tokens, self._context_tokens))
 
     def needs_grant(self) -> bool:
         """Return whether the ceiling is below what the next request could cost."""

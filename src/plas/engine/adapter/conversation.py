@@ -50,6 +50,8 @@ class Conversation(msgspec.Struct, gc=False):
     max_prompt_tokens: int | None = None
     """An upper bound of the server's count, or None if the prompt has a media part."""
     has_media_uuid: bool = False
+    max_output_tokens: int | None = None
+    """What `Limits.context_tokens` leaves after the prompt, if the server would exceed that."""
 
     def has_stop_sequence(self, text: str) -> bool:
         stop = msgspec.json.decode(self.options.get("stop", b"null"))

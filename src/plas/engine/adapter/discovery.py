@@ -30,6 +30,9 @@ PROBE_TOOLS = msgspec.Raw(
     b'[{"type":"function","function":{"name":"probe","parameters":{"type":"object"}}}]'
 )
 
+LLAMA_SETTINGS_PROBE = msgspec.json.encode({"prompt": "a", "grammar": 'root ::= "a"'})
+"""Only the response to a request without `n_predict` shows its default. The grammar ends it."""
+
 _Document = TypeVar("_Document")
 
 
@@ -76,6 +79,14 @@ class _SglangInfo(msgspec.Struct):
 
 class _LlamaProperties(msgspec.Struct):
     total_slots: int
+
+
+class _LlamaSettings(msgspec.Struct):
+    n_predict: int
+
+
+class _LlamaCompletion(msgspec.Struct):
+    generation_settings: _LlamaSettings
 
 
 async def fetch_model(client: ServerClient, model_id: str | None) -> Model:
@@ -161,10 +172,10 @@ async def _complete_probe(client: ServerClient, body: bytes) -> Completion:
     return completion
 
 
-async def _fetch_optional(client: ServerClient, path: str) -> bytes:
+async def _fetch_optional(client: ServerClient, path: str, body: bytes = b"") -> bytes:
     """Return an empty body if the server, or a proxy in front of it, does not serve `path`."""
     try:
-        return await client.fetch(path)
+        return await client.fetch(path, body, PROBE_TIMEOUT_S if body else None)
     except ServerError as error:
         if error.status is None:
             raise
@@ -172,10 +183,10 @@ async def _fetch_optional(client: ServerClient, path: str) -> bytes:
 
 
 async def _fetch_document(
-    client: ServerClient, path: str, document_type: type[_Document]
+    client: ServerClient, path: str, document_type: type[_Document], body: bytes = b""
 ) -> _Document | None:
     with contextlib.suppress(msgspec.DecodeError, UnicodeError):
-        return msgspec.json.decode(await _fetch_optional(client, path), type=document_type)
+        return msgspec.json.decode(await _fetch_optional(client, path, body), type=document_type)
     return None
 
 
@@ -242,6 +253,9 @@ async def _inspect_llama_cpp(client: ServerClient, info: ServerInfo) -> None:
         info.max_num_seqs = properties.total_slots
         if info.context_tokens:
             info.cache_tokens = properties.total_slots * info.context_tokens
+        probe = await _fetch_document(client, "/completion", _LlamaCompletion, LLAMA_SETTINGS_PROBE)
+        if probe is not None and probe.generation_settings.n_predict > 0:
+            info.default_max_tokens = probe.generation_settings.n_predict
 
 
 async def _test_options(client: ServerClient, info: ServerInfo) -> None:

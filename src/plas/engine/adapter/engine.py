@@ -15,7 +15,7 @@ from plas.engine.adapter.kv_events import KvEvent
 from plas.engine.adapter.moves import select_moved_attempts, select_preempted_attempt
 from plas.engine.adapter.open_requests import TOKEN_TIMEOUT_S, OpenRequest, OpenRequests
 from plas.engine.adapter.pacing import Pacer
-from plas.engine.adapter.requests import Request
+from plas.engine.adapter.requests import Request, select_max_tokens
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.status import StatusReporter
 from plas.policy import batching
@@ -122,7 +122,9 @@ class ServerEngine:
 
     def accept_conversation(self, attempt_id: int, conversation: Conversation, now: float) -> None:
         attempt = self._attempts[attempt_id]
-        attempt.conversation = conversation
+        attempt.conversation, max_tokens = conversation, attempt.dispatch.sampling.max_tokens
+        requested_tokens = max_tokens if max_tokens < self.limits.context_tokens else None
+        attempt.max_tokens = select_max_tokens(requested_tokens, conversation, self._info)
         self._enqueue_attempt(attempt, now)
         self.advance(now)
 
@@ -287,10 +289,9 @@ class ServerEngine:
         # An unknown server can withhold a tool call without a chunk that shows its start.
         is_opaque = not attempt.is_streamed or (self._is_generic and conversation.tools is not None)
         self.requests.add_request(attempt, now, is_opaque=is_opaque)
-        is_limited = dispatch.sampling.max_tokens < attempt.context_tokens
         request = Request(
             conversation=conversation,
-            max_tokens=dispatch.sampling.max_tokens if is_limited else None,
+            max_tokens=attempt.max_tokens,
             ignore_eos=dispatch.sampling.ignore_eos,
             rank=attempt.scheduling.level - batching.PROMOTED_LEVEL,
             session_id=self.requests.cache.open_session(dispatch),

@@ -213,22 +213,40 @@ class Enrolment:
             if is_current and engine.accept_chunk(attempt_id, chunk, get_time()):
                 self._host.update_engine(engine, engine.advance)
 
-        body = encode_request(request, self._info, self._get_tenant_salt(dispatch.tenant))
+        salt = self._get_tenant_salt(dispatch.tenant)
         headers = {"X-Request-Id": sampling.request_id, "traceparent": sampling.traceparent}
-        try:
-            await self._client.stream_completion(body, deliver_chunk, headers)
-        except ServerError as error:
-            options = request.conversation.options
-            is_budget_error = error.is_invalid_request() and BUDGET_OPTION in str(error)
-            if request.max_tokens is not None and error.is_context_overflow():
-                # vLLM and SGLang reject a `max_tokens` beyond the remaining context, and use the
-                # remaining context by default. That is the smaller one, so the grant covers it.
-                request.max_tokens = None
-            elif is_budget_error and sampling.thinking_budget_tokens and BUDGET_OPTION in options:
-                del options[BUDGET_OPTION]  # vLLM without a reasoning parser returns no reasoning.
-            else:
-                raise
-            await self._stream_completion(dispatch, request)
+        while True:
+            body = encode_request(request, self._info, salt)
+            try:
+                return await self._client.stream_completion(body, deliver_chunk, headers)
+            except ServerError as error:
+                if not await self._relax_request(dispatch, request, error):
+                    raise
+
+    async def _relax_request(
+        self, dispatch: Dispatch, request: Request, error: ServerError
+    ) -> bool:
+        """Change a limit that the server rejects before any work, and that could not be reached.
+
+        Return whether `request` has changed. Its grant covers the changed request.
+        """
+        if not error.is_invalid_request():
+            return False
+        conversation, sampling = request.conversation, dispatch.sampling
+        if request.max_tokens is not None and error.is_context_overflow():
+            # vLLM and SGLang reject a `max_tokens` beyond the remaining context.
+            salt = self._get_tenant_salt(dispatch.tenant)
+            remaining_tokens = await self._token_counter.count_remaining_tokens(conversation, salt)
+            is_lower = remaining_tokens is not None and 0 < remaining_tokens < request.max_tokens
+            request.max_tokens = remaining_tokens if is_lower else None
+            return True
+        is_own_limit = sampling.max_tokens >= self._config.limits.context_tokens
+        if request.max_tokens is not None and is_own_limit and "max_tokens" in str(error):
+            request.max_tokens = None  # The client has set none, and the server's own is lower.
+            return True
+        # vLLM without a reasoning parser returns no reasoning.
+        is_budget_error = BUDGET_OPTION in str(error) and sampling.thinking_budget_tokens
+        return bool(is_budget_error) and conversation.options.pop(BUDGET_OPTION, None) is not None
 
     async def _handle_error(self, attempt_id: int, error: ServerError) -> None:
         if error.is_invalid_request():

@@ -67,6 +67,19 @@ def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) 
     return msgspec.json.encode(body)
 
 
+def select_max_tokens(
+    requested_tokens: int | None, conversation: Conversation, info: ServerInfo
+) -> int | None:
+    """Return `Request.max_tokens`. `requested_tokens` is None if the client has set no limit."""
+    max_tokens, context_tokens = requested_tokens, info.context_tokens
+    if info.kind == "llama.cpp":  # With `--context-shift`, the context does not end an output.
+        max_tokens = max_tokens or info.default_max_tokens or context_tokens
+    elif max_tokens and context_tokens and max_tokens >= context_tokens:
+        # Without `max_tokens`, vLLM would apply the `max_new_tokens` of the model's configuration.
+        max_tokens = context_tokens if info.kind == "vllm" else None
+    return min(filter(None, (max_tokens, conversation.max_output_tokens)), default=None)
+
+
 def _request_running_usage(body: dict[str, Any], info: ServerInfo) -> None:
     body["stream_options"] = {"include_usage": True}
     if info.kind == "llama.cpp":

@@ -28,6 +28,8 @@ class ServerInfo(msgspec.Struct, kw_only=True):
     response_model: str = ""
     """The name in the response to a test request, if there was one. It can be an alias."""
     context_tokens: int | None = None
+    default_max_tokens: int | None = None
+    """The `--n-predict` of llama.cpp, which a request's `max_tokens` overrides."""
     cache_tokens: int | None = None
     max_num_seqs: int | None = None
     prefill_token_s: float | None = None

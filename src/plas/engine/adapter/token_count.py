@@ -1,5 +1,7 @@
 """Lets a server's tokenizer count a prompt, without running the model."""
 
+import contextlib
+
 import msgspec
 
 from plas.engine.adapter.client import ServerClient, ServerError
@@ -48,28 +50,62 @@ class TokenCounter:
     async def enforce_limit(
         self, dispatch: Dispatch, conversation: Conversation, tenant_salt: str | None
     ) -> str | None:
-        """Request the truncation of the prompt, or return an error if it exceeds the limit.
+        """Fit the prompt and its output into the limit, or return an error.
 
-        The server enforces its own context length. If the limit is below that, a prompt whose
-        estimate has reached it is counted first. Without a count, the estimate decides only if the
-        operator has lowered the limit.
+        The server enforces its own context length. If the limit is below that, a prompt that can
+        reach it together with its output is counted first. Without a count, the estimate decides
+        only if the operator has lowered the limit.
         """
-        is_server_limit = 0 < (self._info.context_tokens or 0) <= self._limit_tokens
-        if dispatch.sampling.truncates_prompt:
-            is_explicit = self._info.context_tokens and not is_server_limit
-            kept_tokens = self._limit_tokens - 1 if is_explicit else -1
+        limit_tokens, sampling = self._limit_tokens, dispatch.sampling
+        server_tokens, max_prompt_tokens = self._info.context_tokens, conversation.max_prompt_tokens
+        if server_tokens and server_tokens <= limit_tokens:
+            token_count = None
+        elif max_prompt_tokens and max_prompt_tokens + sampling.max_tokens <= limit_tokens:
+            return None
+        else:
+            token_count = await self._measure_prompt(dispatch, conversation, tenant_salt)
+        if sampling.truncates_prompt:
+            kept_tokens = -1  # The server chooses.
+            if server_tokens and server_tokens > limit_tokens:
+                kept_tokens = limit_tokens - 1
+                if token_count and token_count > kept_tokens:
+                    reserved_tokens = min(sampling.max_tokens, limit_tokens // 4) or 1
+                    token_count = kept_tokens = limit_tokens - reserved_tokens
             conversation.options["truncate_prompt_tokens"] = msgspec.Raw(b"%d" % kept_tokens)
+        elif overflow := find_context_overflow(token_count or 0, limit_tokens):
+            return overflow
+        if token_count is not None:
+            conversation.max_output_tokens = max(1, limit_tokens - token_count)
+        return None
+
+    async def count_remaining_tokens(
+        self, conversation: Conversation, tenant_salt: str | None
+    ) -> int | None:
+        """Return the size of the server's context after the prompt, if the server can tell."""
+        if self._info.kind == "generic" or not self._info.context_tokens:
             return None
-        if is_server_limit or dispatch.prompt_tokens < self._limit_tokens - 1:
-            return None
+        with contextlib.suppress(ServerError):
+            if token_count := await self._count_tokens(conversation, tenant_salt):
+                return self._info.context_tokens - token_count
+        return None
+
+    async def _measure_prompt(
+        self, dispatch: Dispatch, conversation: Conversation, tenant_salt: str | None
+    ) -> int | None:
+        is_lowered = self._limit_tokens < DEFAULT_LIMIT_TOKENS
+        is_at_limit = dispatch.prompt_tokens >= self._limit_tokens - 1
+        if not (is_lowered or is_at_limit or self._info.context_tokens):
+            return None  # Nothing shows that the server's context exceeds the limit.
         try:
             token_count = await self._count_tokens(conversation, tenant_salt)
-        except ServerError:
-            return None  # The completion request meets the same error, and handles it.
-        if token_count is None and self._limit_tokens < DEFAULT_LIMIT_TOKENS:
-            text_tokens = sum(map(len, conversation.messages)) // BYTES_PER_TOKEN
-            token_count = max(text_tokens, self._limit_tokens)
-        return find_context_overflow(token_count or 0, self._limit_tokens)
+        except ServerError:  # The completion request meets the same error, and handles it.
+            return dispatch.prompt_tokens if is_lowered and not is_at_limit else None
+        if token_count is not None or not is_lowered:
+            return token_count
+        if not is_at_limit:
+            return dispatch.prompt_tokens
+        text_tokens = sum(map(len, conversation.messages)) // BYTES_PER_TOKEN
+        return max(text_tokens, self._limit_tokens)  # The dispatch's estimate is clipped.
 
     async def _count_tokens(
         self, conversation: Conversation, tenant_salt: str | None

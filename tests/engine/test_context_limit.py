@@ -1,0 +1,59 @@
+"""`Limits.context_tokens` covers the prompt and the output on a server with a longer context."""
+
+import asyncio
+import json
+
+import pytest
+
+from plas.engine.adapter.client import ServerError
+from plas.engine.adapter.conversation import assemble_conversation
+from plas.engine.adapter.requests import select_max_tokens
+from plas.engine.adapter.server_info import ServerInfo
+from plas.engine.adapter.token_count import TokenCounter
+from plas.protocol.engines import Dispatch, Sampling
+from tests.engine.server_harness import PROMPT_PARTS
+
+LIMIT_TOKENS, ESTIMATED_TOKENS = 10_000, 100
+
+
+class Tokenizer:
+    def __init__(self, token_count):
+        self.token_count = token_count
+
+    async def fetch(self, *_arguments):
+        if self.token_count is None:
+            raise ServerError("no such route", 404)
+        return json.dumps({"count": self.token_count}).encode()
+
+
+def enforce_limit(token_count, max_tokens, truncates_prompt=False):
+    """Return the error, or the request's `max_tokens` and `truncate_prompt_tokens`."""
+    info = ServerInfo(kind="vllm", model="m", context_tokens=10 * LIMIT_TOKENS)
+    sampling = Sampling(max_tokens or LIMIT_TOKENS, truncates_prompt=truncates_prompt)
+    dispatch = Dispatch(0, 0, "t", "p", "c", 1, b"", ESTIMATED_TOKENS, sampling, 0, 0, 0.0)
+    conversation = assemble_conversation(PROMPT_PARTS, b"")
+    conversation.max_prompt_tokens = None
+    counter = TokenCounter(Tokenizer(token_count), info, LIMIT_TOKENS)
+    error = asyncio.run(counter.enforce_limit(dispatch, conversation, None))
+    kept_tokens = json.loads(bytes(conversation.options.get("truncate_prompt_tokens", b"null")))
+    return error or (select_max_tokens(max_tokens, conversation, info), kept_tokens)
+
+
+@pytest.mark.parametrize(
+    ("token_count", "max_tokens", "expected"),
+    [(9000, None, 1000), (9000, 1500, 1000), (9000, 10, 10), (None, None, 9900)],
+)
+def test_output_gets_what_the_prompt_leaves(token_count, max_tokens, expected):
+    assert enforce_limit(token_count, max_tokens) == (expected, None)
+
+
+def test_prompt_beyond_the_limit_is_rejected_although_its_estimate_fits():
+    assert "10000 tokens" in enforce_limit(LIMIT_TOKENS, 10)
+
+
+@pytest.mark.parametrize(
+    ("token_count", "max_tokens", "expected"),
+    [(20_000, 10, (10, 9990)), (20_000, None, (2500, 7500)), (9000, None, (1000, 9999))],
+)
+def test_truncation_reserves_tokens_for_the_output(token_count, max_tokens, expected):
+    assert enforce_limit(token_count, max_tokens, truncates_prompt=True) == expected
