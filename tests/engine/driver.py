@@ -9,7 +9,7 @@ from collections.abc import Callable
 from plas.engine.simulated.engine import SimulatedEngine
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.engines import Dispatch, EngineSpec, Finished, Grant, Progress, Sampling
-from plas.protocol.segments import count_tokens, pack_segment
+from plas.protocol.segments import SEGMENT_BYTES, count_tokens, pack_segment
 from plas.protocol.settings import PolicySettings
 
 
@@ -132,8 +132,9 @@ def check_cache(cache):
         node = nodes.pop()
         nodes += node.children.values()
         parent = node.parent
-        assert node.prefix.startswith(parent.prefix)
-        assert node.end_tokens == count_tokens(node.prefix)
+        assert node.build_prefix()[node.start_offset :] == node.segments
+        assert parent.children[node.segments[:SEGMENT_BYTES]] is node
+        assert node.end_tokens == count_tokens(node.build_prefix())
         assert parent.end_tokens == node.start_tokens <= node.cached_end <= node.end_tokens
         assert node.cached_end == node.start_tokens or parent.cached_end == parent.end_tokens
         assert node.ref_count >= sum(child.ref_count for child in node.children.values())

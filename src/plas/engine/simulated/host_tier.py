@@ -22,7 +22,7 @@ class HostCache(PrefixCache):
 
     def store_context(self, device_node: Node, owner: Owner, now: float) -> None:
         """Copy the computed part of the pinned path that ends at `device_node`."""
-        node = self.pin(device_node.prefix, device_node.end_tokens, owner)
+        node = self.pin(device_node.build_prefix(), device_node.end_tokens, owner)
         self.fill(node, self.find_frontier(device_node).cached_end)
         self.unpin(node, now)
         self.evict(self.used_tokens - self._capacity_tokens)

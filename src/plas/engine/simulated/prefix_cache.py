@@ -17,7 +17,10 @@ EVICT_FIRST = -math.inf
 
 
 class Node:
-    """The tokens from `start_tokens` to `end_tokens` of `prefix`, computed up to `cached_end`."""
+    """The tokens from `start_tokens` to `end_tokens` of a context, computed up to `cached_end`.
+
+    It holds only its own `segments`, so that memory is bounded by the cached tokens.
+    """
 
     __slots__ = (
         "cached_end",
@@ -27,14 +30,16 @@ class Node:
         "heap_entry_id",
         "owner",
         "parent",
-        "prefix",
         "ref_count",
+        "segments",
+        "start_offset",
         "start_tokens",
     )
 
-    def __init__(self, parent: "Node | None", prefix: bytes, end_tokens: int) -> None:
+    def __init__(self, parent: "Node | None", segments: bytes, end_tokens: int) -> None:
         self.parent = parent
-        self.prefix = prefix
+        self.segments = segments
+        self.start_offset: int = parent.start_offset + len(parent.segments) if parent else 0
         self.start_tokens: int = parent.end_tokens if parent else 0
         self.end_tokens: int = end_tokens
         self.cached_end = self.start_tokens
@@ -43,6 +48,22 @@ class Node:
         self.owner: Owner | None = None  # None if several programs have used the node.
         self.eviction_key = EVICT_FIRST
         self.heap_entry_id = 0  # 0 unless the node is an unpinned leaf.
+
+    def build_prefix(self) -> bytes:
+        """Return the context from its start to the end of this node."""
+        node, parts = self, []
+        while node.parent is not None:
+            parts.append(node.segments)
+            node = node.parent
+        return b"".join(reversed(parts))
+
+    def is_prefix_of(self, prompt: bytes) -> bool:
+        """`prompt` must start with the context of the parent."""
+        return prompt.startswith(self.segments, self.start_offset)
+
+    def count_matching_bytes(self, prompt: bytes) -> int:
+        """Return how much of `segments` follows the context of the parent in `prompt`."""
+        return count_common_bytes(prompt[self.start_offset :], self.segments)
 
 
 def count_common_bytes(first: bytes, second: bytes) -> int:
@@ -54,7 +75,7 @@ def count_common_bytes(first: bytes, second: bytes) -> int:
 
 
 def _get_child_key(parent: Node, prompt: bytes) -> bytes:
-    offset = len(parent.prefix)
+    offset = parent.start_offset + len(parent.segments)
     return prompt[offset : offset + SEGMENT_BYTES]
 
 
@@ -76,10 +97,11 @@ class PrefixCache:
         node = self.root
         cached_tokens = pinned_tokens = 0
         while (child := node.children.get(_get_child_key(node, prompt))) is not None:
-            is_whole = prompt.startswith(child.prefix)
+            is_whole = child.is_prefix_of(prompt)
             end_tokens = child.end_tokens
             if not is_whole:
-                end_tokens = count_tokens(prompt[: count_common_bytes(prompt, child.prefix)])
+                matched_segments = child.segments[: child.count_matching_bytes(prompt)]
+                end_tokens = child.start_tokens + count_tokens(matched_segments)
             if child.cached_end > child.start_tokens:
                 cached_tokens = min(child.cached_end, end_tokens)
             if child.ref_count:
@@ -95,9 +117,9 @@ class PrefixCache:
         offset = 0
         while (child := node.children.get(prompt[offset : offset + SEGMENT_BYTES])) is not None:
             node = child
-            if not prompt.startswith(node.prefix):
-                node = self._split(node, count_common_bytes(prompt, node.prefix))
-            offset = len(node.prefix)
+            if not node.is_prefix_of(prompt):
+                node = self._split(node, node.count_matching_bytes(prompt))
+            offset += len(node.segments)
             if node.owner is not None and node.owner != owner:
                 self._disown(node)
             if not node.ref_count:
@@ -107,17 +129,16 @@ class PrefixCache:
             node.ref_count += 1
         if offset == len(prompt):
             return node
-        return self._extend(node, prompt, prompt_tokens, owner)
+        return self._extend(node, prompt[offset:], prompt_tokens, owner)
 
     def append_output(self, node: Node, segment: bytes, token_count: int, owner: Owner) -> Node:
         """Move a pin from the computed `node` to the end of the output that follows it."""
-        context = node.prefix + segment
         context_tokens = node.end_tokens + token_count
         if segment in node.children:
-            leaf = self.pin(context, context_tokens, owner)
+            leaf = self.pin(node.build_prefix() + segment, context_tokens, owner)
             self.unpin(node, node.eviction_key)
         else:
-            leaf = self._extend(node, context, context_tokens, owner)
+            leaf = self._extend(node, segment, context_tokens, owner)
         leaf.cached_end = leaf.end_tokens
         return leaf
 
@@ -167,7 +188,7 @@ class PrefixCache:
             freed_tokens = node.cached_end - node.start_tokens
             if self.on_evict is not None:
                 first_token = node.cached_end - min(freed_tokens, token_count)
-                self.on_evict(node.prefix, first_token, node.cached_end)
+                self.on_evict(node.build_prefix(), first_token, node.cached_end)
             if freed_tokens > token_count:
                 node.cached_end -= token_count
                 self.used_tokens -= token_count
@@ -184,58 +205,66 @@ class PrefixCache:
 
     def set_eviction_key(self, owner: Owner, eviction_key: float, kept_prompt: bytes = b"") -> None:
         """Replace the key of every node that only `owner` has used, outside `kept_prompt`."""
+        kept_nodes, partly_kept = self._match_path(kept_prompt)
         for node in tuple(self._nodes_by_owner.get(owner, ())):
-            if kept_prompt.startswith(node.prefix):
+            if node in kept_nodes:
                 continue
-            assert node.parent is not None
-            if kept_prompt.startswith(node.prefix[: len(node.parent.prefix) + SEGMENT_BYTES]):
-                kept = self._split(node, count_common_bytes(kept_prompt, node.prefix))
+            if node is partly_kept:
+                kept = self._split(node, node.count_matching_bytes(kept_prompt))
                 if not kept.ref_count and not kept.children:
                     self._add_leaf(kept)
             self._update_key(node, eviction_key)
 
     def release_path(self, prompt: bytes) -> None:
         """Evict the nodes with which `prompt` begins first, once no other context extends them."""
+        for node in self._match_path(prompt)[0]:
+            self._update_key(node, EVICT_FIRST)
+
+    def _match_path(self, prompt: bytes) -> tuple[dict[Node, None], Node | None]:
+        """Return the whole nodes with which `prompt` begins, and the one that it has a part of."""
         node = self.root
+        path: dict[Node, None] = {}
         while (child := node.children.get(_get_child_key(node, prompt))) is not None:
-            if not prompt.startswith(child.prefix):
-                return
-            self._update_key(node := child, EVICT_FIRST)
+            if not child.is_prefix_of(prompt):
+                break
+            path[node := child] = None
+        return path, child
 
     def _update_key(self, node: Node, eviction_key: float) -> None:
         node.eviction_key = eviction_key
         if node.heap_entry_id:
             self._push(node)
 
-    def _extend(self, node: Node, prompt: bytes, prompt_tokens: int, owner: Owner) -> Node:
+    def _extend(self, node: Node, segments: bytes, end_tokens: int, owner: Owner) -> Node:
         """Continue the path that the caller has pinned up to `node`."""
-        new_tokens = prompt_tokens - node.end_tokens
+        new_tokens = end_tokens - node.end_tokens
         self.pinned_tokens += new_tokens
         self.used_tokens += new_tokens
         if node.ref_count == 1 and not node.children and node.owner is not None:
             # A conversation grows in one node, so the depth does not depend on its length.
-            node.prefix = prompt
-            node.end_tokens = prompt_tokens
+            node.segments += segments
+            node.end_tokens = end_tokens
             return node
-        child = node.children[_get_child_key(node, prompt)] = Node(node, prompt, prompt_tokens)
+        child = node.children[segments[:SEGMENT_BYTES]] = Node(node, segments, end_tokens)
         child.ref_count = 1
         self._set_owner(child, owner)
         return child
 
     def _split(self, node: Node, offset: int) -> Node:
-        """Insert a parent that ends after `offset` bytes. The caller pins it or queues it."""
+        """Insert a parent with the first `offset` bytes of `node`. The caller pins or queues it."""
         parent = node.parent
         assert parent is not None
-        prefix = node.prefix[:offset]
-        upper = Node(parent, prefix, count_tokens(prefix))
+        segments, node.segments = node.segments[:offset], node.segments[offset:]
+        upper = Node(parent, segments, node.start_tokens + count_tokens(segments))
         upper.cached_end = min(node.cached_end, upper.end_tokens)
         upper.ref_count = node.ref_count
         upper.eviction_key = node.eviction_key
         if node.owner is not None:
             self._set_owner(upper, node.owner)
-        parent.children[_get_child_key(parent, prefix)] = upper
-        upper.children[_get_child_key(upper, node.prefix)] = node
+        parent.children[segments[:SEGMENT_BYTES]] = upper
+        upper.children[node.segments[:SEGMENT_BYTES]] = node
         node.parent = upper
+        node.start_offset += offset
         node.start_tokens = upper.end_tokens
         node.cached_end = max(node.cached_end, upper.end_tokens)
         if node.heap_entry_id and node.cached_end == node.start_tokens:
@@ -261,7 +290,7 @@ class PrefixCache:
         """Detach an empty leaf and return its parent."""
         parent = node.parent
         assert parent is not None
-        del parent.children[_get_child_key(parent, node.prefix)]
+        del parent.children[node.segments[:SEGMENT_BYTES]]
         node.heap_entry_id = 0
         self._disown(node)
         return parent
