@@ -11,7 +11,8 @@ the prompt with the limit.
 
 **Fix.** `select_max_tokens` decides the request's limit, and the grant covers that value. llama.cpp always gets one:
 the client's, else its own `--n-predict`, else its context length. If the fleet's limit is below the server's context
-and the call can reach it, the server counts the prompt, and the output gets the rest. A truncated prompt leaves room
+and the call can reach it, the server counts the prompt, and the output gets the rest. A prompt is truncated only
+if its count overflows, and then leaves room
 for `max_tokens`, up to a quarter of the limit. A `max_tokens` that a server rejects is lowered to the remaining context.
 
 **Cost.** One `/tokenize` request for each such call. If the fleet's limit applies to a call without `max_tokens`, it

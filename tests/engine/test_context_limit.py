@@ -26,9 +26,9 @@ class Tokenizer:
         return json.dumps({"count": self.token_count}).encode()
 
 
-def enforce_limit(token_count, max_tokens, truncates_prompt=False):
+def enforce_limit(token_count, max_tokens, truncates_prompt=False, server_tokens=10 * LIMIT_TOKENS):
     """Return the error, or the request's `max_tokens` and `truncate_prompt_tokens`."""
-    info = ServerInfo(kind="vllm", model="m", context_tokens=10 * LIMIT_TOKENS)
+    info = ServerInfo(kind="vllm", model="m", context_tokens=server_tokens)
     sampling = Sampling(max_tokens or LIMIT_TOKENS, truncates_prompt=truncates_prompt)
     dispatch = Dispatch(0, 0, "t", "p", "c", 1, b"", ESTIMATED_TOKENS, sampling, 0, 0, 0.0)
     conversation = assemble_conversation(PROMPT_PARTS, b"")
@@ -53,7 +53,10 @@ def test_prompt_beyond_the_limit_is_rejected_although_its_estimate_fits():
 
 @pytest.mark.parametrize(
     ("token_count", "max_tokens", "expected"),
-    [(20_000, 10, (10, 9990)), (20_000, None, (2500, 7500)), (9000, None, (1000, 9999))],
+    [(20_000, 10, (10, 9990)), (20_000, None, (2500, 7500)), (9000, 10, (10, None))],
 )
-def test_truncation_reserves_tokens_for_the_output(token_count, max_tokens, expected):
-    assert enforce_limit(token_count, max_tokens, truncates_prompt=True) == expected
+@pytest.mark.parametrize("server_tokens", [LIMIT_TOKENS, 10 * LIMIT_TOKENS])
+def test_only_an_oversized_prompt_is_truncated_and_leaves_tokens_for_the_output(
+    token_count, max_tokens, expected, server_tokens
+):
+    assert enforce_limit(token_count, max_tokens, True, server_tokens) == expected

@@ -131,8 +131,18 @@ def test_any_prompt_is_encoded_or_reported_as_invalid(messages):
         body = build_body(conversation, salt="a", kind="sglang", needs_tenant_marker=True)
     except InvalidPromptError as error:
         assert "the JSON of the request is invalid" in str(error)
+        assert not all(
+            item["role"] != "tools" and type(item["content"]) is str for item in messages
+        )
     else:
         assert body["messages"][0]["content"].startswith("[session ")
+
+
+def test_prompt_of_only_a_prefill_gets_a_tenant_marker():
+    prefill = {"role": "assistant", "content": "Once upon"}
+    conversation = build_conversation([prefill], continue_final_message=True)
+    body = build_body(conversation, salt="a", kind="generic", needs_tenant_marker=True)
+    assert (body["messages"][0]["role"], body["messages"][1:]) == ("system", [prefill])
 
 
 def test_llama_cpp_caches_no_prompt_of_a_tenant():

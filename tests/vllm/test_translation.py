@@ -25,8 +25,10 @@ def check_token_counts(direct, through_plas, model):
 
 
 def check_overflow(through_plas, model):
-    with pytest.raises(anthropic.BadRequestError, match="prompt is too long"):
-        messages = build_messages(CONTEXT_TOKENS)
+    messages = build_messages(CONTEXT_TOKENS)
+    token_count = through_plas.messages.count_tokens(model=model, messages=messages).input_tokens
+    expected = f"prompt is too long: {token_count} tokens > {CONTEXT_TOKENS - 1} maximum"
+    with pytest.raises(anthropic.BadRequestError, match=expected):
         through_plas.messages.create(model=model, max_tokens=9, messages=messages, stream=True)
 
 

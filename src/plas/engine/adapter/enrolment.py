@@ -34,6 +34,7 @@ from plas.protocol.engines import (
     EngineSpec,
     Outcome,
 )
+from plas.protocol.segments import find_context_overflow
 from plas.runtime.config import ClusterConfig
 
 BUSY_RETRY_INTERVAL_S = 0.5
@@ -233,13 +234,8 @@ class Enrolment:
         if not error.is_invalid_request():
             return False
         conversation, sampling = request.conversation, dispatch.sampling
-        if request.max_tokens is not None and error.is_context_overflow():
-            # vLLM and SGLang reject a `max_tokens` beyond the remaining context.
-            salt = self._get_tenant_salt(dispatch.tenant)
-            remaining_tokens = await self._token_counter.count_remaining_tokens(conversation, salt)
-            is_lower = remaining_tokens is not None and 0 < remaining_tokens < request.max_tokens
-            request.max_tokens = remaining_tokens if is_lower else None
-            return True
+        if error.is_context_overflow():
+            return await self._lower_max_tokens(dispatch, request, error)
         is_own_limit = sampling.max_tokens >= self._config.limits.context_tokens
         if request.max_tokens is not None and is_own_limit and "max_tokens" in str(error):
             request.max_tokens = None  # The client has set none, and the server's own is lower.
@@ -247,6 +243,27 @@ class Enrolment:
         # vLLM without a reasoning parser returns no reasoning.
         is_budget_error = BUDGET_OPTION in str(error) and sampling.thinking_budget_tokens
         return bool(is_budget_error) and conversation.options.pop(BUDGET_OPTION, None) is not None
+
+    async def _lower_max_tokens(
+        self, dispatch: Dispatch, request: Request, error: ServerError
+    ) -> bool:
+        """vLLM and SGLang reject a `max_tokens` beyond the remaining context.
+
+        Raises `ServerError` with the size of a prompt that overflows by itself. Agents compact by
+        that size, and vLLM's own error stops counting at the context.
+        """
+        salt, context_tokens = self._get_tenant_salt(dispatch.tenant), self._info.context_tokens
+        token_count = await self._token_counter.count_rejected_prompt(request.conversation, salt)
+        remaining_tokens = None
+        if token_count and context_tokens:
+            if overflow := find_context_overflow(token_count, context_tokens):
+                raise ServerError(f"{overflow}; {error}", error.status) from error
+            remaining_tokens = context_tokens - token_count
+        if request.max_tokens is None:
+            return False
+        is_lower = remaining_tokens is not None and remaining_tokens < request.max_tokens
+        request.max_tokens = remaining_tokens if is_lower else None
+        return True
 
     async def _handle_error(self, attempt_id: int, error: ServerError) -> None:
         if error.is_invalid_request():

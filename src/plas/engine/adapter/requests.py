@@ -35,7 +35,7 @@ def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) 
     Requests with different values of `tenant_salt` share no cache.
     """
     conversation = request.conversation
-    messages: list[Any] = list(conversation.messages)
+    messages = list(conversation.messages)
     if conversation.has_media_uuid and tenant_salt is not None:
         messages = isolate_media_cache(messages, tenant_salt)
     body: dict[str, Any] = {
@@ -101,5 +101,5 @@ def _continue_final_message(body: dict[str, Any], needs_string: bool) -> None:
     if message.get("content"):
         if needs_string:  # Other servers have their own separator for content parts.
             message["content"] = join_text(message["content"])
-        messages.append(message)
+        messages.append(msgspec.Raw(msgspec.json.encode(message)))
         body |= {"continue_final_message": True, "add_generation_prompt": False}

@@ -15,6 +15,7 @@ from plas.protocol.settings import Limits
 
 DEFAULT_LIMIT_TOKENS = Limits().context_tokens
 TIMEOUT_S = 20.0
+TRUNCATION_OPTION = "truncate_prompt_tokens"
 MISSING_ROUTE_STATUSES = (404, 405, 501)
 
 
@@ -53,40 +54,37 @@ class TokenCounter:
         """Fit the prompt and its output into the limit, or return an error.
 
         The server enforces its own context length. If the limit is below that, a prompt that can
-        reach it together with its output is counted first. Without a count, the estimate decides
-        only if the operator has lowered the limit.
+        reach it together with its output is counted first, as is one that may be truncated. Without
+        a count, the estimate decides only if the operator has lowered the limit.
         """
-        limit_tokens, sampling = self._limit_tokens, dispatch.sampling
-        server_tokens, max_prompt_tokens = self._info.context_tokens, conversation.max_prompt_tokens
-        if server_tokens and server_tokens <= limit_tokens:
-            token_count = None
-        elif max_prompt_tokens and max_prompt_tokens + sampling.max_tokens <= limit_tokens:
+        sampling, server_tokens = dispatch.sampling, self._info.context_tokens
+        limit_tokens = min(self._limit_tokens, server_tokens or self._limit_tokens)
+        is_server_limit = limit_tokens == server_tokens
+        max_prompt_tokens = conversation.max_prompt_tokens or limit_tokens
+        if max_prompt_tokens + sampling.max_tokens <= limit_tokens:
             return None
-        else:
-            token_count = await self._measure_prompt(dispatch, conversation, tenant_salt)
-        if sampling.truncates_prompt:
-            kept_tokens = -1  # The server chooses.
-            if server_tokens and server_tokens > limit_tokens:
-                kept_tokens = limit_tokens - 1
-                if token_count and token_count > kept_tokens:
-                    reserved_tokens = min(sampling.max_tokens, limit_tokens // 4) or 1
-                    token_count = kept_tokens = limit_tokens - reserved_tokens
-            conversation.options["truncate_prompt_tokens"] = msgspec.Raw(b"%d" % kept_tokens)
-        elif overflow := find_context_overflow(token_count or 0, limit_tokens):
-            return overflow
-        if token_count is not None:
-            conversation.max_output_tokens = max(1, limit_tokens - token_count)
-        return None
+        if is_server_limit and not sampling.truncates_prompt:
+            return None
+        token_count = await self._measure_prompt(dispatch, conversation, tenant_salt)
+        if sampling.truncates_prompt and (token_count is None or token_count >= limit_tokens):
+            if token_count is None or not server_tokens:
+                kept_tokens = limit_tokens - 1 if server_tokens and not is_server_limit else -1
+                conversation.options[TRUNCATION_OPTION] = msgspec.Raw(b"%d" % kept_tokens)
+                return None
+            token_count = limit_tokens - max(1, min(sampling.max_tokens, limit_tokens // 4))
+            conversation.options[TRUNCATION_OPTION] = msgspec.Raw(b"%d" % token_count)
+        elif token_count is None or is_server_limit:
+            return None
+        conversation.max_output_tokens = max(1, limit_tokens - token_count)
+        return find_context_overflow(token_count, limit_tokens)
 
-    async def count_remaining_tokens(
+    async def count_rejected_prompt(
         self, conversation: Conversation, tenant_salt: str | None
     ) -> int | None:
-        """Return the size of the server's context after the prompt, if the server can tell."""
-        if self._info.kind == "generic" or not self._info.context_tokens:
-            return None
-        with contextlib.suppress(ServerError):
-            if token_count := await self._count_tokens(conversation, tenant_salt):
-                return self._info.context_tokens - token_count
+        """Return the size of a prompt that has overflowed, if the server is known to count it."""
+        if self._info.kind != "generic":
+            with contextlib.suppress(ServerError):
+                return await self._count_tokens(conversation, tenant_salt)
         return None
 
     async def _measure_prompt(
