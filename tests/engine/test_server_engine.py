@@ -146,9 +146,9 @@ def test_promoted_call_preempts_the_latest_request_if_no_slot_becomes_free(is_st
         ({}, Delta(reasoning="hmm")),
         ({}, Delta("x")),
         ({"priority": PROMOTED}, Delta()),
-        ({"attempt": 4}, Delta()),
+        ({"discarded_count": 3}, Delta()),
     ],
-    ids=["streamed reasoning", "streamed text", "promoted", "late attempt"],
+    ids=["streamed reasoning", "streamed text", "promoted", "often discarded"],
 )
 def test_request_that_cannot_move_is_not_preempted(fields, delta):
     harness = Harness()

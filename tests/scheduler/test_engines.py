@@ -10,6 +10,7 @@ from plas.protocol.engines import (
     REASONING_CHANNEL,
     Dispatch,
     EngineFailed,
+    EngineStatus,
     OutputDelta,
     Progress,
     ReportFrame,
@@ -157,3 +158,14 @@ def test_wait_of_an_aborted_call_restarts_only_after_a_preemption(harness, reaso
     harness.host.complete_next(outcome="aborted", reason=reason)
     [dispatch] = harness.host.take_commands(Dispatch)
     assert dispatch.waited_s == pytest.approx(waited_s, abs=1)
+
+
+def test_published_bound_includes_whole_outputs_while_a_server_cannot_preempt(build_harness):
+    harness = build_harness(spec_fields={"is_server": True, "max_num_seqs": 2})
+    for harness.program_id in "abc":
+        harness.submit("c0")
+    bounds_s = []
+    for blocked_s in (5000.0, 0.0):
+        harness.host.report(EngineStatus(0, 0, 2, 1, blocked_s=blocked_s))
+        bounds_s.append(harness.get_stats().worst_case_bound_s)
+    assert bounds_s[0] - bounds_s[1] == pytest.approx(2 * 5000.0)

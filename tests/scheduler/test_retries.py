@@ -3,7 +3,8 @@
 import pytest
 
 from plas.protocol import calls
-from plas.protocol.engines import Dispatch
+from plas.protocol.engines import SERVER_QUEUE_CAUSE, Dispatch
+from plas.protocol.priority import PREEMPTED_CAUSE
 from plas.protocol.settings import HOST_TIMEOUT_S
 from plas.scheduler.core.retries import (
     ISOLATION_LOSS_COUNT,
@@ -77,3 +78,12 @@ def test_rejected_call_fails_only_after_the_timeout_and_several_attempts(
         harness.advance(interval_s, harness.host)
     call = harness.get_call("c0")
     assert (call.status, call.error_status) == ("failed", status)
+
+
+def test_only_a_request_that_has_run_counts_as_discarded(harness):
+    harness.submit("c0")
+    for reason, service_us in (("no free slot", 0), (SERVER_QUEUE_CAUSE, 9), (PREEMPTED_CAUSE, 9)):
+        fields = {"service_us": 0, "unconfirmed_service_us": service_us}
+        dispatch = harness.host.complete_next(outcome="aborted", reason=reason, **fields)
+        assert dispatch.discarded_count == 0
+    assert harness.host.complete_next().discarded_count == 1

@@ -49,6 +49,8 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
     """The time in which every active context gets one token."""
     token_share: float = 0.0
     """The share of the cache that one context token takes, given the prefixes that calls share."""
+    blocked_s: float = 0.0
+    """That of its latest `EngineStatus`."""
     deadline_weight: float = 0.0
     """The bound calls that limit the step time, weighted by how little slack they have."""
     promotions_end_at: float = -math.inf
@@ -128,6 +130,13 @@ class EnginePool:
     def update_least_loaded(self) -> None:
         self.least_loaded = min(self.loads, key=attrgetter("step_s"), default=None)
         self.has_slow_links = any(map(attrgetter("handle.has_slow_link"), self.loads))
+
+    def bound_slot_wait_s(self) -> float:
+        """Return the wait for a slot of a server that cannot preempt, behind all open calls."""
+        waits_s = (
+            load.blocked_s * math.ceil(self.call_count / load.slot_count) for load in self.loads
+        )
+        return max(waits_s, default=0.0)
 
     def is_eligible(self, call: OpenCall, load: EngineLoad) -> bool:
         return not self._is_restricted(call) or load in self.list_eligible(call)

@@ -84,6 +84,7 @@ class PlasPolicy:
             self._pool.apply_spec(load)
             self._handle_engine_change(now)
         load.token_share = status.unshared_ratio / load.spec.cache_tokens
+        load.blocked_s = status.blocked_s
         for owner in status.evicted_programs:
             self._contexts.record_eviction(load, owner)
 
@@ -208,7 +209,8 @@ class PlasPolicy:
 
     def get_worst_case_bound_s(self, prompt_tokens: int | None = None) -> float:
         prompt_tokens = prompt_tokens or self._limits.context_tokens
-        return self._promotions.costs.compute_bound_s(self._settings, self._slots, prompt_tokens)
+        bound_s = self._promotions.costs.compute_bound_s(self._settings, self._slots, prompt_tokens)
+        return bound_s + self._pool.bound_slot_wait_s()
 
     def save_state(self) -> bytes:
         return self._monitor.save_state()

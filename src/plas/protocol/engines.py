@@ -94,6 +94,8 @@ class Dispatch(Command):
     """For a real server, `Prompt.parts` as msgpack. If it is empty, the host sends `GetPrompt`."""
     transfer_tokens: int = 0
     """The leading prompt tokens for which a `LoadContext` is expected to follow."""
+    discarded_count: int = 0
+    """The earlier attempts that were aborted while a real server ran their request."""
 
 
 class Grant(Command):
@@ -228,6 +230,8 @@ class Progress(Work):
 CONTEXT_OVERFLOW_PREFIX = "context_limit_exceeded: "
 """Starts the cause of a failure if the prompt exceeds the engine's context length."""
 
+SERVER_QUEUE_CAUSE = "the server queued the request"
+
 OVERLOAD_STATUSES = (429, 503)
 """A real server is full or limits its rate. vLLM answers 503 beyond `--max-num-queued-reqs`."""
 
@@ -290,6 +294,9 @@ class EngineStatus(Report):
     """The part of `waiting_count` that is promoted."""
     spec: EngineSpec | None = None
     """Replaces the engine's specification after a measurement of a real server has changed it."""
+    blocked_s: float = 0.0
+    """If all slots of a real server hold requests that cannot be preempted, the longest time that
+    one of its calls can hold a slot."""
 
 
 class ContextOffered(Report):

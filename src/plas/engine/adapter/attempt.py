@@ -50,6 +50,8 @@ class Attempt:
         self.conversation: Conversation | None = None
         self.max_tokens: int | None = None
         """That of its requests. With None, only the context limits the output."""
+        self.has_requested_limit = True
+        """The client has chosen a `max_tokens`."""
         self.output = Output(dispatch)
         self.arrived_at = self.queued_at = self.reported_at = now
         self.progressed_at = now - dispatch.waited_s

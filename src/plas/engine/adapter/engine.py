@@ -11,8 +11,13 @@ from typing import Protocol
 from plas.engine.adapter.attempt import Attempt, WorkExtent
 from plas.engine.adapter.chunks import Chunk
 from plas.engine.adapter.conversation import Conversation
-from plas.engine.adapter.kv_events import KvEvent
-from plas.engine.adapter.moves import select_moved_attempts, select_preempted_attempt
+from plas.engine.adapter.kv_events import BlockStored, KvEvent
+from plas.engine.adapter.moves import (
+    is_blocked,
+    select_moved_attempts,
+    select_overdue_attempts,
+    select_preempted_attempts,
+)
 from plas.engine.adapter.open_requests import TOKEN_TIMEOUT_S, OpenRequest, OpenRequests
 from plas.engine.adapter.pacing import Pacer
 from plas.engine.adapter.requests import Request, select_max_tokens
@@ -20,6 +25,7 @@ from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.status import StatusReporter
 from plas.policy import batching
 from plas.protocol.engines import (
+    SERVER_QUEUE_CAUSE,
     Abort,
     CountPrompt,
     Dispatch,
@@ -124,6 +130,7 @@ class ServerEngine:
         attempt = self._attempts[attempt_id]
         attempt.conversation, max_tokens = conversation, attempt.dispatch.sampling.max_tokens
         requested_tokens = max_tokens if max_tokens < self.limits.context_tokens else None
+        attempt.has_requested_limit = requested_tokens is not None
         attempt.max_tokens = select_max_tokens(requested_tokens, conversation, self._info)
         self._enqueue_attempt(attempt, now)
         self.advance(now)
@@ -158,6 +165,8 @@ class ServerEngine:
             self.requests.cache.reset_events()
         else:
             self.requests.cache.apply_events(events)
+            if any(isinstance(event, BlockStored) for event in events):
+                self.requests.block_stored_at = now
         if self.requests.cache.has_evictions():
             self._report_status()
 
@@ -277,10 +286,12 @@ class ServerEngine:
         """Return whether a slot has been freed for `attempt`, which requires a promotion (P5)."""
         if attempt.scheduling.level != batching.PROMOTED_LEVEL:
             return False
-        victim = select_preempted_attempt(self.requests, self._settings.promotion_threshold_s, now)
-        if victim is not None:
+        victims = select_preempted_attempts(
+            self.requests, self._settings.promotion_threshold_s, now
+        )
+        for victim in victims:
             self._finish_attempt(victim, "aborted", PREEMPTED_CAUSE, now)
-        return victim is not None
+        return bool(victims)
 
     def _send_request(self, attempt: Attempt, conversation: Conversation, now: float) -> None:
         dispatch = attempt.dispatch
@@ -302,10 +313,17 @@ class ServerEngine:
     def _review_timeouts(self, now: float) -> None:
         requests = self.requests
         for request in requests.detect_queued_requests(now):
-            self._finish_attempt(request.attempt, "aborted", "the server queued the request", now)
+            self._finish_attempt(request.attempt, "aborted", SERVER_QUEUE_CAUSE, now)
         for request in requests.list_silent_requests(now):
             reason = f"the server sent no token for {TOKEN_TIMEOUT_S:g} s"
             self._finish_attempt(request.attempt, "errored", reason, now)
+        for request in requests.list_unconfirmed_requests(now):
+            self._finish_attempt(request.attempt, "aborted", "the request can have hung", now)
+        for attempt in select_overdue_attempts(requests, self._settings.promotion_threshold_s, now):
+            self._finish_attempt(attempt, "aborted", WAIT_TIMEOUT_CAUSE, now)
+        self._status_reporter.blocked_s = 0.0
+        if is_blocked(requests):
+            self._status_reporter.blocked_s = requests.bound_output_s(self._attempts.values())
         for attempt in list(self._waiting.values()):
             if cause := self._find_return_cause(attempt, now):
                 self._finish_attempt(attempt, "aborted", cause, now)

@@ -14,6 +14,8 @@ from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.slots import QUEUED_DELAY_S
 
 POLL_INTERVAL_S = 1.0
+CONFIRMATION_INTERVAL_S = 30.0
+"""Model seconds between the polls that show that open requests are still running."""
 METRIC_NAMES = (
     "vllm:num_requests_running",
     "vllm:num_requests_waiting",
@@ -55,15 +57,22 @@ class QueueDetector:
         self._requests = requests
         self._queued: deque[_Sample] = deque(maxlen=int(QUEUE_TIMEOUT_S / POLL_INTERVAL_S))
         """The latest samples, all with waiting requests."""
-        self._largest_batch = 0
+        self._largest_batch = self._output_tokens = 0
 
-    def needs_load(self) -> bool:
+    def needs_load(self, now: float) -> bool:
         requests = self._requests
+        if requests.by_attempt and now - requests.confirmed_at >= CONFIRMATION_INTERVAL_S:
+            return True
         is_untested = len(requests.by_attempt) > self._largest_batch or not requests.has_free_slot()
         return is_untested or bool(self._queued)
 
     def record_load(self, load: ServerLoad | None, now: float) -> None:
         slots, queued = self._requests.slots, self._queued
+        if load is not None:
+            has_all = load.running_count + load.waiting_count >= len(self._requests.by_attempt)
+            if has_all and load.output_tokens > self._output_tokens:
+                self._requests.confirmed_at = now
+            self._output_tokens = load.output_tokens
         if load is None or not load.waiting_count:
             queued.clear()
             if load is not None:
@@ -91,5 +100,5 @@ async def follow_load(
     detector = QueueDetector(requests)
     while True:
         await asyncio.sleep(POLL_INTERVAL_S)
-        if detector.needs_load():
+        if detector.needs_load(get_time()):
             detector.record_load(await fetch_load(client, info), get_time())

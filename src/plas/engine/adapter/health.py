@@ -8,6 +8,7 @@ server, and no probe aborts a request that gets tokens.
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Awaitable
 from functools import partial
 
@@ -30,6 +31,8 @@ PROBE_INTERVAL_S = 0.5
 SILENCE_TIMEOUT_S = 2.0
 """Wall seconds without any token after which a server with a free slot gets a canary."""
 STALL_TIMEOUT_S = 8.0
+AMBIGUOUS_SILENCE_TIMEOUT_S = 30.0
+"""Wall seconds without any token after which a server that can be full gets no new requests."""
 SOLE_SERVER_STALL_RATIO = 16
 """The calls of a cell's only server have nowhere to move, so it gets this many stall timeouts. A
 server with one slot and a slow prefill looks the same as one that hangs."""
@@ -91,7 +94,7 @@ class CircuitBreaker:
 
     async def check_rejection(self) -> None:
         """Return unless the server rejects all requests, and another one can take its calls."""
-        if self._has_answered or self._info.response_model or self._host.count_cell_engines() < 2:
+        if self._has_answered or self._info.response_model or not self._has_other_engines():
             return
         try:
             await send_plain_probe(self._client, self._info)
@@ -113,7 +116,7 @@ class CircuitBreaker:
             self._has_failure.clear()
             check_result, self._check_result = self._check_result, asyncio.Future()
             try:
-                is_answered, self._is_open = await self._test_server(), False
+                is_answered = await self._test_server()
             except ServerError as fault:
                 if not self._engine.requests.by_attempt or self._is_stalled(self._stall_timeout_s):
                     return fault
@@ -154,7 +157,10 @@ class CircuitBreaker:
                     return
 
     async def _test_server(self) -> bool:
-        """Return whether the server answers a canary. Raises `ServerError` if it has a fault."""
+        """Return whether the server answers a canary. Raises `ServerError` if it has a fault.
+
+        A server that is either full or hung keeps its requests, but others get the new ones.
+        """
         requests, clock = self._engine.requests, self._host.clock
         started_at = clock.get_time()
         earlier_load = asyncio.ensure_future(fetch_load(self._client, self._info))
@@ -165,20 +171,23 @@ class CircuitBreaker:
         try:
             result = await send_canary(self._client, self._info, can_be_full)
             is_working = result.is_answered or await self._is_working(started_at, earlier_load)
+            is_ambiguous = not is_working and await self._can_be_full(earlier_load)
         finally:
             earlier_load.cancel()
         if result.step_s is not None:
             self._record_step_time(result.step_s * clock.time_scale)
-        if is_working:
+        if is_working or is_ambiguous:
             self._healthy_until = asyncio.get_running_loop().time() + CANARY_TIMEOUT_S
         elif not requests.by_attempt or self._is_stalled(self._get_stall_timeout_s()):
             raise StallError(f"no token for a test request in {CANARY_TIMEOUT_S:g} s")
+        is_suspect = is_ambiguous and self._is_stalled(AMBIGUOUS_SILENCE_TIMEOUT_S)
+        self._is_open = is_suspect and requests.has_free_slot() and self._has_other_engines()
         return result.is_answered
 
     async def _is_working(
         self, started_at: float, earlier_load: Awaitable[ServerLoad | None]
     ) -> bool:
-        """Return whether the server has generated tokens since `started_at`, or can have."""
+        """Return whether the server has generated tokens since `started_at`."""
         requests = self._engine.requests
         if requests.received_at >= started_at:
             return True
@@ -191,6 +200,13 @@ class CircuitBreaker:
                 elapsed_s = self._host.clock.get_time() - started_at
                 self._record_step_time(elapsed_s * batch_size / new_tokens)
             return True
+        return requests.block_stored_at >= started_at
+
+    async def _can_be_full(self, earlier_load: Awaitable[ServerLoad | None]) -> bool:
+        """Return whether a server that has shown no work can be busy with opaque requests."""
+        requests = self._engine.requests
+        if requests.block_stored_at > -math.inf or await earlier_load is not None:
+            return False  # Its KV events or its metrics would have shown that.
         try:
             await fetch_model(self._client, self._info.model)
         except ServerError:
@@ -200,8 +216,11 @@ class CircuitBreaker:
     def _record_step_time(self, step_s: float) -> None:
         self._host.update_engine(self._engine, partial(self._engine.accept_step_time, step_s))
 
+    def _has_other_engines(self) -> bool:
+        return self._host.count_cell_engines() > 1
+
     def _get_stall_timeout_s(self) -> float:
-        ratio = 1 if self._host.count_cell_engines() > 1 else SOLE_SERVER_STALL_RATIO
+        ratio = 1 if self._has_other_engines() else SOLE_SERVER_STALL_RATIO
         return ratio * self._stall_timeout_s
 
     def _is_stalled(self, timeout_s: float) -> bool:

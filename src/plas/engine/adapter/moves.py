@@ -4,14 +4,15 @@ A returned call repeats its request, so a client that has seen no output gets th
 """
 
 from collections.abc import Container, Iterable
+from itertools import islice
 
 from plas.engine.adapter.attempt import Attempt
 from plas.engine.adapter.open_requests import OpenRequests
-from plas.policy.batching import PROMOTED_LEVEL
+from plas.policy.batching import PROMOTED_LEVEL, compute_return_time
 from plas.protocol.engines import ReturnCalls
 
-MAX_MOVED_ATTEMPT = 3
-"""A later attempt of a call stays, which bounds the work that moves can discard."""
+MAX_DISCARDED_COUNT = 3
+"""A call stays after this many discarded requests, which bounds the work that moves can waste."""
 PREEMPTION_DELAY_S = 30.0
 """A request is preempted only if no slot has become free for this long, or for a shorter
 `promotion_threshold_s`. Otherwise the next free slot costs no repeated work."""
@@ -21,7 +22,7 @@ def _can_move(attempt: Attempt) -> bool:
     can_diverge = attempt.is_streaming and attempt.output.completion.has_output
     return not (
         can_diverge
-        or attempt.dispatch.attempt > MAX_MOVED_ATTEMPT
+        or attempt.dispatch.discarded_count >= MAX_DISCARDED_COUNT
         or attempt.update_level() == PROMOTED_LEVEL  # The progress bound counts on its quantum.
     )
 
@@ -39,13 +40,40 @@ def select_moved_attempts(
     return movable[: command.call_count]
 
 
-def select_preempted_attempt(
+def select_preempted_attempts(
     requests: OpenRequests, threshold_s: float, now: float
-) -> Attempt | None:
-    """Return the attempt whose slot a promoted call may take: the latest one that can move."""
-    latest_first = list(reversed(requests.by_attempt.values()))
-    if len(latest_first) != requests.slots.count:
-        return None  # One abort would leave no free slot.
-    if now - latest_first[0].sent_at < min(PREEMPTION_DELAY_S, threshold_s):
-        return None
-    return next(filter(_can_move, (request.attempt for request in latest_first)), None)
+) -> list[Attempt]:
+    """Return the latest attempts whose end frees a slot for a promoted call, or none.
+
+    The open requests outnumber the slots if those have been lowered since they were sent.
+    """
+    latest_request = next(reversed(requests.by_attempt.values()))
+    if now - latest_request.sent_at < min(PREEMPTION_DELAY_S, threshold_s):
+        return []
+    return _select_victims(requests)
+
+
+def select_overdue_attempts(
+    requests: OpenRequests, threshold_s: float, now: float
+) -> list[Attempt]:
+    """Return the attempts that wait inside the server, unobserved, and are due for promotion."""
+    queued_requests = list(requests.by_attempt.values())[requests.slots.count :]
+    return [
+        attempt
+        for request in queued_requests
+        if request.is_opaque
+        and _can_move(attempt := request.attempt)
+        and now >= compute_return_time(attempt.progressed_at, request.sent_at, threshold_s)
+    ]
+
+
+def is_blocked(requests: OpenRequests) -> bool:
+    """Return whether only the end of an output can give a promoted call a slot."""
+    return not (requests.has_free_slot() or _select_victims(requests))
+
+
+def _select_victims(requests: OpenRequests) -> list[Attempt]:
+    victim_count = len(requests.by_attempt) - requests.slots.count + 1
+    attempts = (request.attempt for request in reversed(requests.by_attempt.values()))
+    victims = list(islice(filter(_can_move, attempts), victim_count))
+    return victims if len(victims) == victim_count else []

@@ -4,6 +4,7 @@ An opaque request shows no token before it ends, so the cost model predicts its 
 """
 
 import math
+from collections.abc import Collection
 
 import msgspec
 
@@ -20,6 +21,7 @@ QUEUE_TIMEOUT_S = 5.0
 TOKEN_TIMEOUT_S = 600.0
 """Wall seconds for which one request of a healthy server can be without a token. A server's tool
 call parser can withhold a whole call."""
+TIMEOUT_GROWTH_RATIO = 4
 PREFILL_MARGIN = 4.0
 """A prefill can take this many times its predicted duration before it counts as a wait."""
 
@@ -63,6 +65,10 @@ class OpenRequests:
         self.calibration = Calibration(spec, time_scale)
         self.received_at = -math.inf
         """The time of the latest token of any request."""
+        self.block_stored_at = -math.inf
+        """The time of the latest KV event that shows work."""
+        self.confirmed_at = -math.inf
+        """The latest time at which the server's metrics showed tokens and all of the requests."""
         self.prompt_tokens = 0
         self.total_prefill_s = 0.0
         """The predicted time of all prefills that the server has completed."""
@@ -227,6 +233,30 @@ class OpenRequests:
             if (excess_s := now - request.received_at - timeout_s) > 0
             and excess_s > self._bound_silence_s(request)
         ]
+
+    def list_unconfirmed_requests(self, now: float) -> list[OpenRequest]:
+        """Return the requests without a `max_tokens` that nothing has shown to be running.
+
+        An output that fills the context takes hours, and a hung request looks the same. The
+        timeout therefore starts at `TOKEN_TIMEOUT_S`, and grows with each discarded request.
+        """
+        unconfirmed = []
+        for request in self.by_attempt.values():
+            if request.is_opaque and not request.attempt.has_requested_limit:
+                ratio = TIMEOUT_GROWTH_RATIO ** min(request.attempt.dispatch.discarded_count, 8)
+                excess_s = now - max(request.received_at, self.confirmed_at)
+                excess_s -= ratio * TOKEN_TIMEOUT_S * self._time_scale
+                if excess_s > 0 and excess_s > PREFILL_MARGIN * self.predict_prefill_s(request):
+                    unconfirmed.append(request)
+        return unconfirmed
+
+    def bound_output_s(self, attempts: Collection[Attempt]) -> float:
+        """Return the duration of the longest output of `attempts`, if all slots have such a one."""
+        output_tokens = max(attempt.count_max_output_tokens() for attempt in attempts)
+        context_tokens = output_tokens + max(item.dispatch.prompt_tokens for item in attempts)
+        model, batch_size = self.calibration.timing_model, len(self.by_attempt)
+        decode_ps = batch_size * model.compute_decode_ps(context_tokens, 1)
+        return output_tokens * (model.step_overhead_s + decode_ps / PS_PER_S)
 
     def get_queue_timeout_s(self, attempt: Attempt) -> float:
         """The timeout doubles with each attempt, which limits the moves between full servers."""

@@ -15,6 +15,7 @@ UNSHARED_RATIO_TOLERANCE = 0.1
 
 class StatusReporter:
     def __init__(self, spec: EngineSpec, requests: OpenRequests) -> None:
+        self.blocked_s = 0.0
         self._spec = spec
         self._requests = requests
         self._previous: EngineStatus | None = None
@@ -30,6 +31,7 @@ class StatusReporter:
         requests, spec, previous = self._requests, self._spec, self._previous
         status = EngineStatus(spec.engine, 0, len(requests.by_attempt), len(waiting))
         status.promoted_count = sum(item.scheduling.level == PROMOTED_LEVEL for item in waiting)
+        status.blocked_s = self.blocked_s
         requests.cache.fill_status(status)
         calibration = requests.calibration
         confidence = calibration.get_confidence()

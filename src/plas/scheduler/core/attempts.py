@@ -134,6 +134,7 @@ class Attempts:
             record.text,
             record.output_tokens,
             priority,
+            discarded_count=call.discarded_count,
         )
         if engine.spec.host_tier is not None and not engine.spec.is_server:
             dispatch.transfer_tokens = self.transfers.request_context(call, engine, attempt_id)

@@ -1,6 +1,7 @@
 """Limits on the attempts of a call that real servers fail, reject or crash on."""
 
-from plas.protocol.engines import OVERLOAD_STATUSES, Finished
+from plas.protocol.engines import OVERLOAD_STATUSES, SERVER_QUEUE_CAUSE, Finished
+from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
 from plas.scheduler.core.state import OpenCall
 
 MAX_SERVER_ERRORS = 3
@@ -28,4 +29,6 @@ def record_failure(call: OpenCall, report: Finished, now: float) -> bool:
         return not (has_timed_out and call.rejection_count >= MIN_REJECTION_COUNT)
     elif report.outcome == "errored":
         call.error_count += 1
+    elif report.finish_reason not in (SERVER_QUEUE_CAUSE, WAIT_TIMEOUT_CAUSE):
+        call.discarded_count += bool(report.service_us or report.unconfirmed_service_us)
     return call.error_count < MAX_SERVER_ERRORS and call.loss_count < MAX_LOSS_COUNT

@@ -156,6 +156,7 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     """The state of `record` in the log, or None before the call's first commit."""
     error_count: int = 0
     loss_count: int = 0
+    discarded_count: int = 0
     rejection_count: int = 0
     first_rejected_at: float = 0.0
     """The attempts that have failed under this owner, as `retries` counts them."""

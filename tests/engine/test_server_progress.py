@@ -1,0 +1,95 @@
+"""How a call gets a token although requests hang or fill a server."""
+
+import pytest
+
+from plas.engine.adapter.gauges import QueueDetector, ServerLoad
+from plas.engine.adapter.moves import PREEMPTION_DELAY_S
+from plas.engine.adapter.open_requests import TIMEOUT_GROWTH_RATIO, TOKEN_TIMEOUT_S
+from plas.engine.adapter.slots import QUEUED_DELAY_S
+from plas.protocol.engines import EngineStatus, Finished, Sampling
+from plas.protocol.priority import WAIT_TIMEOUT_CAUSE, Priority
+from plas.protocol.settings import Limits
+from tests.engine.server_harness import THRESHOLD_S, Harness
+
+PROMOTED = Priority(overdue_in_s=0.0)
+UNLIMITED = Sampling(Limits().context_tokens)
+
+
+def start_burst():
+    """Return a harness with five unstreamed requests, of which the server runs four."""
+    harness = Harness(max_num_seqs=None)
+    for attempt_id in range(5):
+        harness.dispatch_call(attempt_id, is_streaming=False, attempt=5)
+    harness.engine.requests.slots.decrease(4, QUEUED_DELAY_S, 0.0)
+    return harness
+
+
+def start_streams():
+    harness = Harness(max_num_seqs=2)
+    for attempt_id in range(2):
+        harness.dispatch_call(attempt_id, sampling=Sampling(50_000))
+        harness.generate_tokens(attempt_id, 1)
+    return harness
+
+
+def test_promoted_call_preempts_until_a_slot_is_free():
+    harness = start_burst()
+    harness.advance_time(PREEMPTION_DELAY_S)
+    harness.dispatch_call(5, priority=PROMOTED)
+    assert list(harness.open_requests) == [0, 1, 2, 5]
+
+
+def test_request_that_waits_inside_the_server_returns_for_promotion():
+    harness = start_burst()
+    harness.advance_time(THRESHOLD_S - 1)
+    assert not harness.list_reports(Finished)
+    harness.advance_time(2)
+    assert list(harness.open_requests) == [0, 1, 2, 3]
+    assert harness.get_result(4).finish_reason == WAIT_TIMEOUT_CAUSE
+
+
+def test_server_reports_whole_outputs_only_while_it_cannot_preempt():
+    harness = start_streams()
+    harness.advance_time(1.0)
+    step_s = harness.engine.requests.predict_decode_step_s()
+    assert harness.list_reports(EngineStatus)[-1].blocked_s >= 50_000 * step_s
+    harness.complete_request(0)
+    harness.dispatch_call(2, is_streaming=False)
+    harness.advance_time(1.0)
+    assert harness.list_reports(EngineStatus)[-1].blocked_s == 0
+
+
+@pytest.mark.xfail(strict=True, reason="a server cannot pause a stream, which keeps its slot")
+def test_promoted_call_gets_a_slot_while_streams_fill_the_server():
+    harness = start_streams()
+    harness.advance_time(PREEMPTION_DELAY_S)
+    harness.dispatch_call(2, priority=PROMOTED)
+    assert 2 in harness.open_requests
+
+
+@pytest.mark.parametrize("discarded_count", [0, 1])
+def test_silent_request_without_max_tokens_is_retried_after_a_growing_timeout(discarded_count):
+    harness = Harness("generic")
+    harness.dispatch_call(
+        0, is_streaming=False, sampling=UNLIMITED, discarded_count=discarded_count
+    )
+    harness.advance_time(TIMEOUT_GROWTH_RATIO**discarded_count * TOKEN_TIMEOUT_S - 1)
+    assert list(harness.open_requests) == [0]
+    harness.advance_time(3)
+    assert harness.get_result(0).outcome == "aborted"
+
+
+@pytest.mark.parametrize(
+    ("running_count", "tokens_per_s", "is_kept"), [(1, 50, True), (0, 50, False), (1, 0, False)]
+)
+def test_silent_request_is_kept_while_the_metrics_show_that_it_runs(
+    running_count, tokens_per_s, is_kept
+):
+    harness = Harness(max_num_seqs=None)
+    harness.dispatch_call(0, is_streaming=False, sampling=UNLIMITED)
+    detector = QueueDetector(harness.engine.requests)
+    for now in range(1, int(2 * TOKEN_TIMEOUT_S)):
+        harness.advance_time(1)
+        if detector.needs_load(now):
+            detector.record_load(ServerLoad(running_count, 0, now * tokens_per_s), now)
+    assert bool(harness.open_requests) == is_kept
