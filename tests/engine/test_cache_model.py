@@ -1,11 +1,13 @@
 """The evictions that the adapter reports, from KV events and from its LRU model."""
 
 import asyncio
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 import zmq
 
+from plas.engine.adapter.cache_model import CacheModel
 from plas.engine.adapter.chunks import Usage
 from plas.engine.adapter.kv_events import AllBlocksCleared, BlockRemoved, BlockStored
 from plas.engine.adapter.subscriber import receive_kv_events
@@ -111,3 +113,12 @@ def test_subscriber_reports_gaps_and_stops_at_an_unknown_format():
         asyncio.run(publish(socket, socket.bind_to_random_port("tcp://127.0.0.1")))
     expected = [BlockRemoved([b"hash", 1 << 63], "GPU")]
     assert delivered == [expected, None, expected, None]
+
+
+@pytest.mark.parametrize("server_tokens", [6000, 300_000])
+def test_prompts_of_one_tenant_do_not_set_the_token_ratio(server_tokens):
+    cache = CacheModel(1000)
+    for _ in range(50):
+        cache.record_prompt_tokens(SimpleNamespace(tenant="a", prompt_tokens=20_000), 22_000)
+        cache.record_prompt_tokens(SimpleNamespace(tenant="b", prompt_tokens=60_000), server_tokens)
+    assert cache.token_ratio == pytest.approx(1.1, abs=0.02)

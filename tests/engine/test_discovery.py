@@ -160,6 +160,7 @@ def test_stream_is_read_in_any_pieces_from_a_server_that_closes_connections(head
             "rejected",
         ),
         (b"HTTP/1.1 500 Error\r\n\r\n\xff", "HTTP 500", "elapsed"),
+        (b"HTTP/1.1 503 Unavailable\r\n\r\n", "HTTP 503", "elapsed"),
         (b"HTTP/1.1 504 Timeout\r\n\r\n", "HTTP 504", "unknown"),
     ],
 )

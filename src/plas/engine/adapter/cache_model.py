@@ -3,6 +3,8 @@
 A context in host memory counts as cached, because loading it costs far less than recomputing it.
 """
 
+import statistics
+
 import msgspec
 from xxhash import xxh3_128_hexdigest
 
@@ -20,6 +22,7 @@ MAX_SESSION_COUNT = 4096
 """Events follow their request closely, so only the latest sessions are mapped to programs."""
 TOKEN_RATIO_WINDOW_TOKENS = 200_000
 """The ratio of token counts is a moving average over about this many prompt tokens."""
+MAX_RATIO_TENANT_COUNT = 16
 
 
 def build_session_id(tenant: str, program_id: str) -> str:
@@ -32,7 +35,11 @@ class CacheModel:
 
     def __init__(self, cache_tokens: int) -> None:
         self.token_ratio = 1.0
-        """The server's count of prompt tokens over that of the segments."""
+        """The server's count of prompt tokens over that of the segments.
+
+        It is the median of the latest tenants' ratios, so that one tenant's prompts cannot set it.
+        """
+        self._ratios_by_tenant: dict[str, float] = {}
         self._blocks = BlockTracker()
         self._cache_tokens = cache_tokens
         self._cache = PrefixCache()
@@ -71,9 +78,17 @@ class CacheModel:
         self._cache.fill(node, node.end_tokens)
 
     def record_prompt_tokens(self, dispatch: Dispatch, server_tokens: int) -> None:
-        excess_tokens = server_tokens - self.token_ratio * dispatch.prompt_tokens
-        if server_tokens > 0:
-            self.token_ratio += excess_tokens / (TOKEN_RATIO_WINDOW_TOKENS + dispatch.prompt_tokens)
+        if server_tokens <= 0:
+            return
+        ratios = self._ratios_by_tenant
+        ratio = ratios.pop(dispatch.tenant, self.token_ratio)
+        excess_tokens = server_tokens - ratio * dispatch.prompt_tokens
+        ratio += excess_tokens / (TOKEN_RATIO_WINDOW_TOKENS + dispatch.prompt_tokens)
+        ratios[dispatch.tenant] = ratio
+        if len(ratios) > MAX_RATIO_TENANT_COUNT:
+            del ratios[next(iter(ratios))]
+        medians = statistics.median_low(ratios.values()), statistics.median_high(ratios.values())
+        self.token_ratio = min(medians, key=lambda median: max(median, 1 / median))
 
     def unpin_prompt(self, dispatch: Dispatch, node: Node, output: bytes, now: float) -> None:
         """End a request. `output` is the segment of a complete output, or empty."""

@@ -32,9 +32,10 @@ _decode_chunk = msgspec.json.Decoder(Chunk).decode
 class ServerError(Exception):
     """A request failed. `status` is the server's HTTP status, if it preceded all output."""
 
-    def __init__(self, message: str, status: int | None = None) -> None:
+    def __init__(self, message: str, status: int | None = None, *, is_event: bool = False) -> None:
         super().__init__(message[:MAX_ERROR_CHARACTERS])
         self.status = status
+        self._is_event = is_event
 
     def is_invalid_request(self) -> bool:
         """Return whether the server rejects this request, and would reject it again."""
@@ -55,10 +56,10 @@ class ServerError(Exception):
             return "none" if self.is_unreachable() else "unknown"
         if self.status == 400 and not self.is_context_overflow():
             return "rejected"
-        if self.status < 500 or self.status == 503:
+        if self.status < 500 or (self.status == 503 and self._is_event):
             return "none"
-        # After a proxy's 502 or 504, the server behind it can still be working.
-        return "elapsed" if self.status == 500 else "unknown"
+        # A proxy answers 503 if it loses its server. After its 502 or 504, that can be working.
+        return "elapsed" if self.status in (500, 503) else "unknown"
 
 
 class _StreamEndedError(Exception):
@@ -117,7 +118,9 @@ class _ResponseParser(_Buffer):
             status = (
                 code if type(code) is int and 400 <= code < 600 and not self._has_output else None
             )
-            raise ServerError(f"error event: {_get_error_message(chunk.error)}", status)
+            raise ServerError(
+                f"error event: {_get_error_message(chunk.error)}", status, is_event=True
+            )
         for choice in chunk.choices or ():
             if choice.finish_reason:
                 if choice.finish_reason in TRUNCATING_FINISH_REASONS:

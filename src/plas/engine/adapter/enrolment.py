@@ -196,6 +196,8 @@ class Enrolment:
             self._end_attempt(attempt_id, "failed", str(error), 400)
         except ServerError as error:
             extent = error.get_work_extent()
+            if error.status == 503 and self._info.kind == "sglang":
+                extent = "elapsed"  # It also aborts running requests with this status.
             self.engine.fail_request(attempt_id, extent, self._host.clock.get_time())
             await self._handle_error(attempt_id, error)
         else:
@@ -277,7 +279,7 @@ class Enrolment:
         logger.info("a request to %s failed, with status %s", self.engine.spec.name, error.status)
         requests, now = self.engine.requests, self._host.clock.get_time()
         is_rejection = error.status in OVERLOAD_STATUSES
-        has_run = error.get_work_extent() != "none"
+        has_run = not is_rejection and error.get_work_extent() != "none"
         if is_full := error.is_overload() and requests.had_concurrency(now):
             delay_s = REJECTED_DELAY_S if is_rejection else QUEUED_DELAY_S
             requests.slots.decrease(len(requests.by_attempt), delay_s, now)
