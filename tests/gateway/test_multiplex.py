@@ -19,6 +19,7 @@ from plas.protocol.multiplex import (
     COMPRESSION_HEADER,
     UPLOAD_NOTICE,
     CompressedSpan,
+    ConnectionId,
     Request,
     Response,
     encode_frame,
@@ -161,3 +162,20 @@ def test_frames_of_a_client_that_left_during_a_pause_do_not_run(scripted, channe
     is_resumed.set()
     wait_until(lambda: len(scripted.gateway.server.connections) < connection_count)
     assert scripted.gateway.owners._last_request_id == last_request_id
+
+
+def test_requests_carry_the_id_of_their_connection(scripted):
+    with socket.create_connection(("127.0.0.1", scripted.port), TIMEOUT_S) as client:
+        channel = client.makefile("rwb")
+    with channel:
+        send_bytes(channel, UPGRADE[:-2] + b"Plas-Multiplex-Connection: 7 3\r\n\r\n")
+        list(iter(channel.readline, b"\r\n"))
+        for method, target, body, request_type in (
+            ("PUT", CALL, b'{"messages": [{"role": "user", "content": "a"}]}', calls.Submit),
+            ("DELETE", "/v1/programs/p", b"", calls.DeleteProgram),
+        ):
+            send_bytes(channel, encode_frame([Request(1, method, target, "", body)]))
+            request = scripted.owner.receive(request_type)
+            assert request.connection_id == ConnectionId(7, 3)
+            scripted.owner.send_error(request, "connection_replaced")
+            assert [response.status for response in read_frame(channel)] == [503]

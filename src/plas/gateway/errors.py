@@ -27,6 +27,7 @@ _STATUSES = {
     "program_rejected": 429,
     "shard_at_capacity": 503,
     "other_model_table": 503,
+    "connection_replaced": 503,
 }
 
 

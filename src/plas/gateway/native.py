@@ -26,6 +26,7 @@ from plas.gateway.program_search import ProgramSearch
 from plas.gateway.prompts import NO_TOOLS_MESSAGE, CallInput, encode_messages, encode_tools
 from plas.protocol import calls
 from plas.protocol.calls import Wait
+from plas.protocol.multiplex import ConnectionId
 
 PROGRAM_PATH = "/v1/programs/{program_id}"
 CALL_PATH = PROGRAM_PATH + "/calls/{call_id}"
@@ -104,6 +105,7 @@ class NativeApi:
         )
         submit.wait = Wait.ADMISSION_AND_FINAL if wait_s else Wait.NONE
         submit.created_unix_s = int(time.time())
+        submit.connection_id = _get_connection_id(exchange)
         sampling = submit.sampling
         sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
         default_model = _parse_model(exchange)
@@ -165,10 +167,15 @@ class NativeApi:
     def _start(self, exchange: Exchange, request: calls.SearchRequest, wait_s: float = 0) -> None:
         """Send `request` to the models of the query parameter `model`, or else to all."""
         self._gateway.check_model_table()
+        request.connection_id = _get_connection_id(exchange)
         operation = NativeOperation(exchange, request.program_id)
         search = ProgramSearch(self._owners, operation, request, _parse_model(exchange), wait_s)
         search.start()
         exchange.on_disconnect = search.cancel
+
+
+def _get_connection_id(exchange: Exchange) -> ConnectionId | None:
+    return exchange.channel.connection_id if isinstance(exchange, MultiplexedExchange) else None
 
 
 def _parse_model(exchange: Exchange) -> str:

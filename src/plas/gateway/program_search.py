@@ -77,7 +77,9 @@ class ProgramSearch:
         if self._is_finding_call:
             assert isinstance(request, calls.CancelCall)
             ids = (request.tenant, request.program_id, request.call_id)
-            request = calls.GetCall(0, 0, *ids, table_version=request.table_version)
+            request = calls.GetCall(
+                0, 0, *ids, table_version=request.table_version, connection_id=request.connection_id
+            )
         self._start_branches(request, indexes)
 
     def cancel(self) -> None:

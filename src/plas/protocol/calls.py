@@ -15,6 +15,7 @@ from plas.protocol.base import Message
 from plas.protocol.engines import TEXT_CHANNEL, Sampling
 from plas.protocol.models import RouteObstacle, RouteStep
 from plas.protocol.moves import ResizeReply
+from plas.protocol.multiplex import ConnectionId
 from plas.protocol.statistics import (
     EngineStats,
     Histograms,
@@ -37,6 +38,7 @@ ErrorCode = Literal[
     "other_program",  # The call continues `Error.program_id`. The gateway submits it there.
     "other_model",  # `Submit.route_step` does not admit the call. The gateway takes the next step.
     "other_model_table",  # The gateway starts the route again.
+    "connection_replaced",  # The client has resent the request on a later connection.
     "program_not_found",
     "call_not_found",
     "program_deleted",
@@ -135,6 +137,8 @@ class Submit(Request):
     """The creation time that every response to the call reports."""
     is_indexed: bool = False
     """Only a shard sets this: its call index says that `program_id` has admitted the call."""
+    connection_id: ConnectionId | None = None
+    """The SDK's connection on which the request arrived."""
 
 
 class GetCall(Request):
@@ -145,6 +149,7 @@ class GetCall(Request):
 
     A shard with a later version replies with the error `other_model_table`.
     """
+    connection_id: ConnectionId | None = None
 
 
 class CancelCall(Request):
@@ -152,6 +157,7 @@ class CancelCall(Request):
 
     call_id: str
     table_version: int | None = None
+    connection_id: ConnectionId | None = None
 
 
 class GetResults(Request):
@@ -160,22 +166,26 @@ class GetResults(Request):
     wait: bool = False
     """Hold the reply until there is a result, or the program has finished without one."""
     table_version: int | None = None
+    connection_id: ConnectionId | None = None
 
 
 class GetProgram(Request):
     table_version: int | None = None
+    connection_id: ConnectionId | None = None
 
 
 class FinishProgram(Request):
     """Reject new calls. Admitted calls still run. The reply is a `ProgramState`."""
 
     table_version: int | None = None
+    connection_id: ConnectionId | None = None
 
 
 class DeleteProgram(Request):
     """The reply is a `ProgramState`; for a program that is already deleted, an `Error`."""
 
     table_version: int | None = None
+    connection_id: ConnectionId | None = None
 
 
 SearchRequest = GetCall | CancelCall | GetResults | GetProgram | FinishProgram | DeleteProgram

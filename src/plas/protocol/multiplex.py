@@ -35,7 +35,7 @@ OUTCOME_TIMEOUT_HEADER = "plas-multiplex-outcome-timeout-ms"
 
 class ConnectionId(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """A request has no effect once a connection of its session with a higher number has sent one
-    to the same scheduler, because its client can have acted on the answer to the resent copy."""
+    to the same shard, because its client can have acted on the answer to the resent copy."""
 
     session: int
     number: int

@@ -6,9 +6,10 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from plas.protocol.calls import ProgramRequest, Submit, Unsubscribe
+from plas.protocol.calls import Error, ProgramRequest, Submit, Unsubscribe
 from plas.protocol.routing import build_program_key, split_program_key
 from plas.scheduler.core.call_index import CallIndex, decode_entries, list_call_keys
+from plas.scheduler.core.client_connections import ClientConnections
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.lookups import Lookups
 from plas.scheduler.core.programs import Programs
@@ -52,8 +53,16 @@ class ProgramLoader:
         self._waiters = waiters
         self._guard = guard
         self._serve_request = serve_request
+        self._client_connections = ClientConnections()
 
     def handle_request(self, peer: int, request: ProgramRequest, now: float) -> None:
+        connection_id = getattr(request, "connection_id", None)
+        if connection_id and not self._client_connections.accept_connection(
+            request.tenant, connection_id
+        ):
+            message = "the client has replaced the connection of this request"
+            self._commits.add_reply(peer, Error(request.request_id, "connection_replaced", message))
+            return
         key = build_program_key(request.tenant, request.program_id)
         program = self._programs.live.get(key)
         is_indexed = type(request) is Submit and request.is_inferred and not request.is_first_send
