@@ -17,4 +17,4 @@ towards the [limit on losses](bug-unlimited-retries.md). A server's error code m
 **Cost.** A call that is running at 16 losses of hosts fails, even if it has caused none of them.
 
 **Tests.** `test_prompt_of_only_tools_gets_a_tenant_marker` and `test_any_prompt_is_encoded_or_reported_as_invalid`
-(tests/engine/test_requests.py), and the host's case in tests/scheduler/test_retries.py.
+(tests/engine/test_requests.py), and the host's case in tests/scheduler/test_retry_limits.py.

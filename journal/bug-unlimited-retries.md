@@ -15,5 +15,5 @@ after five attempts and 90 s, which outlasts a rate limit per minute. Three 503s
 
 **Cost.** After six crashes under the same calls, those calls run serially. The counts restart at a takeover.
 
-**Tests.** tests/scheduler/test_retries.py, and `test_call_that_always_gets_429_from_a_healthy_server_fails`
+**Tests.** tests/scheduler/test_retry_limits.py, and `test_call_that_always_gets_429_from_a_healthy_server_fails`
 (tests/engine/test_faulty_servers.py).

@@ -1,89 +1,138 @@
-"""Every kind of failure that a call can cause has a limit, which spares the calls beside it."""
+"""Calls without a client-chosen ID: which retries join them, and when they are cancelled."""
 
 import pytest
 
 from plas.protocol import calls
-from plas.protocol.engines import SERVER_QUEUE_CAUSE, Dispatch
-from plas.protocol.priority import PREEMPTED_CAUSE
-from plas.protocol.settings import HOST_TIMEOUT_S
-from plas.scheduler.core.retries import (
-    ISOLATION_LOSS_COUNT,
-    MAX_LOSS_COUNT,
-    MIN_REJECTION_COUNT,
-    REJECTION_TIMEOUT_S,
-)
-from tests.scheduler.shard_harness import build_finished
-
-PROGRAM_IDS = ["first", "fatal", "last"]
+from plas.protocol.calls import Wait
+from plas.protocol.engines import Abort, Dispatch, Progress
+from tests.scheduler.shard_harness import GATEWAY_PEER
 
 
-def submit_calls(harness):
-    for harness.program_id in PROGRAM_IDS:
-        harness.submit("c0")
+def submit(harness, call_id, retry_key=b"body", **fields):
+    """Submit the call in a new program, as a gateway does for a stock client."""
+    harness.program_id = f"program-{call_id}"
+    return harness.submit(
+        call_id, retry_key=retry_key, is_inferred=True, wait=Wait.ADMISSION_AND_FINAL, **fields
+    )
 
 
-def list_results(harness):
-    results = [harness.get_call("c0") for harness.program_id in PROGRAM_IDS]
-    return [(call.status, call.attempt_count) for call in results]
+def test_equal_requests_that_are_marked_as_retries_get_their_own_answers(harness):
+    for index in range(8):
+        replies = submit(harness, f"c{index}", is_retry=index > 0)
+        harness.host.complete_next(text=f"answer {index}")
+        assert replies[-1].call.text == f"answer {index}"
 
 
-@pytest.mark.parametrize("outcome", ["lost", "interrupted"])
-def test_call_that_crashes_its_server_fails_and_the_calls_beside_it_complete(harness, outcome):
-    submit_calls(harness)
-    for _ in range(2 * MAX_LOSS_COUNT):
-        dispatches = harness.host.take_commands(Dispatch)
-        is_crash = any(dispatch.program_id == "fatal" for dispatch in dispatches)
-        harness.host.report(
-            *(build_finished(item, outcome if is_crash else "completed") for item in dispatches)
-        )
-        harness.advance(1, harness.host)
-    completed = ("completed", ISOLATION_LOSS_COUNT + 1)
-    assert list_results(harness) == [completed, ("failed", MAX_LOSS_COUNT), completed]
+def test_retry_does_not_join_a_call_whose_client_still_waits(harness):
+    submit(harness, "first")
+    assert submit(harness, "retry", is_retry=True)[0].call_id == "retry"
 
 
-def test_call_that_crashes_its_host_fails_and_the_calls_beside_it_complete(build_harness):
-    harness = build_harness(spec_fields={"is_server": True})
-    submit_calls(harness)
-    for _ in range(2 * MAX_LOSS_COUNT):
-        dispatches = harness.host.take_commands(Dispatch)
-        if any(dispatch.program_id == "fatal" for dispatch in dispatches):
-            harness.shard.handle_disconnect(harness.host.peer)
-            harness.host = harness.add_host(is_server=True)
-        else:
-            harness.host.report(*map(build_finished, dispatches))
-        harness.advance(HOST_TIMEOUT_S + 1, harness.host)
-    assert [status for status, _ in list_results(harness)] == ["completed", "failed", "completed"]
+@pytest.mark.parametrize("is_retry", [False, True])
+@pytest.mark.parametrize("has_completed", [False, True])
+def test_one_retry_with_the_same_body_joins_an_abandoned_call(harness, has_completed, is_retry):
+    harness.unsubscribe(submit(harness, "first", ends_program=True))
+    if has_completed:
+        harness.host.complete_next()
+    assert submit(harness, "other", b"other body", is_retry=True)[0].call_id == "other"
+    [reply] = submit(harness, "retry", is_retry=is_retry)
+    assert (reply.call if has_completed else reply).call_id == "first"
+    assert reply.program_id == "program-first"
+    assert harness.send(calls.GetProgram)[0].code == "program_not_found"
+    assert submit(harness, "second-retry", is_retry=True)[0].call_id == "second-retry"
 
 
-def test_cancellation_of_an_isolated_call_starts_the_next_one(harness):
-    submit_calls(harness)
-    for _ in range(ISOLATION_LOSS_COUNT):
-        harness.complete_all(outcome="lost")
+@pytest.mark.parametrize(("output", "expected_id"), [("", "first"), ("seen", "unmarked")])
+def test_unmarked_request_joins_a_stream_only_before_its_output(harness, output, expected_id):
+    harness.program_id = "program-first"
+    replies = harness.submit("first", retry_key=b"body", is_inferred=True, wait=Wait.STREAM)
     [dispatch] = harness.host.take_commands(Dispatch)
-    waiting_id, last_id = (item for item in PROGRAM_IDS if item != dispatch.program_id)
-    for harness.program_id in (waiting_id, dispatch.program_id):
-        harness.send(calls.CancelCall, "c0")
-    harness.advance(1, harness.host)
-    assert harness.host.complete_next().program_id == last_id
+    harness.host.report(Progress(0, dispatch.attempt_id, 10, 10, len(output) // 4, 0, output))
+    harness.unsubscribe(replies)
+    assert submit(harness, "unmarked")[0].call_id == expected_id
 
 
-@pytest.mark.parametrize("interval_s", [2, REJECTION_TIMEOUT_S])
-@pytest.mark.parametrize("status", [429, 503])
-def test_rejected_call_fails_only_after_the_timeout_and_several_attempts(
-    harness, status, interval_s
-):
-    harness.submit("c0")
-    for _ in range(max(MIN_REJECTION_COUNT, int(REJECTION_TIMEOUT_S / interval_s) + 1)):
-        harness.host.complete_next(outcome="errored", error_status=status)
-        harness.advance(interval_s, harness.host)
-    call = harness.get_call("c0")
-    assert (call.status, call.error_status) == ("failed", status)
+@pytest.mark.parametrize(
+    "lose_gateway",
+    [
+        lambda harness: harness.shard.handle_disconnect(GATEWAY_PEER),
+        lambda harness: harness.restart(),
+    ],
+)
+def test_unmarked_request_does_not_join_a_call_whose_client_can_still_wait(harness, lose_gateway):
+    submit(harness, "first")
+    lose_gateway(harness)
+    harness.advance(5, harness.host)
+    assert submit(harness, "other-sample")[0].call_id == "other-sample"
+    assert submit(harness, "retry", is_retry=True)[0].call_id == "first"
 
 
-def test_only_a_request_that_has_run_counts_as_discarded(harness):
-    harness.submit("c0")
-    for reason, service_us in (("no free slot", 0), (SERVER_QUEUE_CAUSE, 9), (PREEMPTED_CAUSE, 9)):
-        fields = {"service_us": 0, "unconfirmed_service_us": service_us}
-        dispatch = harness.host.complete_next(outcome="aborted", reason=reason, **fields)
-        assert dispatch.discarded_count == 0
-    assert harness.host.complete_next().discarded_count == 1
+def test_retry_gets_the_failure_of_its_abandoned_call(harness):
+    harness.unsubscribe(submit(harness, "first"))
+    harness.host.complete_next(outcome="failed", reason="rejected")
+    [reply] = submit(harness, "retry", is_retry=True)
+    assert (reply.call.call_id, reply.call.error) == ("first", "rejected")
+    assert not harness.host.take_commands(Dispatch)
+
+
+def test_retry_after_the_window_is_a_new_call(harness):
+    harness.unsubscribe(submit(harness, "first"))
+    harness.host.complete_next()
+    harness.advance(61, harness.host)
+    assert submit(harness, "retry", is_retry=True)[0].call_id == "retry"
+
+
+def test_call_whose_result_is_read_after_a_takeover_is_not_abandoned(harness):
+    submit(harness, "first")
+    harness.restart()
+    harness.host.complete_next()
+    assert submit(harness, "early-retry", is_retry=True)[0].call_id == "early-retry"
+    harness.program_id = "program-first"
+    assert harness.get_call("first").status == "completed"
+    harness.advance(5, harness.host)
+    assert submit(harness, "retry", is_retry=True)[0].call_id == "retry"
+
+
+@pytest.mark.parametrize(
+    ("abandon", "timeout_s"),
+    [
+        (lambda harness, replies: harness.unsubscribe(replies), 10),
+        (lambda harness, _: harness.shard.handle_disconnect(GATEWAY_PEER), 60),
+        (lambda harness, _: harness.restart(), 60),
+    ],
+)
+def test_abandoned_call_is_cancelled_after_its_timeout(harness, abandon, timeout_s):
+    abandon(harness, submit(harness, "first"))
+    harness.advance(timeout_s - 1, harness.host)
+    assert not harness.host.take_commands(Abort)
+    harness.advance(2, harness.host)
+    assert len(harness.host.take_commands(Abort)) == 1
+    assert harness.get_call("first").status == "cancelled"
+
+
+def test_joined_call_is_cancelled_only_after_its_retry_has_left_too(harness):
+    harness.unsubscribe(submit(harness, "first"))
+    replies = submit(harness, "retry", is_retry=True)
+    harness.advance(15, harness.host)
+    assert not harness.host.take_commands(Abort)
+    harness.unsubscribe(replies)
+    harness.advance(11, harness.host)
+    assert len(harness.host.take_commands(Abort)) == len(harness.host.take_commands(Dispatch)) == 1
+
+
+def test_call_with_a_client_chosen_id_outlives_its_client(harness):
+    harness.unsubscribe(harness.submit("c0", wait=Wait.FINAL))
+    harness.advance(15, harness.host)
+    assert harness.get_call("c0").status == "running"
+
+
+@pytest.mark.parametrize("has_completed", [False, True])
+def test_bodies_with_equal_hashes_are_told_apart_by_their_macs(harness, has_completed):
+    harness.submit("c0", body_mac=b"key1first")
+    if has_completed:
+        harness.host.complete_next()
+    harness.restart()
+    fields = {"wait": Wait.ADMISSION_AND_FINAL}
+    assert harness.submit("c0", body_mac=b"key1other", **fields)[0].code == "call_id_reused"
+    for body_mac in (b"key1first", b"key1first+suffix", b"key2other"):
+        assert not isinstance(harness.submit("c0", body_mac=body_mac, **fields)[0], calls.Error)

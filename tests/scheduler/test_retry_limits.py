@@ -1,0 +1,89 @@
+"""Every kind of failure that a call can cause has a limit, which spares the calls beside it."""
+
+import pytest
+
+from plas.protocol import calls
+from plas.protocol.engines import SERVER_QUEUE_CAUSE, Dispatch
+from plas.protocol.priority import PREEMPTED_CAUSE
+from plas.protocol.settings import HOST_TIMEOUT_S
+from plas.scheduler.core.retries import (
+    ISOLATION_LOSS_COUNT,
+    MAX_LOSS_COUNT,
+    MIN_REJECTION_COUNT,
+    REJECTION_TIMEOUT_S,
+)
+from tests.scheduler.shard_harness import build_finished
+
+PROGRAM_IDS = ["first", "fatal", "last"]
+
+
+def submit_calls(harness):
+    for harness.program_id in PROGRAM_IDS:
+        harness.submit("c0")
+
+
+def list_results(harness):
+    results = [harness.get_call("c0") for harness.program_id in PROGRAM_IDS]
+    return [(call.status, call.attempt_count) for call in results]
+
+
+@pytest.mark.parametrize("outcome", ["lost", "interrupted"])
+def test_call_that_crashes_its_server_fails_and_the_calls_beside_it_complete(harness, outcome):
+    submit_calls(harness)
+    for _ in range(2 * MAX_LOSS_COUNT):
+        dispatches = harness.host.take_commands(Dispatch)
+        is_crash = any(dispatch.program_id == "fatal" for dispatch in dispatches)
+        harness.host.report(
+            *(build_finished(item, outcome if is_crash else "completed") for item in dispatches)
+        )
+        harness.advance(1, harness.host)
+    completed = ("completed", ISOLATION_LOSS_COUNT + 1)
+    assert list_results(harness) == [completed, ("failed", MAX_LOSS_COUNT), completed]
+
+
+def test_call_that_crashes_its_host_fails_and_the_calls_beside_it_complete(build_harness):
+    harness = build_harness(spec_fields={"is_server": True})
+    submit_calls(harness)
+    for _ in range(2 * MAX_LOSS_COUNT):
+        dispatches = harness.host.take_commands(Dispatch)
+        if any(dispatch.program_id == "fatal" for dispatch in dispatches):
+            harness.shard.handle_disconnect(harness.host.peer)
+            harness.host = harness.add_host(is_server=True)
+        else:
+            harness.host.report(*map(build_finished, dispatches))
+        harness.advance(HOST_TIMEOUT_S + 1, harness.host)
+    assert [status for status, _ in list_results(harness)] == ["completed", "failed", "completed"]
+
+
+def test_cancellation_of_an_isolated_call_starts_the_next_one(harness):
+    submit_calls(harness)
+    for _ in range(ISOLATION_LOSS_COUNT):
+        harness.complete_all(outcome="lost")
+    [dispatch] = harness.host.take_commands(Dispatch)
+    waiting_id, last_id = (item for item in PROGRAM_IDS if item != dispatch.program_id)
+    for harness.program_id in (waiting_id, dispatch.program_id):
+        harness.send(calls.CancelCall, "c0")
+    harness.advance(1, harness.host)
+    assert harness.host.complete_next().program_id == last_id
+
+
+@pytest.mark.parametrize("interval_s", [2, REJECTION_TIMEOUT_S])
+@pytest.mark.parametrize("status", [429, 503])
+def test_rejected_call_fails_only_after_the_timeout_and_several_attempts(
+    harness, status, interval_s
+):
+    harness.submit("c0")
+    for _ in range(max(MIN_REJECTION_COUNT, int(REJECTION_TIMEOUT_S / interval_s) + 1)):
+        harness.host.complete_next(outcome="errored", error_status=status)
+        harness.advance(interval_s, harness.host)
+    call = harness.get_call("c0")
+    assert (call.status, call.error_status) == ("failed", status)
+
+
+def test_only_a_request_that_has_run_counts_as_discarded(harness):
+    harness.submit("c0")
+    for reason, service_us in (("no free slot", 0), (SERVER_QUEUE_CAUSE, 9), (PREEMPTED_CAUSE, 9)):
+        fields = {"service_us": 0, "unconfirmed_service_us": service_us}
+        dispatch = harness.host.complete_next(outcome="aborted", reason=reason, **fields)
+        assert dispatch.discarded_count == 0
+    assert harness.host.complete_next().discarded_count == 1
