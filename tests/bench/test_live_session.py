@@ -124,3 +124,9 @@ def test_a_rejected_program_retries_or_leaves(retries_rejections, rejection_coun
 def test_a_program_that_outlasts_the_run_is_unfinished():
     update = replay_program(ScriptedSession(hanging_call_id="join"), stop_s=0.5)
     assert [outcome.finish_s for outcome in update.outcomes] == [None]
+
+
+def test_real_model_may_count_tokens_differently_but_must_complete():
+    for change, error_count in (({"usage": Usage(99, 0, 1)}, 0), ({"status": "failed"}, 1)):
+        update = replay_program(ScriptedSession({"root": change}), checks_token_counts=False)
+        assert len(update.errors) == error_count

@@ -104,7 +104,7 @@ def test_fleet_from_reused_shards_equals_its_own_simulation(workload_path, failu
 
 
 def test_plan_reports_an_unreachable_target(workload_path):
-    options = ("--slowdown", 1.5, "--engine-speeds", 0.25)
+    options = ("--slowdown", 1.0001)
     assert read_report("plan", workload_path, *options, exit_code=1)["engine_count"] is None
 
 

@@ -1,12 +1,12 @@
 """What a program would cost alone, and what happened to it in a run."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import msgspec
 
 from plas.bench.files import open_output_file
-from plas.bench.workload import WorkloadProgram
+from plas.bench.workload import WorkloadProgram, compute_mean_speed
 from plas.protocol.cost_model import DEFAULT_COST_MODEL, CostModel
 
 
@@ -23,8 +23,9 @@ class ProgramCost(msgspec.Struct, gc=False):
 
 
 def compute_program_cost(
-    program: WorkloadProgram, cost_model: CostModel = DEFAULT_COST_MODEL
+    program: WorkloadProgram, cost_model: CostModel = DEFAULT_COST_MODEL, speed: float = 1.0
 ) -> ProgramCost:
+    """`speed` is that of the engine on which the program runs alone. Service ignores it."""
     context_tokens: dict[str, int] = {}
     finish_s: dict[str, float] = {}
     total_service_s = 0.0
@@ -48,7 +49,7 @@ def compute_program_cost(
             if finish_s[dependency_id] > ready_s:
                 ready_s = finish_s[dependency_id]
         overhead_s = cost_model.compute_overhead_s(prompt_tokens, cached_tokens, call.output_tokens)
-        finish_s[call.call_id] = ready_s + call.delay_s + service_s + overhead_s
+        finish_s[call.call_id] = ready_s + call.delay_s + service_s / speed + overhead_s / speed
     return ProgramCost(max(finish_s.values()), total_service_s)
 
 
@@ -90,10 +91,12 @@ class ProgramOutcome(msgspec.Struct, gc=False):
 
 
 def create_outcome(
-    program: WorkloadProgram, cost_model: CostModel = DEFAULT_COST_MODEL
+    program: WorkloadProgram,
+    cost_model: CostModel = DEFAULT_COST_MODEL,
+    engine_speeds: Sequence[float] = (),
 ) -> ProgramOutcome:
     """Return the outcome of a program that has not started."""
-    cost = compute_program_cost(program, cost_model)
+    cost = compute_program_cost(program, cost_model, compute_mean_speed(engine_speeds))
     return ProgramOutcome(
         program.program_id,
         program.tenant,

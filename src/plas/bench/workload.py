@@ -1,13 +1,15 @@
 """The workload file: JSON Lines, one program per line, sorted by `arrival_s`."""
 
-from collections.abc import Callable, Iterable, Iterator
+import statistics
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
+from xxhash import xxh3_64_hexdigest
 
 from plas.bench.files import open_output_file, read_json_lines
-from plas.protocol.cost_model import DEFAULT_COST_MODEL, CostModel
+from plas.protocol.cost_model import DEFAULT_COST_MODEL, ENGINE_PRESETS, CostModel
 from plas.protocol.settings import PositiveFloat, PositiveInt
 from plas.runtime.config import ConfigError
 
@@ -15,6 +17,7 @@ from plas.runtime.config import ConfigError
 Identifier = Annotated[str, msgspec.Meta(min_length=1, pattern=r"\A[^\x00-\x1f\x7f]*\Z")]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
 TokenCount = Annotated[int, msgspec.Meta(ge=0, le=100_000_000)]
+EnginePreset = Annotated[str, msgspec.Meta(pattern=rf"\A({'|'.join(ENGINE_PRESETS)})\Z")]
 MAX_ARRIVAL_S = 1e9
 
 
@@ -42,11 +45,24 @@ class WorkloadMetadata(msgspec.Struct, frozen=True, omit_defaults=True):
     cost_model: CostModel = DEFAULT_COST_MODEL
     cache_tokens: PositiveInt | None = None
     max_num_seqs: PositiveInt | None = None
-    """The last three fields describe the engines from which the workload was recorded."""
+    """This field and the two before it describe the engines of a recording."""
     probe_tenant: str | None = None
     """The tenant that the report compares with all other tenants."""
     calls_per_program_id: PositiveInt | None = None
     """In a simulation, each program of `probe_tenant` takes a new ID after this many calls."""
+    engine_preset: EnginePreset | None = None
+    context_tokens: PositiveInt | None = None
+    """A recording sets the last two fields if it has a host tier or exceeds the default context."""
+    source_digest: str = ""
+    """Of the inputs and options that no other field states, so that only seeds share a row."""
+
+
+def compute_mean_speed(engine_speeds: Sequence[float]) -> float:
+    return statistics.fmean(engine_speeds or (1.0,))
+
+
+def compute_source_digest(*sources: object) -> str:
+    return xxh3_64_hexdigest(msgspec.msgpack.encode(sources))
 
 
 class PrefixPart(msgspec.Struct, frozen=True, gc=False):

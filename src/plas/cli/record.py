@@ -21,8 +21,9 @@ from plas.cli.options import parse_output_path, parse_positive_float
 from plas.deploy.launcher import watch_for_stop
 from plas.gateway.operations.recording import RECORDING_PATH, RecordingRequest, RecordingResponse
 from plas.protocol.calls import ShardStats
-from plas.protocol.cost_model import CostModel
+from plas.protocol.cost_model import HOST_TIER_PRESETS, CostModel
 from plas.protocol.engines import EngineSpec
+from plas.protocol.settings import Limits
 from plas.protocol.slots import ShardAddress
 from plas.protocol.statistics import RecordedCall
 from plas.runtime.config import ConfigError
@@ -90,10 +91,13 @@ class Recorder:
         )
 
 
-def describe_engines(engines: list[EngineSpec]) -> WorkloadMetadata:
+def describe_fleet(engines: list[EngineSpec], calls: list[RecordedCall]) -> WorkloadMetadata:
     """Return metadata with the median of each property that the engines have reported."""
     coefficients = zip(*(msgspec.structs.astuple(spec.cost_model) for spec in engines), strict=True)
     speeds = tuple(spec.speed for spec in engines)
+    [(host_tier, _)] = Counter(spec.host_tier for spec in engines).most_common(1)
+    presets = (name for name, tier in HOST_TIER_PRESETS.items() if tier == host_tier)
+    context_tokens = max(call.prompt_tokens + max(1, call.output_tokens) for call in calls)
     return WorkloadMetadata(
         scenario="recorded",
         engine_count=len(engines),
@@ -101,6 +105,8 @@ def describe_engines(engines: list[EngineSpec]) -> WorkloadMetadata:
         cost_model=CostModel(*map(statistics.median_low, coefficients)),
         cache_tokens=statistics.median_low(spec.cache_tokens for spec in engines),
         max_num_seqs=statistics.median_low(spec.max_num_seqs for spec in engines),
+        engine_preset=next(presets, None),
+        context_tokens=context_tokens if context_tokens > Limits().context_tokens else None,
     )
 
 
@@ -118,7 +124,9 @@ def run(arguments: argparse.Namespace) -> int:
         print(f"warning: {count:,} {description}", file=sys.stderr)
     if not (recorder.calls and recorder.engines):
         raise ConfigError(f"no call completed on {url} during the recording")
-    metadata = describe_engines(recorder.engines)
+    if len(models := {call.model for call in recorder.calls}) > 1:
+        print(f"warning: the file treats the models {sorted(models)} as one", file=sys.stderr)
+    metadata = describe_fleet(recorder.engines, recorder.calls)
     summary = write_workload(arguments.output, convert_recording(recorder.calls), metadata)
     print(
         f"wrote {summary.program_count:,} programs and {summary.call_count:,} calls "

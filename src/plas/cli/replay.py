@@ -121,6 +121,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--drop-refused", action="store_true", help="a rejected program leaves instead of retrying"
     )
     parser.add_argument(
+        "--real-model",
+        action="store_true",
+        help="accept token counts that differ from the workload's, as a real model's do",
+    )
+    parser.add_argument(
         "--history", type=parse_output_path, metavar="FILE", help="write the input of `plas check`"
     )
     add_report_arguments(parser)
@@ -192,6 +197,8 @@ def run(arguments: argparse.Namespace) -> int:
         stop_s=scoring.stop_s,
         history_path=arguments.history,
         retries_rejections=not arguments.drop_refused,
+        checks_token_counts=not arguments.real_model,
+        metadata=summary.metadata,
     )
     call_count = summary.call_count // share_count
     result = run_replay(job, arguments.workers, call_count, arguments.start_at)
@@ -205,6 +212,6 @@ def run(arguments: argparse.Namespace) -> int:
         "peak_live_program_count": result.peak_live_program_count,
         "max_lag_s": result.max_lag_s,
     }
-    publish_report(arguments, result.outcomes, scoring, details)
+    publish_report(arguments, result.outcomes, scoring, details, summary.metadata.probe_tenant)
     _print_summary(result)
     return 128 + result.stop_signal if result.stop_signal else int(result.error_count > 0)

@@ -61,14 +61,12 @@ def build_simulation_settings(
     """Return the settings that `metadata` implies, overridden by the options that were given."""
     policy = options.build_policy_settings(arguments)
     check_policy_settings(policy)
-    preset = arguments.engine_preset
-    if arguments.stock_engines and (arguments.cost_error or preset in HOST_TIER_PRESETS):
+    defaults = build_default_settings(metadata, engine_count, arguments.engine_preset)
+    is_tiered = defaults.engine_preset in HOST_TIER_PRESETS
+    if arguments.stock_engines and (arguments.cost_error or is_tiered):
         raise ConfigError("--stock-engines supports neither --cost-error nor a tiered preset")
-    defaults = build_default_settings(metadata, engine_count)
     return msgspec.structs.replace(
         defaults,
-        engine_preset=preset or defaults.engine_preset,
-        cache_tokens=None if preset else defaults.cache_tokens,
         engine_speeds=arguments.engine_speeds or defaults.engine_speeds,
         policy=policy,
         policy_cost_model=_apply_cost_errors(defaults.cost_model, dict(arguments.cost_error)),

@@ -49,7 +49,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="for example fcfs:token_budget=256,512:max_num_seqs=32,64 (default: every policy)",
     )
     parser.add_argument(
-        "--engine-presets", nargs="+", choices=list(ENGINE_PRESETS), default=["small-cache"]
+        "--engine-presets",
+        nargs="+",
+        choices=list(ENGINE_PRESETS),
+        default=[None],
+        help="default: as a file was recorded, else small-cache",
     )
     parse_float, parse_int = options.parse_positive_float, options.parse_positive_int
     for option, parse, default, description in (
@@ -84,6 +88,13 @@ def _iterate_sources(
 ) -> Iterator[tuple[WorkloadSource, WorkloadMetadata]]:
     engine_count = arguments.engines[0] if arguments.engines else options.DEFAULT_ENGINE_COUNT
     seen_metadata: set[WorkloadMetadata] = set()
+    scenario_options = (arguments.seeds, arguments.loads, arguments.periods)
+    if SCENARIOS.keys().isdisjoint(arguments.workloads) and scenario_options != (
+        [0],
+        [REFERENCE_LOAD],
+        None,
+    ):
+        raise ConfigError("--seeds, --loads and --periods apply to scenarios, not to files")
     # Scenarios come first, because only a file can be renamed.
     for name in sorted(dict.fromkeys(arguments.workloads), key=lambda name: name not in SCENARIOS):
         if name in SCENARIOS:
@@ -117,9 +128,7 @@ def _build_jobs(arguments: argparse.Namespace) -> Iterator[SweepJob]:
         default_count = metadata.engine_count or options.DEFAULT_ENGINE_COUNT
         for engine_count in arguments.engines or [default_count]:
             settings = msgspec.structs.replace(
-                build_default_settings(metadata, engine_count),
-                engine_preset=preset,
-                cache_tokens=None,
+                build_default_settings(metadata, engine_count, preset),
                 policy=policy,
                 drops_refused=arguments.drop_refused,
                 stops_when_scored=True,

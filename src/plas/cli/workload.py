@@ -18,7 +18,13 @@ from plas.bench.traces.arrivals import assign_arrivals, repeat_conversations
 from plas.bench.traces.limits import Adjustment, ImportLimits
 from plas.bench.traces.mooncake import TIMESTAMP_UNITS_PER_S
 from plas.bench.traces.reader import find_recorded_engines, read_conversations
-from plas.bench.workload import ScoringWindow, WorkloadMetadata, WorkloadProgram, write_workload
+from plas.bench.workload import (
+    ScoringWindow,
+    WorkloadMetadata,
+    WorkloadProgram,
+    compute_source_digest,
+    write_workload,
+)
 from plas.cli import record
 from plas.cli.options import (
     DEFAULT_ENGINE_COUNT,
@@ -192,9 +198,6 @@ def _import_traces(arguments: argparse.Namespace) -> None:
     with tqdm(recordings, unit=" conversations", disable=None, leave=False) as progress:
         originals = sorted(progress, key=lambda item: item.programs[0].program_id)
     print(f"read {len(originals):,} conversations", file=sys.stderr)
-    for adjustment in Adjustment:
-        if counts[adjustment]:
-            print(f"{counts[adjustment]:>8,} {adjustment.value}", file=sys.stderr)
     rng = np.random.default_rng(arguments.seed)
     load = arguments.load
     duration_s = arguments.duration_s or SWING.period_s * (
@@ -219,9 +222,15 @@ def _import_traces(arguments: argparse.Namespace) -> None:
         load=load,
         engine_count=arguments.engines,
         scoring=scoring,
+        source_digest=compute_source_digest(originals, duration_s, arguments.swing),
     )
     rate = SWING_RATE if arguments.swing else STEADY_RATE
-    programs = assign_arrivals(conversations, duration_s, rate, SWING.period_s, rng)
+    programs = assign_arrivals(
+        conversations, duration_s, rate, SWING.period_s, rng, counts, bool(load)
+    )
+    for adjustment in Adjustment:
+        if counts[adjustment]:
+            print(f"{counts[adjustment]:>8,} {adjustment.value}", file=sys.stderr)
     _write_programs(arguments, programs, metadata)
 
 

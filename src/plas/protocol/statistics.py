@@ -186,6 +186,8 @@ class RecordedCall(msgspec.Struct, gc=False):
     output_tokens: int
     leading_segments: bytes
     """The hashes and lengths of the prompt's first messages, which reveal shared prefixes."""
+    model: str = ""
+    cached_tokens: int = 0
 
 
 class RecordedCalls(msgspec.Struct, gc=False):

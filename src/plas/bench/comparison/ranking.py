@@ -60,9 +60,7 @@ def rank_policies(comparison: Comparison, max_slowdown: float) -> list[Ranking]:
     setups_by_demand: dict[tuple[str, str, float], list[Setup]] = defaultdict(list)
     for setup in comparison:
         if setup.engine_count:
-            setups_by_demand[setup.workload, setup.engine_preset, setup.offered_engines].append(
-                setup
-            )
+            setups_by_demand[setup.demand].append(setup)
     rankings = []
     for setups in setups_by_demand.values():
         slowdowns: dict[str, dict[int, float]] = defaultdict(dict)

@@ -55,6 +55,10 @@ class Setup(NamedTuple):
         fleet = f" on {self.engine_count} {self.engine_preset} engines" if self.engine_count else ""
         return self.workload + fleet
 
+    @property
+    def demand(self) -> tuple[str, str, float]:
+        return self.workload, self.engine_preset, self.offered_engines
+
     def __str__(self) -> str:
         return f"{self.name}, load {self.load:g}" if self.load else self.name
 
@@ -86,16 +90,25 @@ def _build_natural_key(text: str) -> list[str | float]:
     return [float(part) if index % 2 else part for index, part in enumerate(parts)]
 
 
+def _find_variant(variants: dict[Hashable, list[Hashable]], key: Hashable, value: Hashable) -> int:
+    """Return the index of `value` among the distinct values of `key`, to which it is added."""
+    values = variants.setdefault(key, [])
+    if value not in values:
+        values.append(value)
+    return values.index(value)
+
+
 def _build_setup(run: Run, known_workloads: dict[Hashable, list[Hashable]]) -> Setup:
-    """Different files can have equal metadata, so their programs' sizes tell them apart."""
+    """Workloads of one name are variants if their metadata differs in more than seed and demand.
+
+    Different files can have equal metadata, so their programs' sizes tell them apart.
+    """
     metadata, settings = run.workload, run.settings
     name = metadata.scenario or "workload"
-    key = (name, metadata.seed, metadata.load, metadata.engine_count, settings is None)
+    source = msgspec.structs.replace(metadata, seed=None, load=None, engine_count=None)
     sizes = (run.program_count, *(round(item.max_service_s, 6) for item in run.work_deciles))
-    variants = known_workloads.setdefault(key, [])
-    if sizes not in variants:
-        variants.append(sizes)
-    if index := variants.index(sizes):
+    file_index = _find_variant(known_workloads, (metadata, settings is None), sizes)
+    if index := _find_variant(known_workloads, name, (source, file_index)):
         name += f" (variant {index + 1})"
     fleet = (settings.engine_preset, settings.engine_count) if settings else ("", 0)
     offered_engines = round((metadata.load or 0.0) * (metadata.engine_count or 0), 6)
@@ -119,9 +132,11 @@ def read_comparison(paths: Iterable[Path]) -> Comparison:
     comparison: Comparison = {}
     for setup in sorted(runs_by_setup, key=lambda item: (_build_natural_key(item[0]), *item[1:])):
         runs = runs_by_setup[setup]
-        labels = build_labels({file: run.settings for file, run in runs.items()})
+        # A ranking joins the rows of one demand by their labels.
+        peers = (item for key, item in runs_by_setup.items() if key.demand == setup.demand)
+        labels = build_labels({file: run.settings for item in peers for file, run in item.items()})
         comparison[setup] = {
             label: [run for file, run in runs.items() if labels[file] == label]
-            for label in sorted(set(labels.values()), key=_build_natural_key)
+            for label in sorted({labels[file] for file in runs}, key=_build_natural_key)
         }
     return comparison

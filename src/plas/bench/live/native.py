@@ -14,6 +14,11 @@ SERVICE_SAMPLE_SHARE = 0.05
 SERVICE_SAMPLE_WAIT_S = 0.05
 
 
+class _FixedLengthRequest(CallRequest):
+    ignore_eos: bool = False
+    """A server ignores `simulation`."""
+
+
 async def finish_program(client: AsyncClient, session: Session) -> None:
     """Finish the program, and check that the cluster counted each of its calls once."""
     sent_at = time.time()
@@ -42,7 +47,9 @@ class NativeSession(Session):
     async def send_call(self, call: WorkloadCall, messages: list[Message]) -> Answer:
         client, history = self._client, self.history
         program_id, call_id, tokens = self.program_id, call.call_id, call.output_tokens
-        request = CallRequest(messages, call.parent, call.depends_on, tokens, Simulation(tokens))
+        request = _FixedLengthRequest(
+            messages, call.parent, call.depends_on, tokens, Simulation(tokens), ignore_eos=True
+        )
         samples_service = history is not None and random.random() < SERVICE_SAMPLE_SHARE
         wait_s = SERVICE_SAMPLE_WAIT_S if samples_service else self._poll_wait_s
         state = await client.submit_call(program_id, call_id, request, wait_s)

@@ -15,7 +15,7 @@ from plas.bench.live.session import Session
 from plas.bench.live.target import Driver, Target
 from plas.bench.live.workers import WorkerLink
 from plas.bench.outcomes import ProgramOutcome, create_outcome
-from plas.bench.workload import WorkloadCall, WorkloadProgram, read_workload
+from plas.bench.workload import WorkloadCall, WorkloadMetadata, WorkloadProgram, read_workload
 from plas.client import PlasError, ProgramRejectedError
 from plas.client.models import Timing
 
@@ -36,6 +36,8 @@ class ReplayJob(msgspec.Struct, frozen=True):
     retries_rejections: bool = True
     records_proved_bounds: bool = True
     """Each sample queries every shard. Without samples, the checker enforces `progress_bound_s`."""
+    checks_token_counts: bool = True
+    metadata: WorkloadMetadata = WorkloadMetadata()
 
 
 class ReplayUpdate(msgspec.Struct):
@@ -57,6 +59,17 @@ class ReplayWorker:
         self._started_at = started_at
         self._update = ReplayUpdate()
         self._live_program_count = 0
+        self.repeated_ids: set[tuple[str, str]] = set()
+        """The tenant and ID of each program whose ID an earlier one has, if a key merges them."""
+
+    def find_repeated_ids(self, programs: Iterator[WorkloadProgram]) -> Iterator[WorkloadProgram]:
+        """Pass on the programs of all shares, and fill `repeated_ids`."""
+        program_ids: set[str] = set()
+        for program in programs:
+            if program.program_id in program_ids:
+                self.repeated_ids.add((program.tenant, program.program_id))
+            program_ids.add(program.program_id)
+            yield program
 
     def take_update(self) -> ReplayUpdate:
         update, self._update = self._update, ReplayUpdate()
@@ -85,8 +98,13 @@ class ReplayWorker:
         return self._started_at + model_time_s / self._job.time_scale - time.monotonic()
 
     async def _run_program(self, program: WorkloadProgram) -> None:
-        outcome = create_outcome(program)
-        session = self._driver.open_session(program, program.program_id + self._job.id_suffix)
+        job = self._job
+        outcome = create_outcome(program, job.metadata.cost_model, job.metadata.engine_speeds)
+        program_id = program.program_id
+        if (program.tenant, program_id) in self.repeated_ids:
+            program_id += f"@{program.tenant}"
+        session = self._driver.open_session(program, program_id + job.id_suffix)
+        session.checks_token_counts = job.checks_token_counts
         self._live_program_count += 1
         try:
             finish_s = await self._run_calls(session, outcome)
@@ -169,10 +187,12 @@ async def run_replay_job(job: ReplayJob, link: WorkerLink[ReplayUpdate]) -> None
         if history and job.target.cluster and job.records_proved_bounds:
             recorder = record_proved_bounds(job.target.urls, job.target.api_key, history)
             stack.callback(asyncio.create_task(recorder).cancel)
-        workload = read_workload(job.workload_path)
-        programs = itertools.islice(workload, job.share_index, None, job.share_count)
         started_at = link.wait_for_start()
         driver = Driver(job.target, job.worker_index, history)
         stack.push_async_callback(driver.close)
         worker = ReplayWorker(job, driver, started_at)
+        workload = read_workload(job.workload_path)
+        if job.target.cluster and job.target.cluster.auth_enabled:
+            workload = worker.find_repeated_ids(workload)
+        programs = itertools.islice(workload, job.share_index, None, job.share_count)
         await link.run_until_stopped(worker.run_programs(programs), worker.take_update)

@@ -44,6 +44,7 @@ class Session(abc.ABC):
         self.program = program
         self.program_id = program_id
         self.history = history
+        self.checks_token_counts = True
         self._context_tokens: dict[str, int] = {}
         self._sequences: dict[str, int] = {}
 
@@ -102,10 +103,12 @@ class Session(abc.ABC):
         text_tokens = -(-len(answer.text.encode()) // BYTES_PER_TOKEN)
         actual = (answer.status, usage.prompt_tokens, usage.output_tokens, text_tokens)
         expected = ("completed", prompt_tokens, call.output_tokens, call.output_tokens)
-        if actual != expected or usage.cached_tokens > prompt_tokens:
+        has_wrong_counts = actual != expected or usage.cached_tokens > prompt_tokens
+        if answer.status != "completed" or (has_wrong_counts and self.checks_token_counts):
             raise WrongAnswerError(
                 f"call {call.call_id!r} has status, prompt tokens, output tokens and text tokens "
-                f"{actual} with {usage.cached_tokens} cached, expected {expected}"
+                f"{actual} with {usage.cached_tokens} cached, expected {expected}; "
+                "a real model's token counts need --real-model"
             )
         self._context_tokens[call.call_id] = prompt_tokens + call.output_tokens
         if sequence := answer.sequence:

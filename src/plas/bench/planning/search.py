@@ -17,7 +17,7 @@ from plas.bench.planning.scores import FleetScore, score_fleet
 from plas.bench.planning.trials import Trial, TrialRunner
 from plas.bench.report import SHORT_PROGRAM_MAX_CALLS
 from plas.bench.simulator.settings import SimulationSettings
-from plas.bench.workload import read_workload
+from plas.bench.workload import compute_mean_speed, read_workload
 from plas.protocol.routing import choose_shard_count
 
 FIRST_LOADS = (0.5, 0.7, 0.35, 0.25)
@@ -37,15 +37,16 @@ SHARD_SIZES_PER_ROUND = 2
 
 class Demand(msgspec.Struct):
     service_rate: float
-    """Seconds of service with a perfect cache per second of arrivals."""
+    """The engines that the service with a perfect cache keeps busy, on average."""
     call_count: int
     scored_short_count: int
 
 
 def measure_demand(path: Path, settings: SimulationSettings) -> Demand:
     costs, arrivals_s, call_count, short_count = [], [], 0, 0
+    speed = compute_mean_speed(settings.engine_speeds)
     for program in read_workload(path):
-        costs.append(compute_program_cost(program, settings.cost_model))
+        costs.append(compute_program_cost(program, settings.cost_model, speed))
         arrivals_s.append(program.arrival_s)
         call_count += len(program.calls)
         is_short = len(program.calls) <= SHORT_PROGRAM_MAX_CALLS
@@ -53,7 +54,9 @@ def measure_demand(path: Path, settings: SimulationSettings) -> Demand:
     duration_s = max(
         arrivals_s[-1] - arrivals_s[0], sum(cost.alone_s for cost in costs) / len(costs)
     )
-    return Demand(sum(cost.service_s for cost in costs) / duration_s, call_count, short_count)
+    return Demand(
+        sum(cost.service_s for cost in costs) / speed / duration_s, call_count, short_count
+    )
 
 
 def choose_next_sizes(results: dict[int, bool], max_engine_count: int) -> list[int]:

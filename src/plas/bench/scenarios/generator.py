@@ -8,7 +8,13 @@ import numpy as np
 
 from plas.bench.scenarios.catalog import SCENARIOS, STEADY_RATE, Stream
 from plas.bench.scenarios.programs import ProgramSampler, estimate_mean_service_s
-from plas.bench.workload import PrefixHistory, ScoringWindow, WorkloadMetadata, WorkloadProgram
+from plas.bench.workload import (
+    PrefixHistory,
+    ScoringWindow,
+    WorkloadMetadata,
+    WorkloadProgram,
+    compute_source_digest,
+)
 from plas.runtime.config import ConfigError
 
 REFERENCE_LOAD = 0.55
@@ -50,6 +56,7 @@ class GeneratedWorkload:
                 f"{engine_count} engines at load {load:g} for {self.duration_s:g} s need more than "
                 f"the limit of {MAX_PROGRAM_COUNT:,} programs per file"
             )
+        options = (float(self._period_s), is_steady)
         self.metadata = WorkloadMetadata(
             scenario_name,
             seed,
@@ -59,6 +66,9 @@ class GeneratedWorkload:
             self._build_scoring(),
             probe_tenant=scenario.probe_tenant,
             calls_per_program_id=scenario.calls_per_program_id,
+            source_digest=""
+            if options == (scenario.period_s, False)
+            else compute_source_digest(*options),
         )
 
     def _build_scoring(self) -> ScoringWindow:

@@ -134,8 +134,11 @@ class SimulatedClients:
             wait_s = get_wait_s(outcome.tenant, program_id, call.call_id)
             outcome.max_wait_s = max(outcome.max_wait_s, wait_s)
         while self._next_program is not None and self._is_awaited(self._next_arrival_s):
-            self.outcomes.append(create_outcome(self._next_program, self._settings.cost_model))
+            self.outcomes.append(self._create_outcome(self._next_program))
             self._read_next_program()
+
+    def _create_outcome(self, program: WorkloadProgram) -> ProgramOutcome:
+        return create_outcome(program, self._settings.cost_model, self._settings.engine_speeds)
 
     def _is_awaited(self, arrival_s: float) -> bool:
         end_s = self._settings.scoring.end_s
@@ -146,7 +149,7 @@ class SimulatedClients:
         self._next_arrival_s = math.inf if program is None else program.arrival_s
 
     def _start_program(self, program: WorkloadProgram) -> None:
-        outcome = create_outcome(program, self._settings.cost_model)
+        outcome = self._create_outcome(program)
         self.outcomes.append(outcome)
         self.sample.arrival_count += 1
         self.sample.offered_service_s += outcome.service_s

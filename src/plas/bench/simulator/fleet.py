@@ -2,6 +2,7 @@
 
 import multiprocessing
 import os
+import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import FIRST_EXCEPTION, ProcessPoolExecutor, wait
 from contextlib import contextmanager
@@ -24,12 +25,23 @@ PROCESS_CONTEXT = multiprocessing.get_context("spawn")
 _completed_call_count: "Synchronized[int]"
 
 
+def _start_worker(initializer: Callable[[], None]) -> None:
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
+    initializer()
+
+
+def _exit_with_parent() -> None:
+    if (parent := multiprocessing.parent_process()) is not None:
+        parent.join()
+        os._exit(1)
+
+
 @contextmanager
 def open_worker_pool(
     worker_count: int, initializer: Callable[[], None]
 ) -> Iterator[ProcessPoolExecutor]:
     """Jobs that have not started by the end of the block are cancelled."""
-    executor = ProcessPoolExecutor(worker_count, PROCESS_CONTEXT, initializer)
+    executor = ProcessPoolExecutor(worker_count, PROCESS_CONTEXT, _start_worker, (initializer,))
     variables = build_huge_page_environment()
     os.environ.update(variables)  # A pool has no parameter for its workers' environment.
     try:

@@ -11,6 +11,8 @@ from plas.protocol.cost_model import DEFAULT_COST_MODEL, MAX_NUM_SEQS, CostModel
 from plas.protocol.routing import choose_shard_count, locate_program
 from plas.protocol.settings import Limits, PolicySettings
 
+DEFAULT_PRESET = "small-cache"
+
 
 class EngineFailure(msgspec.Struct, frozen=True):
     """`share` of the fleet's engines stop, and restart with empty caches after `duration_s`."""
@@ -22,7 +24,7 @@ class EngineFailure(msgspec.Struct, frozen=True):
 
 class SimulationSettings(msgspec.Struct, frozen=True, kw_only=True):
     engine_count: int
-    engine_preset: str = "small-cache"
+    engine_preset: str = DEFAULT_PRESET
     engine_speeds: tuple[float, ...] = ()
     """Repeated over the engines of each shard. All have speed 1 if this is empty."""
     shard_count: int = 1
@@ -57,15 +59,22 @@ class SimulationSettings(msgspec.Struct, frozen=True, kw_only=True):
     """The last two fields are as in `WorkloadMetadata`."""
 
 
-def build_default_settings(metadata: WorkloadMetadata, engine_count: int) -> SimulationSettings:
-    """Return the settings that a workload's `metadata` implies for `engine_count` engines."""
+def build_default_settings(
+    metadata: WorkloadMetadata, engine_count: int, engine_preset: str | None = None
+) -> SimulationSettings:
+    """Return the settings that a workload's `metadata` implies for `engine_count` engines.
+
+    An `engine_preset` replaces the recorded caches.
+    """
     return SimulationSettings(
         engine_count=engine_count,
+        engine_preset=engine_preset or metadata.engine_preset or DEFAULT_PRESET,
+        limits=Limits(context_tokens=metadata.context_tokens or Limits().context_tokens),
         engine_speeds=metadata.engine_speeds,
         shard_count=choose_shard_count(engine_count),
         scoring=metadata.scoring,
         cost_model=metadata.cost_model,
-        cache_tokens=metadata.cache_tokens,
+        cache_tokens=None if engine_preset else metadata.cache_tokens,
         max_num_seqs=metadata.max_num_seqs or MAX_NUM_SEQS,
         probe_tenant=metadata.probe_tenant,
         calls_per_program_id=metadata.calls_per_program_id,

@@ -1,5 +1,6 @@
 """Repeats conversations up to a load, and places them on one time axis."""
 
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from itertools import count
 
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from plas.bench.outcomes import compute_program_cost
 from plas.bench.scenarios.catalog import RateProfile
 from plas.bench.scenarios.generator import MAX_PROGRAM_COUNT
+from plas.bench.traces.limits import Adjustment
 from plas.bench.workload import PrefixPart, WorkloadMetadata, WorkloadProgram
 from plas.protocol.cost_model import CostModel
 from plas.runtime.config import ConfigError
@@ -71,11 +73,13 @@ def assign_arrivals(
     rate: RateProfile,
     period_s: float,
     rng: np.random.Generator,
+    counts: Counter[Adjustment],
+    wraps_arrivals: bool,
 ) -> list[WorkloadProgram]:
     """Start each conversation without absolute times at random, so that arrivals follow `rate`.
 
-    Arrivals wrap around at `duration_s`, which makes them uniform although some conversations last
-    for hours. The time axis is then warped by the integral of `rate`.
+    With `wraps_arrivals` they wrap around at `duration_s`, which makes them uniform although some
+    conversations last for hours. The time axis is then warped by the integral of `rate`.
     """
     times_s = np.linspace(0, duration_s, _RATE_SAMPLE_COUNT)
     phases, rates = np.array(rate).T
@@ -87,7 +91,11 @@ def assign_arrivals(
             programs += conversation.programs
             continue
         start_s = rng.uniform(0, duration_s)
+        periods = {(start_s + item.arrival_s) // duration_s for item in conversation.programs}
+        counts[Adjustment.WRAPPED_TRACE] += wraps_arrivals and len(periods) > 1
         for program in conversation.programs:
-            time_s = np.interp((start_s + program.arrival_s) % duration_s, uniform_times_s, times_s)
-            programs.append(replace(program, arrival_s=round(float(time_s), 3)))
+            time_s = start_s + program.arrival_s
+            if wraps_arrivals:
+                time_s = float(np.interp(time_s % duration_s, uniform_times_s, times_s))
+            programs.append(replace(program, arrival_s=round(time_s, 3)))
     return sorted(programs, key=lambda program: program.arrival_s)

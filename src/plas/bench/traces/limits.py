@@ -21,6 +21,9 @@ class Adjustment(Enum):
     CLIPPED_OUTPUT = "calls with their output clipped to half of --max-context-tokens"
     SHORT_PROMPT = "calls given one new token, because the client dropped part of the last output"
     REWRITTEN_PROMPT = "calls restarted from a prefix, because they extend no earlier call"
+    WRAPPED_TRACE = (
+        "conversations wrapped from the end of --duration-s to its start, for an even load"
+    )
 
 
 class ImportLimits(msgspec.Struct, frozen=True):

@@ -152,17 +152,23 @@ def read_conversations(
 
 def find_recorded_engines(conversations: Iterable[Conversation]) -> WorkloadMetadata:
     """Return metadata with only the description of the engines that the workload files state."""
+    recordings = [item.metadata for item in conversations if item.metadata]
     descriptions = {
         WorkloadMetadata(
+            engine_speeds=item.engine_speeds,
             cost_model=item.cost_model,
             cache_tokens=item.cache_tokens,
             max_num_seqs=item.max_num_seqs,
+            engine_preset=item.engine_preset,
         )
-        for item in filter(None, (conversation.metadata for conversation in conversations))
+        for item in recordings
     } - {WorkloadMetadata()}
     if len(descriptions) > 1:
         raise ConfigError(
-            "the workloads were recorded on engines with different `cost_model`, `cache_tokens` or "
-            "`max_num_seqs`; remove `metadata` from all files but one"
+            "the workloads were recorded on engines with different `cost_model`, `cache_tokens`, "
+            "`max_num_seqs`, `engine_speeds` or `engine_preset`; remove "
+            "`metadata` from all files but one"
         )
-    return descriptions.pop() if descriptions else WorkloadMetadata()
+    engines = descriptions.pop() if descriptions else WorkloadMetadata()
+    context_tokens = max((item.context_tokens or 0 for item in recordings), default=0)
+    return msgspec.structs.replace(engines, context_tokens=context_tokens or None)

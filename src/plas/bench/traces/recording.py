@@ -4,6 +4,7 @@ from bisect import bisect_right, insort
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
+from plas.bench.traces.shared_text import Overlap, build_call_prefixes
 from plas.bench.workload import PrefixPart, WorkloadCall, WorkloadProgram
 from plas.protocol.segments import SEGMENT_BYTES, list_token_counts
 from plas.protocol.statistics import RecordedCall
@@ -20,7 +21,22 @@ def _find_common_segments(calls: list[RecordedCall]) -> bytes:
     return next((p for p in prefixes if all(prompt.startswith(p) for prompt in prompts)), b"")
 
 
-def _convert_calls(calls: list[RecordedCall], prefix_tokens: int) -> Iterator[WorkloadCall]:
+def _find_overlap(
+    calls: list[RecordedCall], call: RecordedCall, parent: int | None, previous: int | None
+) -> Overlap:
+    """Without a parent, the cached tokens are taken to be those of the `previous` result."""
+    if parent is not None:
+        source = calls[parent]
+        is_extension = call.prompt_tokens >= source.prompt_tokens + source.output_tokens
+        return Overlap(parent, min(call.prompt_tokens, source.prompt_tokens), is_extension)
+    if previous is None:
+        return Overlap(None, 0)
+    return Overlap(previous, min(call.cached_tokens, calls[previous].prompt_tokens))
+
+
+def _convert_calls(
+    calls: list[RecordedCall], program_id: str, prefix: tuple[PrefixPart, ...]
+) -> list[WorkloadCall]:
     """Convert the calls of one program, which are in the order of their submission.
 
     A client sends no dependency on a result that it has already received, so each call is also
@@ -28,37 +44,50 @@ def _convert_calls(calls: list[RecordedCall], prefix_tokens: int) -> Iterator[Wo
     """
     indexes: dict[str, int] = {}
     completions: list[tuple[float, int]] = []
+    overlaps, converted_calls = [], []
     for index, call in enumerate(calls):
-        parent = indexes.get(call.parent or "")
         dependencies = {indexes[i] for i in (*call.depends_on, call.parent) if i and i in indexes}
+        previous = None
         if completed_count := bisect_right(completions, (call.submitted_at, index)):
-            dependencies.add(completions[completed_count - 1][1])
+            dependencies.add(previous := completions[completed_count - 1][1])
         ready_at = max((calls[i].completed_at for i in dependencies), default=calls[0].submitted_at)
-        context_tokens = (
-            prefix_tokens
-            if parent is None
-            else calls[parent].prompt_tokens + calls[parent].output_tokens
-        )
-        yield WorkloadCall(
-            call_id=f"c{index}",
-            depends_on=tuple(f"c{dependency}" for dependency in sorted(dependencies)),
-            parent=None if parent is None else f"c{parent}",
-            delay_s=round(max(0.0, call.submitted_at - ready_at), 3),
-            new_tokens=max(0, call.prompt_tokens - context_tokens),
-            output_tokens=max(1, call.output_tokens),
+        overlaps.append(_find_overlap(calls, call, indexes.get(call.parent or ""), previous))
+        converted_calls.append(
+            WorkloadCall(
+                call_id=f"c{index}",
+                depends_on=tuple(f"c{dependency}" for dependency in sorted(dependencies)),
+                parent=None,
+                delay_s=round(max(0.0, call.submitted_at - ready_at), 3),
+                new_tokens=call.prompt_tokens,
+                output_tokens=max(1, call.output_tokens),
+            )
         )
         indexes[call.call_id] = index
         insort(completions, (call.completed_at, index))
+
+    prefixes = build_call_prefixes(program_id, prefix, overlaps)
+    for index, (converted, overlap) in enumerate(zip(converted_calls, overlaps, strict=True)):
+        if overlap.source is not None and overlap.is_extension and index not in prefixes:
+            converted.parent = f"c{overlap.source}"
+            context_tokens = overlap.token_count + converted_calls[overlap.source].output_tokens
+        else:
+            converted.prefix = prefixes.get(index)
+            context_tokens = sum(part.tokens for part in prefixes.get(index, prefix))
+        converted.new_tokens = max(0, converted.new_tokens - context_tokens)
+    return converted_calls
 
 
 def convert_recording(recorded_calls: Iterable[RecordedCall]) -> Iterator[WorkloadProgram]:
     """Yield the programs in the order of their arrival, with new program, call and prefix IDs.
 
-    A program that began before the recording arrives with its first recorded call.
+    A program that began before the recording arrives with its first recorded call. A program ID
+    names one program in each model.
     """
-    calls_by_program: dict[tuple[str, str], dict[int, RecordedCall]] = {}
+    calls_by_program: dict[tuple[str, str, str], dict[int, RecordedCall]] = {}
     for call in recorded_calls:
-        calls_by_program.setdefault((call.tenant, call.program_id), {})[call.index] = call
+        calls_by_program.setdefault((call.tenant, call.program_id, call.model), {})[call.index] = (
+            call
+        )
     programs = [[calls[index] for index in sorted(calls)] for calls in calls_by_program.values()]
     programs.sort(key=lambda calls: calls[0].submitted_at)
     program_prefixes = [_list_prefixes(_find_common_segments(calls)) for calls in programs]
@@ -78,5 +107,5 @@ def convert_recording(recorded_calls: Iterable[RecordedCall]) -> Iterator[Worklo
             tenant=calls[0].tenant,
             arrival_s=round(calls[0].submitted_at - programs[0][0].submitted_at, 3),
             prefix=tuple(parts),
-            calls=list(_convert_calls(calls, sum(part.tokens for part in parts))),
+            calls=_convert_calls(calls, f"p{number}", tuple(parts)),
         )

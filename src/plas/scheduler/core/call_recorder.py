@@ -46,6 +46,8 @@ class CallRecorder:
                 prompt_tokens=result.prompt_tokens,
                 output_tokens=result.output_tokens,
                 leading_segments=call.prompt[: LEADING_SEGMENT_COUNT * SEGMENT_BYTES],
+                model=result.model,
+                cached_tokens=result.cached_tokens,
             )
         )
 
