@@ -11,6 +11,7 @@ import uvloop
 
 from plas.cli.node_config import load_node_config
 from plas.deploy.policies import create_policy
+from plas.deploy.position_file import PositionFile
 from plas.protocol import rpc
 from plas.protocol.wire import ToScheduler
 from plas.runtime.config import ClusterConfig, ConfigError
@@ -20,6 +21,7 @@ from plas.runtime.reload import reload_on_hangup
 from plas.runtime.security import build_credentials, check_listen_address, is_wildcard
 from plas.scheduler.server.driver import SchedulerServer
 from plas.scheduler.server.ownership import Ownership
+from plas.scheduler.server.store_check import StoreCheck
 from plas.scheduler.server.upgrade import MigrationGuard
 from plas.store.connect import create_store
 from plas.store.interface import Layout, Store, StorePermanentError, StoreUnavailableError
@@ -39,6 +41,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="HOST:PORT",
         help="address by which other nodes reach this one (default: --listen, with the host name "
         "in place of 0.0.0.0 or ::)",
+    )
+    parser.add_argument(
+        "--position-file",
+        type=Path,
+        metavar="FILE",
+        help="record the store's progress here, so that an empty or rolled-back store stops the "
+        "cell also after a restart of every node; keep it off the store's disk",
     )
     parser.add_argument(
         "--allow-model-rollback",
@@ -115,13 +124,19 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     reload_on_hangup(
         config, lambda: load_node_config(arguments.config, arguments.cell), server.apply_config
     )
+    check = StoreCheck(config, arguments.cell, store, server.slot_maps)
     ownership = Ownership(
-        server, store, name, address, len(config.cells[arguments.cell].schedulers)
+        server, store, check, name, address, len(config.cells[arguments.cell].schedulers)
     )
     listener = None
     tasks: list[asyncio.Task[None]] = []
     try:
         await _open_store(config, arguments, store, server)
+        file_jobs = []
+        if arguments.position_file:
+            position_file = PositionFile(arguments.position_file, store, server.slot_maps)
+            position_file.report_positions()
+            file_jobs.append(position_file.run_updates)
         # Not earlier: a refused connection tells peers that the previous process has ended.
         listener = await _listen(config, arguments, server)
         coroutines = (
@@ -130,6 +145,7 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
             server.run_commits(),
             server.run_pacing(),
             server.poll_store_status(),
+            *(job() for job in file_jobs),
         )
         tasks += map(asyncio.create_task, coroutines)
         loop = asyncio.get_running_loop()
@@ -146,6 +162,7 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
                 task.result()
                 await ownership.remove_scheduler(name, ownership.incarnation)
     finally:
+        check.close()
         for task in tasks:
             task.cancel()
         if listener is not None:

@@ -6,7 +6,10 @@ A backup is complete and durable, or it fails. It holds no text of deleted progr
 import logging
 import secrets
 import shutil
+import sqlite3
+import time
 import tomllib
+from contextlib import closing
 from pathlib import Path
 
 import tomli_w
@@ -18,6 +21,7 @@ from plas.deploy.backup_plan import check_copy, choose_next_cell, find_latest_ma
 from plas.deploy.data_directory import (
     CONFIG_FILE,
     IDENTITY_FILE,
+    POSTGRES_SUBDIRECTORY,
     VERSION_FILE,
     Identity,
     read_identity,
@@ -29,6 +33,8 @@ from plas.deploy.sqlite_backup import copy_sqlite_database
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ClusterConfig, ConfigError, load_config
 from plas.store.connect import POSTGRES_SCHEMES
+from plas.store.sqlite.restores import record_restore
+from plas.store.sqlite.server import DATABASE_FILE_NAME
 
 logger = logging.getLogger(__name__)
 
@@ -76,6 +82,20 @@ def restore_backup(backup_dir: Path, data_dir: Path, replaces_original: bool = F
             _check_stores(identity, backup_dir)
             if not replaces_original:
                 _assign_fleet_id(identity, directory)
+        restored_at_ms = round(1000 * time.time())
+        for store_dir in (directory, *sorted(directory.glob("store-*"))):
+            _mark_restored(store_dir, restored_at_ms)
+
+
+def _mark_restored(store_dir: Path, restored_at_ms: int) -> None:
+    """Without this mark, a node that remembers later commits of the store stops its cell."""
+    if (path := store_dir / DATABASE_FILE_NAME).exists():
+        with closing(sqlite3.connect(path)) as connection, connection:
+            record_restore(connection, restored_at_ms, is_pending=True)
+    if (store_dir / POSTGRES_SUBDIRECTORY).exists():
+        # The other members get this file with their copy of the data.
+        with (store_dir / POSTGRES_SUBDIRECTORY / "postgresql.auto.conf").open("a") as file:
+            file.write(f"\nplas.restored_at_ms = '{restored_at_ms}'\n")
 
 
 def _check_stores(identity: Identity, backup_dir: Path) -> None:

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import logging
 from collections.abc import Callable, Iterator
 
 from plas.gateway.pending import Operation, ShardQueue, Usage
@@ -10,7 +9,7 @@ from plas.protocol.calls import AnyReply
 from plas.protocol.engines import CommandFrame
 from plas.protocol.slots import SlotMapCache
 from plas.protocol.wire import PeerRole
-from plas.runtime.config import ClusterConfig, ConfigError
+from plas.runtime.config import ClusterConfig
 from plas.runtime.directory import Directory, MapRequest
 from plas.runtime.models import is_config_applied
 
@@ -18,8 +17,6 @@ from plas.runtime.models import is_config_applied
 IDLE_CELL_TIMEOUT_S = 60.0
 MAP_SEARCH_INTERVAL_S = 1.0
 MODEL_TABLE_INTERVAL_S = 0.1
-
-logger = logging.getLogger(__name__)
 
 
 class CellLink:
@@ -72,7 +69,7 @@ class CellLinks:
         link = self._links.get(cell)
         if link is None:
             link = self._links[cell] = self._build_link(cell)
-            link.task = asyncio.create_task(_hold_other_cell(link.directory, cell))
+            link.task = asyncio.create_task(link.directory.run_remote())
         link.is_recently_used = True
         return link
 
@@ -174,12 +171,3 @@ class CellLinks:
                     link.task.cancel()
                     del self._links[cell]
                 link.is_recently_used = link is self.own_link
-
-
-async def _hold_other_cell(directory: Directory, cell: int) -> None:
-    while True:
-        try:
-            await directory.run()
-        except ConfigError as error:
-            logger.error("cannot use cell %d: %s", cell, error)
-            await asyncio.sleep(1.0)

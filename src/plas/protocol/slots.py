@@ -76,6 +76,8 @@ class SlotMap(Message):
     assignment: Assignment
     resize: Resize | None = None
     model_table: ModelTable = ModelTable()
+    resized_slot_count: int = 0
+    """The number of slots when the last resize ended. Their shards have all stored its map."""
 
     def get_deciding_cell(self) -> int:
         """Return the cell whose store decides the next version."""

@@ -23,6 +23,16 @@ class HostSummary(msgspec.Struct, array_like=True, gc=False):
     """Of those engines whose server does not serve."""
 
 
+class ShardPosition(msgspec.Struct, array_like=True, gc=False):
+    """A state that a shard's store has acknowledged. Only an operator's restore undoes it."""
+
+    shard: int
+    restored_at_ms: int
+    """The store's last restore before that state."""
+    epoch: int
+    commit_number: int
+
+
 class Ping(Message):
     """Tells a scheduler that the connection is alive."""
 
@@ -35,6 +45,8 @@ class Ping(Message):
     echoed_at: float | None = None
     """`sent_at` of the last `Announcement`, plus the time since its arrival. The scheduler's clock
     exceeds this by one round trip when the ping arrives."""
+    positions: list[ShardPosition] = []
+    """The last one that each shard's owner has announced."""
 
 
 class Announcement(Message):
@@ -53,6 +65,9 @@ class Announcement(Message):
     """Whether the receiver's round trip is far above that of another node with its role."""
     has_store: bool = True
     """Whether the store has answered within the sender's lease. If not, it can have a successor."""
+    restored_at_ms: int = 0
+    commit_numbers: dict[int, int] = {}
+    """By shard. Like `restored_at_ms`, each is a part of a `ShardPosition`."""
 
 
 ShardRequest = ProgramRequest | GetStats | GetUsage | MergeUsage | ResizeRequest

@@ -1,10 +1,11 @@
 """Connections from a gateway or an engine host to the owners of one cell's shards."""
 
 import asyncio
+import logging
 import math
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import msgspec
 
@@ -14,7 +15,14 @@ from plas.protocol.engines import CommandFrame
 from plas.protocol.moves import Redirect
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMap, SlotMapCache
-from plas.protocol.wire import Announcement, FromScheduler, HostSummary, PeerRole, Ping
+from plas.protocol.wire import (
+    Announcement,
+    FromScheduler,
+    HostSummary,
+    PeerRole,
+    Ping,
+    ShardPosition,
+)
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.security import build_credentials
 
@@ -27,6 +35,8 @@ PINGED_CELLS_PER_CHECK = 25
 while it owes a reply, so the pings per gateway and per scheduler do not grow with the fleet."""
 RECONNECT_INTERVAL_S = 0.1
 
+logger = logging.getLogger(__name__)
+
 
 class Owner(msgspec.Struct):
     connection: rpc.Connection | None = None
@@ -35,6 +45,8 @@ class Owner(msgspec.Struct):
     draining_count: int = 0
     has_slow_link: bool = False
     has_store: bool = True
+    restored_at_ms: int = 0
+    commit_number: int = 0
 
 
 class MapRequest(msgspec.Struct):
@@ -49,7 +61,8 @@ class Directory:
     `on_owner_change(shard)` is called whenever the shard's owner gets another connection or epoch,
     or loses its connection. Whatever was sent for the shard before may then be lost.
 
-    Whichever end of a connection has the later slot map sends it to the other.
+    Whichever end of a connection has the later slot map sends it to the other. Each ping has the
+    owners' last positions, by which a scheduler finds that its store has been rolled back.
     """
 
     def __init__(
@@ -62,14 +75,16 @@ class Directory:
         on_owner_change: Callable[[int], None],
         has_unconfirmed_requests: Callable[[], bool] = lambda: False,
         map_request: MapRequest | None = None,
+        addresses: Iterable[str] = (),
     ) -> None:
+        """`addresses` are tried beside those of `config` and `slot_maps` until one answers."""
         self.role = role
         self._config = config
         self._cell = cell
         self._slot_maps = slot_maps
         self._owners: defaultdict[int, Owner] = defaultdict(Owner)
         self._credentials = build_credentials(config, cell)
-        self._announced_addresses: list[str] = []
+        self._announced_addresses = list(addresses)
         self._announced_map_version: int | None = None
         self._connections: dict[str, rpc.Connection | None] = {}
         self._clock_offsets_s: dict[rpc.Connection, float] = {}
@@ -147,12 +162,26 @@ class Directory:
         except* ConfigError as errors:
             raise errors.exceptions[0] from None
 
+    async def run_remote(self) -> None:
+        """Run until cancelled, also while the cell, which is not this node's own, rejects it."""
+        while True:
+            try:
+                await self.run()
+            except ConfigError as error:
+                logger.error("cannot use cell %d: %s", self._cell, error)
+                await asyncio.sleep(1.0)
+
     def _build_ping(self, connection: rpc.Connection) -> Ping:
         tick_count = self._count_ticks_per_check() * self._count_checks_per_ping()
         version = self._slot_maps.current.version
         ping = Ping(self.role, version, self._host_summary, tick_count * HEARTBEAT_INTERVAL_S)
         if (offset_s := self._clock_offsets_s.get(connection)) is not None:
             ping.echoed_at = time.monotonic() + offset_s
+        ping.positions = [
+            ShardPosition(shard, owner.restored_at_ms, owner.epoch, owner.commit_number)
+            for shard, owner in self._owners.items()
+            if owner.epoch
+        ]
         return ping
 
     def _count_ticks_per_check(self) -> int:
@@ -241,12 +270,19 @@ class Directory:
         for shard, epoch, engine_count in announcement.shards:
             owner = self._owners[shard]
             # One scheduler can be connected under two addresses, so an equal epoch keeps the first.
-            if epoch > owner.epoch or (epoch == owner.epoch and owner.connection is None):
+            # A restored store repeats epochs, until a ping makes its scheduler raise them.
+            is_same = (epoch, announcement.restored_at_ms) == (owner.epoch, owner.restored_at_ms)
+            if epoch > owner.epoch or (is_same and owner.connection is None):
+                if owner.epoch:  # The former owner's position must precede any resent request.
+                    connection.send(self._build_ping(connection))
                 owner.connection, owner.epoch, owner.engine_count = connection, epoch, engine_count
+                owner.restored_at_ms = announcement.restored_at_ms
+                owner.commit_number = announcement.commit_numbers.get(shard, 0)
                 owner.has_store = announcement.has_store
                 self._on_owner_change(shard)
             elif owner.connection is connection:
                 owner.engine_count = engine_count
+                owner.commit_number = announcement.commit_numbers.get(shard, 0)
                 owner.draining_count = announcement.draining_counts.get(shard, 0)
                 owner.has_slow_link = announcement.has_slow_link
                 owner.has_store = announcement.has_store

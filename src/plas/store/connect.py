@@ -35,7 +35,7 @@ def get_sqlite_address(config: ClusterConfig, cell: int) -> str:
     return address
 
 
-def create_store(config: ClusterConfig, cell: int) -> Store:
+def create_store(config: ClusterConfig, cell: int) -> RollbackDetector:
     """Return the cell's store. It connects on first use."""
     return RollbackDetector(create_back_end(config, cell))
 

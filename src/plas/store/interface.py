@@ -184,6 +184,18 @@ class Membership(Row):
     schedulers: list[SchedulerRow]
     shards: list[ShardRow]
     map_version: int = 0
+    restored_at_ms: int = 0
+    """The Unix time at which an operator last restored the store or cleared its stop, or 0."""
+    is_restore_pending: bool = False
+    """True from a `plas restore` until `Store.accept_restore`."""
+
+
+class SlotMapRow(Row):
+    """The arguments of `Store.exchange_slot_map`."""
+
+    version: int = 0
+    body: bytes = b""
+    shard_count: int = 0
 
 
 class Acquisition(Row):
@@ -254,11 +266,17 @@ class Store(Protocol):
         removed: each loses its owner and its whole log, and gets the next epoch.
         """
 
-    async def set_stop_reason(self, reason: str | None, min_epoch: int = 0) -> None:
+    async def set_stop_reason(
+        self, reason: str | None, min_epoch: int = 0, slot_map: SlotMapRow | None = None
+    ) -> None:
         """Make every other write raise `StorePermanentError(reason)`, until `reason` is None.
 
-        A stop also raises every epoch, to at least `min_epoch`.
+        In the same transaction, a stop stores `slot_map` if that is later, and raises every epoch,
+        to at least `min_epoch`. None counts as a restore that has been accepted.
         """
+
+    async def accept_restore(self, min_epoch: int = 0) -> None:
+        """Clear `Membership.is_restore_pending`, and raise the epochs below `min_epoch` to it."""
 
     async def read_status(self) -> StoreStatus: ...
 

@@ -48,9 +48,9 @@ from plas.store.interface import (
     Batch,
     CommitStatus,
     Outcome,
-    Store,
     StoreUnavailableError,
 )
+from plas.store.rollback import RollbackDetector
 
 # Every request holds memory until its commit ends, which takes as long as an outage of the store.
 MAX_BACKLOG_BYTES = 128 << 20
@@ -72,7 +72,7 @@ class SchedulerServer:
         self,
         config: ClusterConfig,
         name: str,
-        store: Store,
+        store: RollbackDetector,
         create_policy: PolicyFactory,
         cell: int = 0,
         allows_model_rollback: bool = False,
@@ -83,6 +83,8 @@ class SchedulerServer:
         """When the store last answered a heartbeat."""
         self.store_status: StoreStatus | None = None
         self._store_status_at = 0.0
+        self.restored_at_ms = 0
+        """That of the last heartbeat's `Membership`."""
         self._host_registry = HostRegistry()
         self._config = config
         self._name = name
@@ -416,6 +418,8 @@ class SchedulerServer:
             self.slot_maps.current.version,
             time.monotonic(),
             has_store=self._has_store(),
+            restored_at_ms=self.restored_at_ms,
+            commit_numbers={shard.index: shard.commit_number for shard in shards},
         )
 
     def _announce(self, includes_remote_peers: bool = True) -> None:
@@ -428,6 +432,8 @@ class SchedulerServer:
 
     def _handle_ping(self, connection: rpc.Connection, ping: Ping) -> None:
         self._pings[connection] = ping
+        for position in ping.positions:
+            self._store.report_position(position)
         if ping.echoed_at is not None:
             round_trip_s = time.monotonic() - ping.echoed_at
             self._round_trips.add_sample(self._peers[connection], ping.role, round_trip_s)

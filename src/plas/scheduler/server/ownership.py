@@ -12,6 +12,7 @@ from plas.protocol.rpc import split_address
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.scheduler.server.driver import SchedulerServer
 from plas.scheduler.server.leases import LeaseTable
+from plas.scheduler.server.store_check import StoreCheck
 from plas.store.interface import Membership, SchedulerRow, ShardRow, Store, StoreUnavailableError
 
 # How long a new scheduler waits for the configured others, so that it does not take all shards.
@@ -23,13 +24,20 @@ logger = logging.getLogger(__name__)
 
 class Ownership:
     def __init__(
-        self, server: SchedulerServer, store: Store, name: str, address: str, seed_count: int
+        self,
+        server: SchedulerServer,
+        store: Store,
+        check: StoreCheck,
+        name: str,
+        address: str,
+        seed_count: int,
     ) -> None:
         self.incarnation = secrets.randbits(62) + 1
         self.is_stopping = False
         """Set this to hand the shards over. `run` then returns once that is done or impossible."""
         self._server = server
         self._store = store
+        self._check = check
         self._name = name
         self._address = address
         self._seed_count = seed_count
@@ -40,10 +48,13 @@ class Ownership:
     async def run(self) -> None:
         started_at = observed_at = time.monotonic()
         async with asyncio.TaskGroup() as tasks:
-            offers = tasks.create_task(self._server.slot_maps.store_offers())
+            offers = None
             while True:
                 try:
                     membership = await self._send_heartbeat()
+                    if offers is None and await self._check.poll(membership):
+                        self._check.close()
+                        offers = tasks.create_task(self._server.slot_maps.store_offers())
                 except StoreUnavailableError:
                     self._leases.observe_outage()
                     if self.is_stopping:
@@ -58,14 +69,17 @@ class Ownership:
                     if self.is_stopping:
                         if not (self._server.shards and self._plan_owners()):
                             break
-                    elif len(live) >= self._seed_count or now - started_at > STARTUP_GRACE_S:
+                    elif offers and (
+                        len(live) >= self._seed_count or now - started_at > STARTUP_GRACE_S
+                    ):
                         self._start_acquisitions(tasks)
                     for row in self._leases.list_suspected():
                         tasks.create_task(self._probe_scheduler(row))
                     for row in self._leases.list_removable():
                         await self.remove_scheduler(row.name, row.incarnation)
                 await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-            offers.cancel()
+            if offers is not None:
+                offers.cancel()
 
     async def remove_scheduler(self, name: str, incarnation: int) -> None:
         with contextlib.suppress(StoreUnavailableError):  # Its lease then expires.
@@ -76,6 +90,7 @@ class Ownership:
         started_at = time.monotonic() - time.thread_time()
         membership = await self._store.send_heartbeat(self._describe_self())
         self._round_trips_s.append(time.monotonic() - time.thread_time() - started_at)
+        self._server.restored_at_ms = membership.restored_at_ms
         if membership.map_version > self._server.slot_maps.current.version:
             await self._server.slot_maps.synchronize()
         return membership

@@ -2,15 +2,16 @@
 
 import asyncio
 from collections.abc import Callable
+from typing import NoReturn
 
 import msgspec
 from msgspec.structs import replace
 
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
-from plas.protocol.slots import CellEntry, SlotMap, SlotMapCache
+from plas.protocol.slots import Assignment, CellEntry, SlotMap, SlotMapCache
 from plas.runtime.config import ClusterConfig
-from plas.store.interface import Store, StoreUnavailableError
-from plas.store.rollback import stop_cell
+from plas.store.interface import SlotMapRow, StoreUnavailableError
+from plas.store.rollback import RollbackDetector
 
 
 def replace_addresses(
@@ -38,22 +39,37 @@ def replace_addresses(
     return replace(slot_map, cells=replace_cells(slot_map.cells), resize=resize)
 
 
-def has_missed_resize(stored: SlotMap, offered: SlotMap, cell: int) -> bool:
-    """Return whether a resize that is absent from `stored` has moved slots into `cell`.
+def has_missed_resize(
+    stored: SlotMap, offered: SlotMap, cell: int, allows_lost_slots: bool = False
+) -> bool:
+    """Return whether a resize that is absent from `stored` has changed the slots of `cell`.
 
-    A resize ends only after every shard has stored one of its maps. Such a store is therefore
-    older than the rest of the fleet, and lacks the programs that were moved into it.
+    Every shard stores a map of a resize before its target is planned, and another before it ends.
+    Such a store is therefore older than the rest of the fleet. It lacks the programs that were
+    moved into it, and has stale copies of those that were moved out. With `allows_lost_slots`, the
+    latter do not count once the resize has ended.
     """
-    if stored.resize is not None or offered.version <= stored.version:
+    resize = offered.resize
+    is_same_resize = resize and stored.resize and resize.resize_id == stored.resize.resize_id
+    if offered.version <= stored.version or is_same_resize:
         return False
-    before, after = (
-        stored.assignment,
-        offered.resize.source if offered.resize else offered.assignment,
-    )
     # Further slots belong to a model that was added, which moves no program.
-    starts = (s for s in {*before.boundaries, *after.boundaries} if s < before.boundaries[-1])
+    slot_count = max(stored.assignment.boundaries[-1], offered.resized_slot_count)
+    assignments = [offered.assignment]
+    if resize is not None and resize.target is not None:
+        assignments = [resize.source, resize.target]
+        slot_count, allows_lost_slots = resize.target.boundaries[-1], False
+
+    def get_own_shard(assignment: Assignment, slot: int) -> int | None:
+        address = assignment.get_shard(slot) if slot < assignment.boundaries[-1] else None
+        return address[1] if address and address[0] == cell else None
+
     return any(
-        before.get_shard(s) != (shard := after.get_shard(s)) and shard[0] == cell for s in starts
+        (shard := get_own_shard(assignment, slot)) != get_own_shard(stored.assignment, slot)
+        and not (shard is None and allows_lost_slots)
+        for assignment in assignments
+        for slot in {*stored.assignment.boundaries, *assignment.boundaries}
+        if slot < slot_count
     )
 
 
@@ -61,14 +77,20 @@ class StoredSlotMap(SlotMapCache):
     """A map is used only once it is stored, so no later owner of a shard has an earlier one."""
 
     def __init__(
-        self, store: Store, cell: int, config: ClusterConfig, on_change: Callable[[], None]
+        self,
+        store: RollbackDetector,
+        cell: int,
+        config: ClusterConfig,
+        on_change: Callable[[], None],
     ) -> None:
         super().__init__(config.build_initial_map(), on_change)
+        self.offered = self.current
+        self.stores_offers = False
+        """False while the scheduler checks its store, when it only remembers the latest offer."""
         self._configured_cells = config.build_cell_entries()
         self._has_loaded = False
         self._store = store
         self._cell = cell
-        self._offered = self.current
         self._stored_body = b""
         self._has_offer = asyncio.Event()
 
@@ -76,23 +98,36 @@ class StoredSlotMap(SlotMapCache):
         return self.current.get_shard_count(self._cell)
 
     def offer(self, slot_map: SlotMap) -> None:
-        if slot_map.version > max(self._offered.version, self.current.version):
-            self._offered = slot_map
+        if slot_map.version > max(self.offered.version, self.current.version):
+            self.offered = slot_map
+            self._record_latest_map(slot_map)
             self._has_offer.set()
 
     async def synchronize(self) -> None:
-        """Store the offered map if it is later, and use the stored one."""
-        offered = self._offered
-        if has_missed_resize(self.current, offered, self._cell):
+        """Use the stored map. Once `store_offers` runs, first store the offered one if later."""
+        await self.adopt_map(self.offered if self.stores_offers else self.current)
+
+    async def adopt_map(self, slot_map: SlotMap, allows_lost_slots: bool = False) -> None:
+        """Store `slot_map` if it is later, or stop the cell if its store has missed a resize."""
+        if has_missed_resize(self.current, slot_map, self._cell, allows_lost_slots):
             await self._exchange_map(self.current)  # A peer can have stored the resize.
-        is_outdated = has_missed_resize(self.current, offered, self._cell)
-        await self._exchange_map(offered)
-        if is_outdated:
-            await stop_cell(
-                self._store,
-                f"the store of cell {self._cell} is older than a resize that moved programs into "
-                "it; stop the whole fleet and restore every cell from before that resize",
+        if has_missed_resize(self.current, slot_map, self._cell, allows_lost_slots):
+            await self.stop_cell(
+                slot_map,
+                "a resize that changed its slots; bring back its newest data, or stop the whole "
+                "fleet and restore every cell from before that resize",
             )
+        await self._exchange_map(slot_map)
+
+    async def stop_cell(self, later_map: SlotMap, missed_change: str) -> NoReturn:
+        self._record_latest_map(later_map)
+        await self._store.stop_cell(f"the store of cell {self._cell} is older than {missed_change}")
+
+    def _record_latest_map(self, slot_map: SlotMap) -> None:
+        if slot_map.version >= self._store.latest_slot_map.version:
+            body = msgspec.msgpack.encode(slot_map)
+            shard_count = slot_map.get_shard_count(self._cell)
+            self._store.latest_slot_map = SlotMapRow(slot_map.version, body, shard_count)
 
     async def _exchange_map(self, offered: SlotMap) -> None:
         slot_map, body = self.current, self._stored_body
@@ -107,9 +142,11 @@ class StoredSlotMap(SlotMapCache):
             stored = replace_addresses(stored, self._configured_cells, self._cell)
         if stored.version > self.current.version:
             self._stored_body = body
+            self._record_latest_map(stored)
             self.update(stored)
 
     async def store_offers(self) -> None:
+        self.stores_offers = True
         while await self._has_offer.wait():
             self._has_offer.clear()
             try:

@@ -29,6 +29,7 @@ from plas.store.interface import (
     ReadResults,
     SchedulerRow,
     ShardRow,
+    SlotMapRow,
     StoredProgram,
     StorePermanentError,
     StoreUnavailableError,
@@ -186,9 +187,19 @@ class PostgresStore:
             call = "CALL exchange_slot_map($1, $2, $3, NULL)"
             return bytes(await connection.fetchval(call, version, body, shard_count))
 
-    async def set_stop_reason(self, reason: str | None, min_epoch: int = 0) -> None:
+    async def set_stop_reason(
+        self, reason: str | None, min_epoch: int = 0, slot_map: SlotMapRow | None = None
+    ) -> None:
         async with self._use_schema() as connection:
-            await connection.execute("CALL set_stop_reason($1, $2)", reason, min_epoch)
+            if slot_map is None:  # This form also clears a store that has not been migrated.
+                await connection.execute("CALL set_stop_reason($1, $2)", reason, min_epoch)
+            else:
+                arguments = reason, min_epoch, *msgspec.structs.astuple(slot_map)
+                await connection.execute("CALL set_stop_reason($1, $2, $3, $4, $5)", *arguments)
+
+    async def accept_restore(self, min_epoch: int = 0) -> None:
+        async with self._use_schema() as connection:
+            await connection.execute("CALL accept_restore($1)", min_epoch)
 
     async def read_status(self) -> StoreStatus:
         async with self._use_schema() as connection:

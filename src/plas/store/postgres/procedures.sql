@@ -201,9 +201,10 @@ BEGIN
             EXIT WHEN NOT FOUND;
             PERFORM pg_sleep(0.001);
         END LOOP;
-        SELECT epoch, commit_number INTO STRICT stored FROM shards WHERE shard = batch_shard
-            FOR UPDATE;
-        IF stored.epoch = batch_epoch AND stored.commit_number = batch_number - 1 THEN
+        SELECT epoch, commit_number INTO stored FROM shards WHERE shard = batch_shard FOR UPDATE;
+        IF NOT FOUND THEN  -- The store is older than the shard.
+            statuses[i] := 2;
+        ELSIF stored.epoch = batch_epoch AND stored.commit_number = batch_number - 1 THEN
             PERFORM apply_batch(batch_shard, batch_number, batch, data);
             statuses[i] := 0;
         ELSE
@@ -437,6 +438,14 @@ BEGIN
 END $$;
 
 -- `scheduler` has the fields of `SchedulerRow`, and `membership` is the JSON form of `Membership`.
+-- `plas restore` starts no server, so it records its time as a setting of the data directory.
+CREATE FUNCTION get_restored_at_ms() RETURNS bigint STABLE LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN greatest(
+        (SELECT restored_at_ms FROM layout),
+        nullif(current_setting('plas.restored_at_ms', true), '')::bigint);
+END $$;
+
 CREATE PROCEDURE send_heartbeat(scheduler jsonb, OUT membership json) LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM check_writable();
@@ -453,8 +462,20 @@ BEGIN
               FROM schedulers ORDER BY name),
         ARRAY(SELECT json_build_array(shard, epoch, owner_incarnation, commit_number)
               FROM shards ORDER BY shard),
-        (SELECT map_version FROM layout));
+        (SELECT map_version FROM layout),
+        get_restored_at_ms(),
+        get_restored_at_ms() > (SELECT restored_at_ms FROM layout));
     COMMIT;
+END $$;
+
+CREATE FUNCTION store_slot_map(new_version bigint, new_body bytea, new_shard_count integer)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE layout SET map_version = new_version, slot_map = new_body
+        WHERE map_version < new_version;
+    IF FOUND THEN
+        PERFORM create_shards(new_shard_count);
+    END IF;
 END $$;
 
 CREATE PROCEDURE exchange_slot_map(
@@ -462,11 +483,7 @@ CREATE PROCEDURE exchange_slot_map(
 ) LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM check_writable();
-    UPDATE layout SET map_version = new_version, slot_map = new_body
-        WHERE map_version < new_version;
-    IF FOUND THEN
-        PERFORM create_shards(new_shard_count);
-    END IF;
+    PERFORM store_slot_map(new_version, new_body, new_shard_count);
     UPDATE layout SET map_version = map_version RETURNING slot_map INTO stored_body;
     IF stored_body = new_body AND new_body <> '' THEN
         PERFORM discard_logs(new_shard_count);
@@ -474,12 +491,27 @@ BEGIN
     COMMIT;
 END $$;
 
-CREATE PROCEDURE set_stop_reason(reason text, min_epoch bigint) LANGUAGE plpgsql AS $$
+CREATE PROCEDURE set_stop_reason(
+    reason text, min_epoch bigint,
+    new_version bigint DEFAULT 0, new_body bytea DEFAULT '', new_shard_count integer DEFAULT 0
+) LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM check_fleet();
     UPDATE layout SET stop_reason = reason;
+    UPDATE layout SET restored_at_ms = greatest(
+        get_restored_at_ms() + 1, (1000 * date_part('epoch', now()))::bigint) WHERE reason IS NULL;
+    PERFORM store_slot_map(new_version, new_body, new_shard_count);
     PERFORM FROM shards ORDER BY shard FOR UPDATE;
     UPDATE shards SET epoch = greatest(epoch + 1, min_epoch) WHERE reason IS NOT NULL;
+    COMMIT;
+END $$;
+
+CREATE PROCEDURE accept_restore(min_epoch bigint) LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM check_writable();
+    UPDATE layout SET restored_at_ms = get_restored_at_ms();
+    PERFORM FROM shards ORDER BY shard FOR UPDATE;
+    UPDATE shards SET epoch = min_epoch WHERE epoch < min_epoch;
     COMMIT;
 END $$;
 

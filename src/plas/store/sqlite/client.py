@@ -17,10 +17,12 @@ from plas.store.interface import (
     Outcome,
     PendingMigration,
     SchedulerRow,
+    SlotMapRow,
     StorePermanentError,
     StoreUnavailableError,
 )
 from plas.store.sqlite.messages import (
+    AcceptRestore,
     Commit,
     ExchangeSlotMap,
     Failure,
@@ -86,8 +88,13 @@ class SqliteClient:
     async def exchange_slot_map(self, version: int, body: bytes, shard_count: int) -> bytes:
         return (await self._call(ExchangeSlotMap(version, body, shard_count))).slot_map
 
-    async def set_stop_reason(self, reason: str | None, min_epoch: int = 0) -> None:
-        await self._call(SetStopReason(reason, min_epoch))
+    async def set_stop_reason(
+        self, reason: str | None, min_epoch: int = 0, slot_map: SlotMapRow | None = None
+    ) -> None:
+        await self._call(SetStopReason(reason, min_epoch, slot_map))
+
+    async def accept_restore(self, min_epoch: int = 0) -> None:
+        await self._call(AcceptRestore(min_epoch))
 
     async def read_status(self) -> StoreStatus:
         status = (await self._call(ReadStatus())).status

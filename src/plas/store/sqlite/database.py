@@ -25,11 +25,13 @@ from plas.store.interface import (
     PendingMigration,
     SchedulerRow,
     ShardRow,
+    SlotMapRow,
     StorePermanentError,
     StoreUnavailableError,
 )
 from plas.store.sqlite.migration import migrate_database, read_schema_version
 from plas.store.sqlite.reads import CHUNK_BYTES, RECORD_CHUNK, SqliteReader
+from plas.store.sqlite.restores import read_restore, record_restore
 
 # A checkpoint delays the commit that triggers it, so checkpoints are small.
 _PRAGMAS = """
@@ -110,19 +112,26 @@ class SqliteDatabase:
         if stop_reason is not None:
             raise StorePermanentError(stop_reason)
 
-    def set_stop_reason(self, reason: str | None, min_epoch: int = 0) -> None:
+    def set_stop_reason(
+        self, reason: str | None, min_epoch: int = 0, slot_map: SlotMapRow | None = None
+    ) -> None:
         with self.transaction():
             self._execute("UPDATE layout SET stop_reason = ?", (reason,))
-            if reason is not None:
+            if reason is None:
+                record_restore(self._connection, round(1000 * self._clock()), is_pending=False)
+            else:
+                self._store_slot_map(slot_map or SlotMapRow())
                 self._execute("UPDATE shards SET epoch = max(epoch + 1, ?)", (min_epoch,))
+
+    def accept_restore(self, min_epoch: int = 0) -> None:
+        with self.transaction():
+            self._execute("UPDATE restores SET is_pending = FALSE")
+            self._execute("UPDATE shards SET epoch = max(epoch, ?)", (min_epoch,))
+            self._force_flush(0)
 
     def exchange_slot_map(self, version: int, body: bytes, shard_count: int) -> bytes:
         with self.transaction():
-            update = "UPDATE layout SET map_version = ?, slot_map = ? WHERE map_version < ?"
-            if self._execute(update, (version, body, version)).rowcount:
-                self._connection.executemany(
-                    "INSERT OR IGNORE INTO shards (shard) VALUES (?)", zip(range(shard_count))
-                )
+            self._store_slot_map(SlotMapRow(version, body, shard_count))
             self._force_flush(0)
             [(stored_body,)] = self._execute("SELECT slot_map FROM layout")
             if body and stored_body == body:
@@ -181,7 +190,7 @@ class SqliteDatabase:
                 if row.is_maintained_by(scheduler.incarnation):
                     self._trim_log(row.shard, _TRIMMED_ROWS_PER_HEARTBEAT)
             [(map_version,)] = self._execute("SELECT map_version FROM layout")
-            return Membership(schedulers, shards, map_version)
+            return Membership(schedulers, shards, map_version, *read_restore(self._connection))
 
     def remove_scheduler(self, name: str, incarnation: int) -> None:
         with self.transaction():
@@ -247,11 +256,19 @@ class SqliteDatabase:
         """
         self._execute("UPDATE shards SET write_count = write_count + 1 WHERE shard = ?", (shard,))
 
+    def _store_slot_map(self, row: SlotMapRow) -> None:
+        update = "UPDATE layout SET map_version = ?, slot_map = ? WHERE map_version < ?"
+        if self._execute(update, (row.version, row.body, row.version)).rowcount:
+            self._connection.executemany(
+                "INSERT OR IGNORE INTO shards (shard) VALUES (?)", zip(range(row.shard_count))
+            )
+
     def _write_batch(self, batch: Batch) -> CommitStatus:
         self._force_flush(batch.shard)
-        [(epoch, commit_number)] = self._execute(
-            "SELECT epoch, commit_number FROM shards WHERE shard = ?", (batch.shard,)
-        ).fetchall()
+        query = "SELECT epoch, commit_number FROM shards WHERE shard = ?"
+        if not (rows := self._execute(query, (batch.shard,)).fetchall()):
+            return CommitStatus.COMMIT_MISSING  # The store is older than the shard.
+        [(epoch, commit_number)] = rows
         if epoch > batch.epoch:
             return CommitStatus.FENCED
         if epoch < batch.epoch or commit_number < batch.number - 1:

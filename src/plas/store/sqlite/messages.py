@@ -14,6 +14,7 @@ from plas.store.interface import (
     Outcome,
     PendingMigration,
     SchedulerRow,
+    SlotMapRow,
 )
 
 
@@ -63,6 +64,11 @@ class ExchangeSlotMap(Message):
 class SetStopReason(Message):
     reason: str | None
     min_epoch: int
+    slot_map: SlotMapRow | None = None
+
+
+class AcceptRestore(Message):
+    min_epoch: int
 
 
 class ReadStatus(Message):
@@ -81,6 +87,7 @@ Operation = (
     | SetStopReason
     | ReadStatus
     | LookUpKeys
+    | AcceptRestore
 )
 
 

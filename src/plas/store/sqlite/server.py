@@ -21,6 +21,7 @@ from plas.store.interface import (
 )
 from plas.store.sqlite.database import SqliteDatabase
 from plas.store.sqlite.messages import (
+    AcceptRestore,
     Commit,
     ExchangeSlotMap,
     Failure,
@@ -156,8 +157,10 @@ class SqliteServer:
             case ExchangeSlotMap(version, body, shard_count):
                 slot_map = writer.exchange_slot_map(version, body, shard_count)
                 return Success(request_id, slot_map=slot_map)
-            case SetStopReason(reason, min_epoch):
-                writer.set_stop_reason(reason, min_epoch)
+            case SetStopReason(reason, min_epoch, stop_map):
+                writer.set_stop_reason(reason, min_epoch, stop_map)
+            case AcceptRestore(min_epoch):
+                writer.accept_restore(min_epoch)
             case ReadStatus():
                 return lambda reader: Success(request_id, status=reader.read_status())
             case Open(layout):

@@ -1,0 +1,72 @@
+"""A scheduler's record of its store's progress, which outlasts a restart of every node."""
+
+import asyncio
+import logging
+import math
+import time
+from pathlib import Path
+
+import msgspec
+
+from plas.deploy.data_directory import write_atomically
+from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.protocol.slots import SlotMap
+from plas.protocol.wire import ShardPosition
+from plas.runtime.config import ConfigError
+from plas.scheduler.server.slot_maps import StoredSlotMap
+from plas.store.rollback import RollbackDetector
+
+COMMIT_INTERVAL_S = 1.0
+"""New commit numbers are written this often. A new epoch or slot map is written at once."""
+
+logger = logging.getLogger(__name__)
+
+
+class PositionRecord(msgspec.Struct):
+    positions: list[ShardPosition]
+    slot_map: SlotMap
+
+
+class PositionFile:
+    """The file never runs ahead of the store, so an old or missing one causes no stop."""
+
+    def __init__(self, path: Path, store: RollbackDetector, slot_maps: StoredSlotMap) -> None:
+        self._path = path
+        self._store = store
+        self._slot_maps = slot_maps
+
+    def report_positions(self) -> None:
+        """Pass on what the file records, as a gateway that has kept running would."""
+        try:
+            record = msgspec.json.decode(self._path.read_bytes(), type=PositionRecord)
+        except FileNotFoundError:
+            return
+        except (OSError, msgspec.DecodeError) as error:
+            raise ConfigError(
+                f"cannot read {self._path}: {error}; delete it to start without its check"
+            ) from error
+        for position in record.positions:
+            self._store.report_position(position)
+        self._slot_maps.offer(record.slot_map)
+
+    async def run_updates(self) -> None:
+        written, written_at, has_failed = None, -math.inf, False
+        while True:
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S / 5)
+            record = PositionRecord(self._store.list_positions(), self._slot_maps.current)
+            is_due = time.monotonic() - written_at >= COMMIT_INTERVAL_S
+            if not (record.positions and self._slot_maps.stores_offers) or record == written:
+                continue
+            if is_due or (not has_failed and _list_versions(record) != _list_versions(written)):
+                written_at, content = time.monotonic(), msgspec.json.encode(record)
+                try:
+                    await asyncio.to_thread(write_atomically, self._path, content, sync=True)
+                    written, has_failed = record, False
+                except OSError as error:  # A full disk must not stop the scheduler.
+                    if not has_failed:
+                        logger.warning("cannot write %s: %s", self._path, error)
+                    has_failed = True
+
+
+def _list_versions(record: PositionRecord | None) -> list[int]:
+    return [record.slot_map.version, *(p.epoch for p in record.positions)] if record else []

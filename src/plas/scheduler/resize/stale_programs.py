@@ -1,0 +1,67 @@
+"""Removes the programs that a restore has brought back after they had moved to another shard.
+
+Such a copy must not be served. A later resize would also take it for one that it has imported.
+"""
+
+from functools import partial
+
+from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.lifecycle import Lifecycle
+from plas.scheduler.core.programs import Programs
+from plas.scheduler.core.reads import PendingRead
+from plas.scheduler.resize.exports import LISTED_KEY_COUNT, Exporter
+from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.store.interface import ReadProgram, ReadProgramKeys, ReadResult
+
+
+class StalePrograms:
+    """Create this after the log's programs have become live. An owner gains no stale ones later."""
+
+    def __init__(
+        self,
+        guard: SlotGuard,
+        commits: CommitQueue,
+        programs: Programs,
+        lifecycle: Lifecycle,
+        exporter: Exporter,
+    ) -> None:
+        self.live_keys = set(filter(guard.is_stale, programs.live))
+        self._guard = guard
+        self._commits = commits
+        self._programs = programs
+        self._lifecycle = lifecycle
+        self._exporter = exporter
+        self._after_key: str | None = ""
+        """None once the last page of stored keys has been read."""
+        self._pending_read_count = 0
+
+    def unload_programs(self, now: float) -> None:
+        """Store as many of the live ones as the next commit can take."""
+        for key in sorted(self.live_keys):
+            program, build_redirect = self._programs.live.get(key), self._guard.build_redirect
+            if program and not self._lifecycle.hand_over_program(program, build_redirect, now):
+                return
+            self.live_keys.remove(key)
+
+    def purge_page(self) -> bool:
+        """Continue with the next page of stored keys, if it is due. Return whether none is left."""
+        if self.live_keys or self._pending_read_count:
+            return False
+        if self._after_key is not None:
+            self._pending_read_count = 1
+            read = ReadProgramKeys(self._after_key, LISTED_KEY_COUNT)
+            self._commits.reads.add(PendingRead("", "", read, self._read_stale_rows))
+        return self._after_key is None
+
+    def _read_stale_rows(self, page: ReadResult, _now: float) -> None:
+        self._after_key = page.programs[-1].key if page.programs else None
+        keys = [row.key for row in page.programs if self._guard.is_stale(row.key)]
+        self._pending_read_count = len(keys)
+        for key in keys:
+            drop_row = partial(self._drop_row, key)
+            self._commits.reads.add(PendingRead("", "", ReadProgram(key), drop_row))
+
+    def _drop_row(self, key: str, row: ReadResult, _now: float) -> None:
+        self._pending_read_count -= 1
+        if self._guard.is_stale(key):
+            self._exporter.drop_program(key, row)

@@ -1,0 +1,163 @@
+"""Compares a cell's store with the other cells, before a scheduler acquires its first shard.
+
+Only their stores can tell that this one has missed a resize. A store that is known to be restored,
+or that is empty in a resized fleet, waits for them. Any other waits only briefly, so that a failed
+cell does not stall the others. journal/bug-restored-cell-serves-moved-slots.md gives the reasons.
+"""
+
+import asyncio
+import logging
+import time
+
+from msgspec.structs import replace
+
+from plas.protocol.slots import SlotMapCache
+from plas.runtime.config import ClusterConfig
+from plas.runtime.directory import Directory, MapRequest
+from plas.scheduler.server.slot_maps import StoredSlotMap
+from plas.store.interface import Membership
+from plas.store.rollback import RollbackDetector
+
+OPTIONAL_ANSWER_TIMEOUT_S = 1.0
+WARNING_DELAY_S = 5.0
+NEW_LINKS_PER_POLL = 16
+"""One serving cell suffices, so a scheduler of a large fleet does not connect to all at once."""
+
+logger = logging.getLogger(__name__)
+
+
+def is_resized(config: ClusterConfig) -> bool:
+    """Return whether the first model has other shards in `config` than in the initial map."""
+    initial_map, first_model = config.build_initial_map(), config.get_cell_model(0)
+    return any(
+        config.get_shard_count(cell) != initial_map.get_shard_count(cell)
+        for cell in range(len(config.cells))
+        if config.get_cell_model(cell) in ("", first_model)
+    )
+
+
+class StoreCheck:
+    def __init__(
+        self, config: ClusterConfig, cell: int, store: RollbackDetector, slot_maps: StoredSlotMap
+    ) -> None:
+        self._config = config
+        self._cell = cell
+        self._store = store
+        self._slot_maps = slot_maps
+        self._answered_maps = SlotMapCache(slot_maps.current)
+        """The latest map in the store of any cell that has answered, including this one."""
+        self._map_request = MapRequest()
+        self._links: dict[int, Directory] = {}
+        self._tasks: list[asyncio.Task[None]] = []
+        self._started_at: float | None = None
+        self._last_warning = ""
+
+    async def poll(self, membership: Membership) -> bool:
+        """Return whether the store may be served. Raises the errors of `Store`."""
+        self._started_at = self._started_at or time.monotonic()
+        self._answered_maps.update(self._slot_maps.current)
+        self._open_links()
+        if membership.is_restore_pending:
+            return await self._poll_restored_store(membership.restored_at_ms)
+        is_empty = not (membership.restored_at_ms or any(row.epoch for row in membership.shards))
+        await self._adopt_answered_map(is_empty, is_restored=membership.restored_at_ms > 0)
+        if is_empty and self._slot_maps.get_shard_count():
+            if not self._config.get_shard_count(self._cell):
+                return self._wait("is empty, and has `shard_count = 0`")
+            if is_resized(self._config) and not self._has_required_answers():
+                return self._wait("is empty, but the configuration has been resized")
+        return self._has_optional_answers()
+
+    def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+
+    async def _adopt_answered_map(self, is_empty: bool, is_restored: bool) -> None:
+        slot_maps, latest = self._slot_maps, self._answered_maps.current
+        if latest.version <= slot_maps.current.version:
+            return
+        await slot_maps.synchronize()  # A peer can have stored it.
+        stored, is_retired = slot_maps.current, self._cell not in latest.cells
+        if is_retired or is_restored or stored.get_deciding_cell() != self._cell:
+            await slot_maps.adopt_map(latest, allows_lost_slots=is_empty and is_retired)
+        elif latest.version > stored.version:
+            change = f"version {latest.version} of the slot map, whose predecessors it has decided"
+            await slot_maps.stop_cell(latest, f"{change}; bring back its newest data")
+
+    async def _poll_restored_store(self, restored_at_ms: int) -> bool:
+        """Take the map of a serving cell. Without one, the whole fleet can have been restored.
+
+        The deciding cell then gives the stores' map a version above those that gateways and engine
+        hosts remember, which replaces theirs. The other restored cells wait until it serves.
+        """
+        latest, has_serving_cell = self._answered_maps.current, self._has_serving_cell()
+        deciding_cell = latest.get_deciding_cell()
+        is_deciding = deciding_cell not in self._list_required_cells()
+        can_decide = is_deciding and self._has_required_answers()
+        if not (has_serving_cell or (can_decide and self._has_waited())):
+            return self._wait("has been restored")
+        if not has_serving_cell and deciding_cell == self._cell:
+            latest = replace(latest, version=max(latest.version, restored_at_ms))
+        await self._slot_maps.adopt_map(latest, allows_lost_slots=True)
+        await self._store.accept_restore()
+        logger.info("accepted the restored store, with slot map version %d", latest.version)
+        return True
+
+    def _list_required_cells(self) -> set[int]:
+        """Return the other cells that have shards, except those of a copy's original fleet."""
+        entries = (
+            *self._config.build_cell_entries().items(),
+            *self._answered_maps.current.cells.items(),
+        )
+        cells = {cell for cell, entry in entries if entry.shard_count and entry.schedulers}
+        return cells - {self._cell}
+
+    def _open_links(self) -> None:
+        """An offered map can name a cell that a restored store and its configuration predate."""
+        offered = self._slot_maps.offered
+        cells = (self._list_required_cells() | offered.cells.keys()) - {self._cell, *self._links}
+        for cell in sorted(cells, key=lambda c: (c < self._cell, c))[:NEW_LINKS_PER_POLL]:
+            link = self._links[cell] = Directory(
+                self._config,
+                cell,
+                "remote",
+                self._answered_maps,
+                on_message=lambda _: None,
+                on_owner_change=lambda _: None,
+                map_request=self._map_request,
+                addresses=offered.cells[cell].schedulers if cell in offered.cells else (),
+            )
+            self._tasks.append(asyncio.create_task(link.run_remote()))
+
+    def _list_silent_cells(self) -> list[int]:
+        answered = {cell for cell, link in self._links.items() if link.has_current_map()}
+        return sorted(self._list_required_cells() - answered)
+
+    def _has_serving_cell(self) -> bool:
+        """A cell that serves has passed this check, and has taken part in every resize."""
+        return any(
+            link.has_current_map() and any(owner.connection for owner in link.owners)
+            for link in self._links.values()
+        )
+
+    def _has_required_answers(self) -> bool:
+        return self._has_serving_cell() or not self._list_silent_cells()
+
+    def _has_optional_answers(self) -> bool:
+        return self._has_required_answers() or self._has_waited()
+
+    def _has_waited(self, duration_s: float = OPTIONAL_ANSWER_TIMEOUT_S) -> bool:
+        assert self._started_at is not None
+        return time.monotonic() - self._started_at >= duration_s
+
+    def _wait(self, state: str) -> bool:
+        cells = self._list_silent_cells() or sorted(self._list_required_cells())
+        warning = (
+            f"the store of cell {self._cell} {state}, so it waits for the slot map of the cells "
+            f"{cells}; start them, or serve it as it is with `--clear-rollback` of `plas store` or "
+            "`plas up`"
+        )
+        if warning != self._last_warning and self._has_waited(WARNING_DELAY_S):
+            self._last_warning = warning
+            logger.warning("%s", warning)
+        return False
