@@ -26,9 +26,9 @@ def build_config(cell_models, **aliases):
     return ClusterConfig([CellSettings(model=name) for name in cell_models], models=models)
 
 
-def build_shard(stored_model="", engine_models=()):
+def build_shard(stored_model="", engine_models=(), epoch=1):
     hosts = SimpleNamespace(model=stored_model)
-    return SimpleNamespace(hosts=hosts, list_engine_models=lambda: list(engine_models))
+    return SimpleNamespace(hosts=hosts, epoch=epoch, list_engine_models=lambda: list(engine_models))
 
 
 def apply_config(config, slot_map=None):
@@ -56,6 +56,19 @@ def test_first_engine_names_a_model_that_accepts_no_other_name_while_a_server_is
     shards = [build_shard("", "a")]
     slot_map = ModelPublisher(0, config).propose_slot_map(config.build_initial_map(), shards)
     assert [find_model(slot_map.model_table.models, name) for name in "ab"] == [0, None]
+
+
+@pytest.mark.parametrize("name", ["x", "y", "unlisted"])
+def test_first_table_keeps_the_calls_of_a_store_that_names_no_model(name):
+    config = build_config("ab", a=["x"], b=["y"])
+
+    def build_route(shard):
+        slot_map = ModelPublisher(0, config).propose_slot_map(config.build_initial_map(), [shard])
+        return slot_map.model_table.build_route(name)
+
+    assert build_route(build_shard(epoch=7)) == build_route(build_shard("a", epoch=7))
+    assert 0 in [step.model_index for step in build_route(build_shard(epoch=7))]
+    assert len(build_route(build_shard())) == (name != "unlisted")
 
 
 def test_added_model_moves_no_program_and_uses_all_of_its_cells():

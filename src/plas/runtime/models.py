@@ -7,11 +7,14 @@ from plas.protocol.slots import SlotMap, add_model_slots
 from plas.runtime.config import ClusterConfig, ConfigError, ModelSettings
 
 
-def plan_model_table(slot_map: SlotMap, config: ClusterConfig, stored_name: str = "") -> ModelTable:
+def plan_model_table(
+    slot_map: SlotMap, config: ClusterConfig, stored_name: str = "", has_served: bool = False
+) -> ModelTable:
     """Return the table that `config` states, which equals that of `slot_map` if it is applied.
 
-    `stored_name` is the model that a shard has served before the table has named one. Raises
-    `ConfigError` if `config` omits a model, or gives a cell that has programs to another model.
+    `stored_name` is the model that a shard has served before the table has named one. A shard of
+    release 0.1.0 `has_served` without storing a name. Raises `ConfigError` if `config` omits a
+    model, or gives a cell that has programs to another model.
     """
     table = slot_map.model_table
     previous_models = table.models
@@ -47,6 +50,8 @@ def plan_model_table(slot_map: SlotMap, config: ClusterConfig, stored_name: str 
                 f"`retired = true` in [models.{model.name}]"
             )
     models = tuple(entries[index] for index in range(len(entries)))
+    if has_served and not previous_models[0].name:
+        previous_models = (ModelEntry(models[0].name),)
     former_models = table.former_models
     if previous_models[0].name and previous_models not in (models, *former_models):
         former_models += (previous_models,)

@@ -36,8 +36,10 @@ class ModelPublisher:
             stored_names += [name for shard in shards for name in shard.list_engine_models()]
             if not any(stored_names):
                 return None
+        stored_name = next(filter(None, stored_names), "")
+        has_served = any(shard.epoch > 1 for shard in shards)
         try:
-            table = plan_model_table(slot_map, config, next(filter(None, stored_names), ""))
+            table = plan_model_table(slot_map, config, stored_name, has_served)
         except ConfigError as error:
             logger.error("keeping the previous models: %s", error)
             table = current_table
