@@ -7,7 +7,8 @@ from pathlib import Path
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ConfigError
 from plas.scheduler.log.redaction import LogRedactor
-from plas.store.interface import ProgramStatus
+from plas.store.interface import ProgramStatus, StorePermanentError
+from plas.store.sqlite.checksums import renew_log_checksums, verify_log
 from plas.store.sqlite.reads import CHUNK_BYTES, RECORD_CHUNK
 from plas.store.sqlite.server import DATABASE_FILE_NAME
 
@@ -19,8 +20,11 @@ def copy_sqlite_database(data_dir: Path, copy_dir: Path) -> SlotMap | None:
         with closing(sqlite3.connect(f"{source_path.as_uri()}?mode=ro", uri=True)) as source:
             source.execute("VACUUM INTO ?", (str(copy_path),))  # Copies no free page.
         with closing(sqlite3.connect(copy_path)) as copy, copy:
-            return _redact_log(copy)
-    except sqlite3.Error as error:
+            verify_log(copy)
+            slot_map = _redact_log(copy)
+            renew_log_checksums(copy)
+            return slot_map
+    except (sqlite3.Error, StorePermanentError) as error:
         raise ConfigError(f"cannot back up {source_path}: {error}") from error
 
 

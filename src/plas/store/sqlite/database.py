@@ -29,6 +29,7 @@ from plas.store.interface import (
     StorePermanentError,
     StoreUnavailableError,
 )
+from plas.store.sqlite.checksums import append_checksums, compute_checksum, verify_row
 from plas.store.sqlite.migration import migrate_database, read_schema_version
 from plas.store.sqlite.reads import CHUNK_BYTES, RECORD_CHUNK, SqliteReader
 from plas.store.sqlite.restores import read_restore, record_restore
@@ -133,7 +134,8 @@ class SqliteDatabase:
         with self.transaction():
             self._store_slot_map(SlotMapRow(version, body, shard_count))
             self._force_flush(0)
-            [(stored_body,)] = self._execute("SELECT slot_map FROM layout")
+            [row] = self._execute("SELECT map_version, slot_map, map_checksum FROM layout")
+            _, stored_body = verify_row("layout", row)
             if body and stored_body == body:
                 self._execute(
                     """UPDATE shards SET epoch = epoch + 1, owner_incarnation = 0,
@@ -158,16 +160,12 @@ class SqliteDatabase:
         return outcomes
 
     def are_keys_absent(self, lookup: Lookup) -> bool:
-        shard = lookup.shard
-
-        def has_row(source: str, value: int | str | bytes) -> bool:
-            query = f"SELECT 1 FROM {source} ? AND shard = ?"
-            return bool(self._execute(query, (value, shard)).fetchall())
-
+        shard, read_row = lookup.shard, self._reader.read_row
+        query = "SELECT 1 FROM shards WHERE shard = ? AND commit_number >= ?"
         with self.transaction():
-            return has_row("shards WHERE commit_number >=", lookup.commit_number) and not (
-                any(has_row("programs WHERE key =", key) for key in lookup.program_keys)
-                or any(has_row("call_index WHERE call_key =", key) for key in lookup.call_keys)
+            return bool(self._execute(query, (shard, lookup.commit_number)).fetchall()) and not (
+                any(read_row("programs", shard, key) for key in lookup.program_keys)
+                or any(read_row("call_index", shard, key) for key in lookup.call_keys)
             )
 
     def send_heartbeat(self, scheduler: SchedulerRow) -> Membership:
@@ -216,13 +214,14 @@ class SqliteDatabase:
 
     def read_log(self, shard: int, epoch: int, first_number: int) -> list[bytes]:
         """Return a page of the records of a shard whose `epoch` has been committed."""
-        query = f"""SELECT number, record FROM log
+        query = f"""SELECT * FROM log
                     WHERE shard = ? AND number >= ? AND chunk = {RECORD_CHUNK} ORDER BY number"""
         records: list[bytes] = []
         page_bytes = 0
         with self.transaction(), closing(self._execute(query, (shard, first_number))) as rows:
             self._check_epoch(shard, epoch)
-            for number, record in rows:
+            for row in rows:
+                _, number, _, record, _ = verify_row("log", row)
                 if page_bytes >= LOG_PAGE_BYTES or number != first_number + len(records):
                     break
                 records.append(record)
@@ -257,8 +256,10 @@ class SqliteDatabase:
         self._execute("UPDATE shards SET write_count = write_count + 1 WHERE shard = ?", (shard,))
 
     def _store_slot_map(self, row: SlotMapRow) -> None:
-        update = "UPDATE layout SET map_version = ?, slot_map = ? WHERE map_version < ?"
-        if self._execute(update, (row.version, row.body, row.version)).rowcount:
+        update = """UPDATE layout SET map_version = ?, slot_map = ?, map_checksum = ?
+                    WHERE map_version < ?"""
+        checksum = compute_checksum(row.version, row.body)
+        if self._execute(update, (row.version, row.body, checksum, row.version)).rowcount:
             self._connection.executemany(
                 "INSERT OR IGNORE INTO shards (shard) VALUES (?)", zip(range(row.shard_count))
             )
@@ -278,7 +279,7 @@ class SqliteDatabase:
         return CommitStatus.COMMITTED
 
     def _apply_batch(self, batch: Batch) -> None:
-        shard, now = batch.shard, self._clock()
+        shard, now = batch.shard, float(self._clock())
         log_rows = [(shard, batch.number, RECORD_CHUNK, batch.record, b"")] + [
             (shard, batch.number, chunk, b"", batch.prompts[offset : offset + CHUNK_BYTES])
             for chunk, offset in enumerate(range(0, len(batch.prompts), CHUNK_BYTES))
@@ -288,16 +289,16 @@ class SqliteDatabase:
             "UPDATE shards SET commit_number = ?, log_start = ?, replay_start = ? WHERE shard = ?",
             (batch.number, batch.log_start, batch.replay_start, shard),
         )
-        self._execute_many("INSERT INTO log VALUES (?, ?, ?, ?, ?)", log_rows)
-        self._execute_many(
-            "INSERT INTO results VALUES (?, ?, ?)", [(shard, *row) for row in batch.results]
+        self._insert_rows("INSERT INTO log VALUES (?, ?, ?, ?, ?, ?)", log_rows)
+        self._insert_rows(
+            "INSERT INTO results VALUES (?, ?, ?, ?)", [(shard, *row) for row in batch.results]
         )
-        self._execute_many(
-            "REPLACE INTO programs VALUES (?, ?, ?, ?, ?)",
+        self._insert_rows(
+            "REPLACE INTO programs VALUES (?, ?, ?, ?, ?, ?)",
             [(key, shard, int(status), now, state) for key, status, state in batch.programs],
         )
-        self._execute_many(
-            "INSERT INTO archived_prompts VALUES (?, ?, ?, ?) ON CONFLICT DO NOTHING",
+        self._insert_rows(
+            "INSERT INTO archived_prompts VALUES (?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
             [
                 (shard, key, index, self._reader.read_logged_prompt(shard, *location))
                 for key, index, *location in batch.archived_prompts
@@ -312,8 +313,8 @@ class SqliteDatabase:
                 f"DELETE FROM {table} WHERE shard = ? AND key = ?",
                 [(shard, key) for key in batch.dropped_programs],
             )
-        self._execute_many(
-            "INSERT INTO call_index VALUES (?, ?, ?) ON CONFLICT DO NOTHING",
+        self._insert_rows(
+            "INSERT INTO call_index VALUES (?, ?, ?, ?) ON CONFLICT DO NOTHING",
             [
                 (shard, call_key, key)
                 for key, call_keys in batch.call_keys
@@ -324,6 +325,9 @@ class SqliteDatabase:
             "DELETE FROM results WHERE shard = ? AND id = ?",
             [(shard, result_id) for result_id in batch.dropped_results],
         )
+
+    def _insert_rows(self, statement: str, rows: Sequence[tuple[Any, ...]]) -> None:
+        self._execute_many(statement, append_checksums(rows))
 
     def _execute_many(self, statement: str, rows: Sequence[tuple[Any, ...]]) -> None:
         if rows:

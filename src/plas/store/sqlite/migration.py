@@ -31,7 +31,8 @@ def fill_call_index(connection: sqlite3.Connection) -> None:
         while rows := connection.execute(query, (*rows[-1][:2], PAGE_ROW_COUNT)).fetchall():
             page = index_programs(rows)
             connection.executemany(
-                "INSERT OR IGNORE INTO call_index VALUES (?, ?, ?)", page.entries
+                "INSERT OR IGNORE INTO call_index (shard, call_key, key) VALUES (?, ?, ?)",
+                page.entries,
             )
             connection.executemany(
                 "DELETE FROM programs WHERE shard = ? AND key = ?",

@@ -3,6 +3,7 @@
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing
+from typing import Any
 
 from plas.store.interface import (
     MAX_READ_BYTES,
@@ -19,12 +20,43 @@ from plas.store.interface import (
     ReadResults,
     StoredProgram,
 )
+from plas.store.sqlite.checksums import build_corruption_error, verify_row
 
 # SQLite reads a value whole. As PostgreSQL does by itself, a commit's prompts are therefore split
 # into chunks, so that reading one costs the same in a commit of any size. The record precedes them,
 # in a row of its own.
 CHUNK_BYTES = 64 << 10
 RECORD_CHUNK = -1
+
+
+def _build_row_queries(table: str, *columns: str) -> tuple[str, str]:
+    """Return the query of a row by its primary key, and that of the two neighbors of the key.
+
+    A search that a damaged index entry misleads ends beside that entry, so a key is absent only if
+    both neighbors agree with their rows. The rows of `call_index` are its index entries.
+    """
+    key, parameters = ", ".join(columns), ", ".join("?" * len(columns))
+    comparison = " AND ".join(f"stored.{column} = entry.{column}" for column in columns)
+    selection = f"EXISTS (SELECT 1 FROM {table} AS stored NOT INDEXED "
+    selection += f"WHERE stored.rowid = entry.rowid AND {comparison})"
+    neighbors = (
+        f"""SELECT * FROM (SELECT {"*" if table == "call_index" else selection}
+            FROM {table} AS entry WHERE ({key}) {operator} ({parameters})
+            ORDER BY {", ".join(f"{column} {order}" for column in columns)} LIMIT 1)"""
+        for operator, order in (("<", "DESC"), (">", "ASC"))
+    )
+    return f"SELECT * FROM {table} WHERE ({key}) = ({parameters})", " UNION ALL ".join(neighbors)
+
+
+_ROW_QUERIES = {
+    table: _build_row_queries(table, "shard", *columns)
+    for table, *columns in (
+        ("programs", "key"),
+        ("call_index", "call_key"),
+        ("results", "id"),
+        ("archived_prompts", "key", "call_index"),
+    )
+}
 
 
 class SqliteReader:
@@ -41,60 +73,77 @@ class SqliteReader:
             if total_bytes >= MAX_READ_BYTES:
                 return
 
+    def read_row(self, table: str, *key: int | str | bytes) -> list[Any] | None:
+        """Return the verified values of the row with the primary key `key`, or None."""
+        query, neighbor_query = _ROW_QUERIES[table]
+        if rows := self._execute(query, key).fetchall():
+            return verify_row(table, rows[0])
+        for row in self._execute(neighbor_query, key * 2):
+            if table == "call_index":
+                verify_row(table, row)
+            elif not row[0]:
+                raise build_corruption_error(table)
+        return None
+
     def _read(self, shard: int, read: Read) -> ReadResult:
         match read:
             case ReadProgram(key, call_keys):
-                result = self._read_programs("shard = ? AND key = ?", shard, key)
-                query = "SELECT key FROM call_index WHERE shard = ? AND call_key = ?"
-                for call_key in call_keys:
-                    rows = self._execute(query, (shard, call_key))
-                    result.values += [call_key + found_key.encode() for (found_key,) in rows]
-                return result
+                row = self.read_row("programs", shard, key)
+                entries = (self.read_row("call_index", shard, call_key) for call_key in call_keys)
+                return ReadResult(
+                    [_build_program(row)] if row else [],
+                    [entry[1] + entry[2].encode() for entry in entries if entry],
+                )
             case ReadCallKeys(key):
-                query = """SELECT call_key FROM call_index INDEXED BY program_calls
+                query = """SELECT * FROM call_index INDEXED BY program_calls
                            WHERE shard = ? AND key = ?"""
-                return ReadResult(values=[row[0] for row in self._execute(query, (shard, key))])
+                rows = self._execute(query, (shard, key))
+                return ReadResult(values=[verify_row("call_index", row)[1] for row in rows])
             case ReadProgramKeys(after_key, limit):
-                clause = "shard = ? AND key > ? ORDER BY key LIMIT ?"
-                return self._read_programs(clause, shard, after_key, limit, state_column="x''")
+                query = """SELECT key, status FROM programs
+                           WHERE shard = ? AND key > ? ORDER BY key LIMIT ?"""
+                rows = self._execute(query, (shard, after_key, limit))
+                return ReadResult([StoredProgram(k, ProgramStatus(s), b"") for k, s in rows])
             case ReadExpired(updated_before_unix_s, limit):
-                clause = "shard = ? AND status = 1 AND updated_at < ? ORDER BY updated_at LIMIT ?"
-                return self._read_programs(clause, shard, updated_before_unix_s, limit)
+                return self._read_expired_programs(shard, updated_before_unix_s, limit)
             case ReadResults(result_ids):
-                query = "SELECT body FROM results WHERE shard = ? AND id = ?"
-                cursors = (self._execute(query, (shard, result_id)) for result_id in result_ids)
-                return ReadResult(values=[body for rows in cursors for (body,) in rows])
+                results = (self.read_row("results", shard, result_id) for result_id in result_ids)
+                return ReadResult(values=[row[-1] for row in results if row])
             case ReadPrompts(references):
                 return ReadResult(values=list(self._read_prompts(shard, references)))
 
-    def _read_programs(
-        self, clause: str, *parameters: int | str, state_column: str = "state"
-    ) -> ReadResult:
-        query = f"SELECT key, status, {state_column} FROM programs WHERE {clause}"
+    def _read_expired_programs(self, *parameters: int) -> ReadResult:
+        query = """SELECT * FROM programs WHERE shard = ? AND status = 1 AND updated_at < ?
+                   ORDER BY updated_at LIMIT ?"""
         result, total_bytes = ReadResult(), 0
         with closing(self._execute(query, parameters)) as rows:
-            for key, status, state in rows:
-                result.programs.append(StoredProgram(key, ProgramStatus(status), state))
-                total_bytes += len(state)
+            for row in rows:
+                result.programs.append(_build_program(verify_row("programs", row)))
+                total_bytes += len(result.programs[-1].state)
                 if total_bytes >= MAX_READ_BYTES:
                     break
         return result
 
     def _read_prompts(self, shard: int, references: list[PromptReference]) -> Iterator[bytes]:
         [(log_start,)] = self._execute("SELECT log_start FROM shards WHERE shard = ?", (shard,))
-        query = "SELECT content FROM archived_prompts WHERE (shard, key, call_index) = (?, ?, ?)"
         for key, index, number, offset, length in references:
             if number < log_start:
-                yield from (row[0] for row in self._execute(query, (shard, key, index)))
+                if row := self.read_row("archived_prompts", shard, key, index):
+                    yield row[-1]
             elif (content := self.read_logged_prompt(shard, number, offset, length)) is not None:
                 yield content
 
     def read_logged_prompt(self, shard: int, number: int, offset: int, length: int) -> bytes | None:
         first_chunk, start = divmod(offset, CHUNK_BYTES)
         rows = self._execute(
-            """SELECT prompts FROM log WHERE shard = ? AND number = ? AND chunk BETWEEN ? AND ?
+            """SELECT * FROM log WHERE shard = ? AND number = ? AND chunk BETWEEN ? AND ?
                ORDER BY chunk""",
             (shard, number, first_chunk, (offset + length - 1) // CHUNK_BYTES),
         )
-        content = b"".join([chunk for (chunk,) in rows])[start : start + length]
+        content = b"".join([verify_row("log", row)[-1] for row in rows])[start : start + length]
         return content if len(content) == length else None
+
+
+def _build_program(values: list[Any]) -> StoredProgram:
+    key, _, status, _, state = values
+    return StoredProgram(key, ProgramStatus(status), state)
