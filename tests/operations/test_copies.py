@@ -135,7 +135,8 @@ def test_cell_stops_if_its_backup_predates_a_resize_into_it(start_cluster, tmp_p
     resize_cluster(cluster.data_dir, "--shards", 2)
     cluster.stop()
     shutil.rmtree(cluster.data_dir / "store-1")
-    (backup_dir / "store-1").rename(cluster.data_dir / "store-1")
+    run_plas("restore", backup_dir, "--data-dir", tmp_path / "copy").check_returncode()
+    (tmp_path / "copy" / "store-1").rename(cluster.data_dir / "store-1")
     with pytest.raises(ConfigError, match="cell 1 is older than a resize"):
         cluster.start()
     cluster = start_cluster(*ARGUMENTS, "--data-dir", cluster.data_dir, "--clear-rollback")

@@ -2,6 +2,8 @@
 
 import random
 
+from msgspec.structs import replace
+
 from plas.protocol.slots import CellEntry, add_model_slots, build_initial_map
 from plas.scheduler.server.leases import LeaseTable
 from plas.scheduler.server.slot_maps import has_missed_resize, replace_addresses
@@ -28,21 +30,29 @@ def test_only_schedulers_that_renew_their_lease_are_announced():
         assert leases.list_addresses() == expected
 
 
-def test_store_has_missed_a_resize_only_if_it_skipped_all_maps_of_one():
+def test_store_has_missed_a_resize_only_if_it_lacks_a_map_that_every_shard_has_stored():
     for seed in range(50):
         maps = generate_maps(random.Random(seed))
         for start in (0, 4, 8):
-            before, _, moving, after, _ = maps[start : start + 5]
-            gaining_shards = after.assignment.count_slots() - before.assignment.count_slots()
+            before, planned, moving, after, _ = maps[start : start + 5]
+            planning = replace(planned, resize=replace(planned.resize, target=None))
+            counts = before.assignment.count_slots(), after.assignment.count_slots()
             for cell in range(4):
-                assert not has_missed_resize(before, moving, cell)
-                assert not has_missed_resize(moving, after, cell)
-                expected = any(shard[0] == cell for shard in gaining_shards)
-                assert has_missed_resize(before, after, cell) == expected
+                has_gained = any(shard[0] == cell for shard in counts[1] - counts[0])
+                has_changed = has_gained or any(shard[0] == cell for shard in counts[0] - counts[1])
+                for stored, offered in ((before, planning), (planning, moving), (moving, after)):
+                    assert not has_missed_resize(stored, offered, cell)
+                for stored, offered in ((before, planned), (before, moving), (planned, after)):
+                    assert has_missed_resize(stored, offered, cell) == has_changed
+                assert has_missed_resize(before, after, cell) == has_changed
+                assert has_missed_resize(before, after, cell, allows_lost_slots=True) == has_gained
+                assert has_missed_resize(before, moving, cell, True) == has_changed
 
 
-def test_slots_of_an_added_model_are_no_resize():
+def test_slots_of_an_added_model_count_only_once_they_have_been_resized():
     before, after = (build_initial_map([CellEntry(1)]) for _ in range(2))
     after.version = 1
     after.assignment = add_model_slots(before.assignment, 1 << 16, {1: CellEntry(1)})
     assert not any(has_missed_resize(before, after, cell) for cell in range(2))
+    after.resized_slot_count = 2 << 16
+    assert [has_missed_resize(before, after, cell) for cell in range(2)] == [False, True]

@@ -29,6 +29,7 @@ from plas.store.interface import (
     ReadResults,
     SchedulerRow,
     ShardRow,
+    SlotMapRow,
     Store,
     StoredProgram,
     StorePermanentError,
@@ -387,6 +388,22 @@ async def test_stop_rejects_every_write_until_it_is_cleared(store: Store) -> Non
     await store.set_stop_reason(None)
     assert await store.commit([build_batch(1)]) == [Outcome(CommitStatus.FENCED)]
     assert (await store.acquire_shard(0, 5, 1)).commit_number == 0
+
+
+async def test_stop_stores_its_slot_map_and_clearing_it_counts_as_a_restore(store: Store) -> None:
+    scheduler = SchedulerRow("s", 1, "h:1", False)
+    assert (await store.send_heartbeat(scheduler)).restored_at_ms == 0
+    await store.set_stop_reason("stopped by the test", 0, SlotMapRow(7, b"later", 9))
+    await store.set_stop_reason(None)
+    assert await store.exchange_slot_map(0, b"", 1) == b"later"
+    await store.accept_restore(2)
+    membership = await store.send_heartbeat(scheduler)
+    assert (membership.restored_at_ms > 0, membership.is_restore_pending) == (True, False)
+    assert [row.epoch for row in membership.shards] == [2] * 9
+
+
+async def test_commit_of_a_shard_without_a_row_is_missing(store: Store) -> None:
+    assert await store.commit([build_batch(5, 99)]) == [Outcome(CommitStatus.COMMIT_MISSING)]
 
 
 async def test_pipelined_batches_commit_in_order(store: Store) -> None:

@@ -124,6 +124,7 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     reload_on_hangup(
         config, lambda: load_node_config(arguments.config, arguments.cell), server.apply_config
     )
+    store.get_latest_map = server.slot_maps.encode_latest_map
     check = StoreCheck(config, arguments.cell, store, server.slot_maps)
     ownership = Ownership(
         server, store, check, name, address, len(config.cells[arguments.cell].schedulers)

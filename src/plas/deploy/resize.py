@@ -16,7 +16,14 @@ from msgspec.structs import replace
 from plas.gateway.moves import move_program
 from plas.protocol.calls import AnyReply, GetStats, GetUsage, MergeUsage, ShardStats, ShardUsage
 from plas.protocol.engines import EngineSpec
-from plas.protocol.moves import ListPrograms, Move, MoveOutcome, ProgramKeys, PurgeProgram
+from plas.protocol.moves import (
+    ListPrograms,
+    Move,
+    MoveOutcome,
+    ProgramKeys,
+    PurgeProgram,
+    PurgeStalePrograms,
+)
 from plas.protocol.slots import (
     Assignment,
     CellEntry,
@@ -179,7 +186,20 @@ class Coordinator:
 
         return dict(await self._fleet.gather(fetch_stats(*shard) for shard in list_shards(cells)))
 
+    async def _purge_stale_programs(self, slot_map: SlotMap) -> None:
+        """Every shard also stores `slot_map`, so a store without it is an old one from now on."""
+
+        async def purge_shard(cell: int, shard: int) -> None:
+            request = PurgeStalePrograms(0, shard, slot_map.version)
+            while not _is_done(await self._fleet.fetch(cell, copy(request))):
+                self._fleet.offer_slot_map(cell, slot_map)
+                await self._fleet.sleep(POLL_INTERVAL_S)
+
+        self.step = "checking the stored programs of every shard"
+        await self._fleet.gather(purge_shard(*shard) for shard in list_shards(slot_map.cells))
+
     async def _plan_target(self, slot_map: SlotMap, resize: Resize) -> None:
+        await self._purge_stale_programs(slot_map)
         self.step = "waiting for an engine in every shard"
         cells, table = resize.target_cells, slot_map.model_table
         capacities: dict[int, dict[str, float]] = {cell: {} for cell in slot_map.cells}
@@ -240,7 +260,10 @@ class Coordinator:
             assert isinstance(usage, ShardUsage)
             await fleet.fetch(heir_cell, MergeUsage(0, heir_shard, usage.records))
         await self._spread_map(slot_map)  # A store that skips a resize counts as an old backup.
-        await self._publish_map(slot_map, cells=resize.target_cells, resize=None)
+        slot_count = slot_map.assignment.boundaries[-1]
+        await self._publish_map(
+            slot_map, cells=resize.target_cells, resize=None, resized_slot_count=slot_count
+        )
 
     async def _sweep_shard(self, slot_map: SlotMap, resize: Resize, source: ShardAddress) -> bool:
         """Move and purge the programs that `source` must hand over. Return whether none is left.

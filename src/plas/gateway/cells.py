@@ -135,11 +135,12 @@ class CellLinks:
         return link
 
     async def _find_map(self) -> None:
-        """Ask one other cell for the slot map while no cell answers: all may be retired."""
+        """Ask one other cell for the slot map while no cell of it answers: all may be retired."""
         for cell in itertools.count(self.own_cell + 1):
             await asyncio.sleep(MAP_SEARCH_INTERVAL_S)
             cell %= len(self.config.cells)
-            is_connected = any(link.directory.is_connected() for link in self._links.values())
+            links = (link for c, link in self._links.items() if c in self._slot_maps.current.cells)
+            is_connected = any(link.directory.is_connected() for link in links)
             if not is_connected and self.config.get_shard_count(cell):
                 self.use_link(cell)
 

@@ -106,5 +106,16 @@ class ListPrograms(Message):
     """If set, list the programs of this tenant that are not deleted instead."""
 
 
-ResizeRequest = ExportProgram | ImportProgram | PurgeProgram | ListPrograms
+class PurgeStalePrograms(Message):
+    """Continue to delete the copies that a restore has left in slots of other shards.
+
+    The reply is a `MoveOutcome`, which is `done` once none is left and the map has been stored.
+    """
+
+    request_id: int
+    shard: int
+    map_version: int
+
+
+ResizeRequest = ExportProgram | ImportProgram | PurgeProgram | ListPrograms | PurgeStalePrograms
 ResizeReply = Redirect | MoveNeeded | MoveOutcome | ProgramPage | ProgramKeys

@@ -1,6 +1,7 @@
 """Detects that a store has lost what it acknowledged, and stops the cell."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn
 
@@ -37,8 +38,8 @@ class RollbackDetector:
     def __init__(self, store: Store) -> None:
         self.restored_at_ms = 0
         """That of the last `Membership`."""
-        self.latest_slot_map = SlotMapRow()
-        """A stop stores this, so that the same rollback causes no second stop for a missed map."""
+        self.get_latest_map: Callable[[], SlotMapRow] = SlotMapRow
+        """A stop stores that map, so that having missed it causes no second stop."""
         self._store = store
         self._positions: dict[int, Position] = {}
         self._reported_positions: dict[tuple[int, int], Position] = {}
@@ -127,7 +128,7 @@ class RollbackDetector:
         )
         while True:
             with suppress(StoreUnavailableError):
-                await self._store.set_stop_reason(reason, min_epoch, self.latest_slot_map)
+                await self._store.set_stop_reason(reason, min_epoch, self.get_latest_map())
                 raise StorePermanentError(reason)
             await asyncio.sleep(RETRY_INTERVAL_S)
 

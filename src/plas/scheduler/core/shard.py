@@ -25,6 +25,7 @@ from plas.protocol.moves import (
     ImportProgram,
     ListPrograms,
     MoveOutcome,
+    PurgeStalePrograms,
     ResizeRequest,
 )
 from plas.protocol.settings import Limits, PolicySettings
@@ -57,6 +58,7 @@ from plas.scheduler.resize.demand_transfer import DemandTransfer
 from plas.scheduler.resize.exports import Exporter
 from plas.scheduler.resize.imports import Importer
 from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.resize.stale_programs import StalePrograms
 from plas.store.interface import Acquisition, Batch, ReadExpired, ReadResult
 
 # In wall seconds: how long after a takeover queued calls wait for the known hosts to attach, so
@@ -234,6 +236,9 @@ class Shard:
             if not (replay.shard and replay.shard.has_call_index):
                 id_hashes = map(hash_id, (*program.history, *program.open_calls))
                 commits.add_call_keys(key, build_migrated_keys(key, id_hashes))
+        if guard is not None:
+            self._stale = StalePrograms(guard, commits, programs, lifecycle, self._exporter)
+            self._stale.unload_programs(now)
 
     def set_limits(self, limits: Limits) -> None:
         """Update the shard's own copy of the limits, which its parts and its policy share."""
@@ -252,7 +257,7 @@ class Shard:
         elif type(request) is SupplyPrompt:
             if (call := self.waiters.find_call(peer, request.request_id)) is not None:
                 self.volatile_prompts.supply_prompt(call, request.content)
-        else:
+        elif not (self._guard and self._stale.live_keys and self._stale.redirect(peer, request)):
             self._loader.handle_request(peer, request, now)
 
     def handle_usage_request(self, peer: int, request: GetUsage) -> None:
@@ -264,6 +269,8 @@ class Shard:
         assert self._guard is not None
         if isinstance(request, ListPrograms):
             self._exporter.list_programs(peer, request)
+        elif isinstance(request, PurgeStalePrograms):
+            self._stale.handle_request(peer, request)
         elif not self._guard.accepts_move(request.move):
             self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
         elif isinstance(request, ExportProgram):
@@ -272,6 +279,10 @@ class Shard:
             self._importer.import_program(peer, request)
         else:
             self._exporter.purge_program(peer, request)
+
+    def purge_stale_programs(self) -> None:
+        """Check the next page of stored programs. The driver calls this for a restored store."""
+        self._stale.purge_page()
 
     def handle_hello(self, peer: int, hello: Hello) -> None:
         self.hosts.handle_hello(peer, hello)
@@ -301,6 +312,7 @@ class Shard:
         self.statistics.tick(now)
         if self._guard is not None:
             self._demand_transfer.apply_slot_map()
+            self._stale.unload_programs(now)
         self.programs.retire_deferred(now)
         # While hosts are still attaching, the engine count understates the shard's capacity.
         engine_count = sum(1 for _ in self.hosts.iterate_usable_engines())

@@ -105,16 +105,20 @@ class Exporter:
         key = request.move.key
 
         def drop_rows(result: ReadResult, _now: float) -> None:
-            self._programs.dormant.discard(key)
-            rows = self._commits.get_moved_rows()
-            for stored in result.programs:
-                rows.dropped_keys.append(key)
-                if stored.status == ProgramStatus.DORMANT:
-                    summaries = map(decode_summary, decode_snapshot(stored.state).summaries)
-                    rows.dropped_results += [summary.result_id for summary in summaries]
+            self.drop_program(key, result)
             self._commits.add_reply(peer, MoveOutcome(request.request_id, "done"))
 
         self._read(key, ReadProgram(key), drop_rows)
+
+    def drop_program(self, key: str, row: ReadResult) -> None:
+        """Delete the stored program that `row` has, with no tombstone."""
+        self._programs.dormant.discard(key)
+        rows = self._commits.get_moved_rows()
+        for stored in row.programs:
+            rows.dropped_keys.append(key)
+            if stored.status == ProgramStatus.DORMANT:
+                summaries = map(decode_summary, decode_snapshot(stored.state).summaries)
+                rows.dropped_results += [summary.result_id for summary in summaries]
 
     def _read(self, key: str, read: Read, on_result: Callable[[ReadResult, float], None]) -> None:
         self._commits.reads.add(PendingRead(*split_program_key(key), read, on_result))

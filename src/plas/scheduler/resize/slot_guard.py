@@ -16,6 +16,13 @@ class SlotGuard:
     def owns_slot(self, key: str) -> bool:
         return self.slot_maps.current.locate_key(key, self.address[0]) == self.address
 
+    def is_stale(self, key: str) -> bool:
+        """Return whether the shard neither owns the slot of `key` nor is handing it over."""
+        slot_map = self.slot_maps.current
+        slot = slot_map.compute_key_slot(key, self.address[0])
+        source = slot_map.resize.source if slot_map.resize else slot_map.assignment
+        return self.address not in (slot_map.assignment.get_shard(slot), source.get_shard(slot))
+
     def is_resizing(self) -> bool:
         return self.slot_maps.current.resize is not None
 

@@ -5,6 +5,9 @@ Such a copy must not be served. A later resize would also take it for one that i
 
 from functools import partial
 
+from plas.protocol.calls import ProgramRequest
+from plas.protocol.moves import MoveOutcome, PurgeStalePrograms
+from plas.protocol.routing import build_program_key
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs
@@ -42,6 +45,17 @@ class StalePrograms:
             if program and not self._lifecycle.hand_over_program(program, build_redirect, now):
                 return
             self.live_keys.remove(key)
+
+    def redirect(self, peer: int, request: ProgramRequest) -> bool:
+        """Return whether `request` is for a slot of another shard, and has been answered so."""
+        if is_stale := self._guard.is_stale(build_program_key(request.tenant, request.program_id)):
+            self._commits.add_reply(peer, self._guard.build_redirect(request.request_id))
+        return is_stale
+
+    def handle_request(self, peer: int, request: PurgeStalePrograms) -> None:
+        is_done = self.purge_page() and self._guard.slot_maps.current.version >= request.map_version
+        outcome = MoveOutcome(request.request_id, "done" if is_done else "not_ready")
+        self._commits.add_reply(peer, outcome)
 
     def purge_page(self) -> bool:
         """Continue with the next page of stored keys, if it is due. Return whether none is left."""

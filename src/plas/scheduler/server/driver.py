@@ -310,6 +310,8 @@ class SchedulerServer:
             shard.hosts.renews_leases = self._has_store()
             shard.hosts.mark_slow_links(self._slow_peers)
             shard.tick(now)
+            if self.restored_at_ms:
+                shard.purge_stale_programs()
             self._send_output(shard)
             if expires_programs and retention_s is not None:
                 shard.expire_programs(int(now / self._config.time_scale - retention_s))

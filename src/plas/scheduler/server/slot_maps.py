@@ -100,7 +100,6 @@ class StoredSlotMap(SlotMapCache):
     def offer(self, slot_map: SlotMap) -> None:
         if slot_map.version > max(self.offered.version, self.current.version):
             self.offered = slot_map
-            self._record_latest_map(slot_map)
             self._has_offer.set()
 
     async def synchronize(self) -> None:
@@ -120,14 +119,13 @@ class StoredSlotMap(SlotMapCache):
         await self._exchange_map(slot_map)
 
     async def stop_cell(self, later_map: SlotMap, missed_change: str) -> NoReturn:
-        self._record_latest_map(later_map)
+        self.offer(later_map)
         await self._store.stop_cell(f"the store of cell {self._cell} is older than {missed_change}")
 
-    def _record_latest_map(self, slot_map: SlotMap) -> None:
-        if slot_map.version >= self._store.latest_slot_map.version:
-            body = msgspec.msgpack.encode(slot_map)
-            shard_count = slot_map.get_shard_count(self._cell)
-            self._store.latest_slot_map = SlotMapRow(slot_map.version, body, shard_count)
+    def encode_latest_map(self) -> SlotMapRow:
+        slot_map = max(self.current, self.offered, key=lambda item: item.version)
+        body = msgspec.msgpack.encode(slot_map)
+        return SlotMapRow(slot_map.version, body, slot_map.get_shard_count(self._cell))
 
     async def _exchange_map(self, offered: SlotMap) -> None:
         slot_map, body = self.current, self._stored_body
@@ -142,7 +140,6 @@ class StoredSlotMap(SlotMapCache):
             stored = replace_addresses(stored, self._configured_cells, self._cell)
         if stored.version > self.current.version:
             self._stored_body = body
-            self._record_latest_map(stored)
             self.update(stored)
 
     async def store_offers(self) -> None:
