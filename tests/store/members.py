@@ -60,6 +60,17 @@ def pause_replication(servers: StoreServers, primary: StoreProcess, standby: Sto
     os.kill(pid, signal.SIGSTOP)
 
 
+def write_unreplicated_wal(
+    servers: StoreServers, primary: StoreProcess, standbys: list[StoreProcess]
+) -> None:
+    """After a failover, `primary` then needs a rewind."""
+    with connect_to(servers, primary) as connection:
+        for standby in standbys:
+            pause_replication(servers, primary, standby)
+        connection.execute("SET synchronous_commit = local")
+        connection.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 3000000))")
+
+
 async def read_databases(servers: StoreServers, *members: StoreProcess) -> list[DatabaseStatus]:
     statuses = [await read_status(servers, member.name) for member in members]
     return [status.database if status else DatabaseStatus("unavailable") for status in statuses]

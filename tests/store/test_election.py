@@ -1,10 +1,16 @@
 """The rules by which members choose and admit a primary."""
 
+from types import SimpleNamespace
+
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from plas.deploy.member.election import can_promote, choose_candidate
-from plas.deploy.member.status import DatabaseStatus, EtcdStatus, MemberStatus
+from plas.deploy.member.database import Database
+from plas.deploy.member.election import can_promote, choose_candidate, is_data_redundant
+from plas.deploy.member.patroni import format_standby_names
+from plas.deploy.member.status import DatabaseStatus, EtcdStatus, MemberStatus, summarize_store
+from plas.runtime.config import StoreMemberSettings
 
 
 def build_status(
@@ -63,3 +69,35 @@ def test_candidate_holds_every_acknowledged_commit(data: st.DataObject) -> None:
     present = data.draw(st.sets(st.sampled_from("abc")))
     candidate = choose_candidate(build_status(n, lsns[n], n not in restarted) for n in present)
     assert lsns[candidate] >= acknowledged_lsn if candidate else len(present) < 3
+
+
+@settings(derandomize=True, max_examples=100, deadline=None)
+@given(st.integers(0, 2), st.integers(0, 2))
+def test_only_one_of_two_stalled_standbys_finds_its_data_redundant(lsn_b, lsn_c) -> None:
+    primary = build_status("a", 0, state="primary", position=(2, 9), promoted_at=(1, 2))
+    b, c = build_status("b", lsn_b), build_status("c", lsn_c)
+    assert is_data_redundant(b, [primary, c]) == (lsn_b <= lsn_c)
+    assert is_data_redundant(c, [primary, b]) == (lsn_c < lsn_b)
+    assert not is_data_redundant(b, [primary])
+    assert not is_data_redundant(b, [c])
+
+
+@pytest.mark.parametrize(("lag_bytes", "unready_count"), [(32 << 20, 0), ((32 << 20) + 1, 1)])
+def test_standby_is_unready_if_it_lags_by_more_than_wal_keep_size(lag_bytes, unready_count) -> None:
+    fields = {"standby_names": format_standby_names("bc"), "wal_keep_bytes": 32 << 20}
+    statuses = [
+        build_status("a", 1 << 30, state="primary", **fields),
+        build_status("b", 1 << 30, is_streaming=True),
+        build_status("c", (1 << 30) - lag_bytes, is_streaming=True),
+    ]
+    for status in statuses:
+        status.etcd.has_quorum = True
+    assert summarize_store(statuses[0], statuses[1:]).unready_member_count == unready_count
+
+
+def test_upstream_is_found_although_patroni_writes_its_host_in_lower_case(tmp_path) -> None:
+    member = StoreMemberSettings(name="b", host="DB2.Example.com")
+    context = SimpleNamespace(
+        members={"b": member}, state_directory=tmp_path, postgres_directory=tmp_path
+    )
+    assert Database(context)._find_member_name("host=db2.example.com port=5432") == "b"

@@ -22,7 +22,13 @@ from plas.runtime.config import TlsSettings
 from plas.store.connect import create_store
 from plas.store.interface import CommitStatus
 from plas.store.postgres.replication import CLIENT_ROLE
-from tests.store.members import connect_to, pause_replication, read_databases, wait_for_redundancy
+from tests.store.members import (
+    connect_to,
+    pause_replication,
+    read_databases,
+    wait_for_redundancy,
+    write_unreplicated_wal,
+)
 from tests.store.servers import (
     HOST,
     WAIT_TIMEOUT_S,
@@ -81,11 +87,7 @@ async def test_paused_primary_is_replaced_and_acknowledges_nothing_while_diverge
     store = create_store(servers.config, 0)
     await open_and_acquire(store)
     old_primary, *standbys = await wait_for_redundancy(servers)
-    for standby in standbys:
-        pause_replication(servers, old_primary, standby)
-    with connect_to(servers, old_primary) as connection:
-        connection.execute("SET synchronous_commit = local")
-        connection.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 3000000))")
+    write_unreplicated_wal(servers, old_primary, standbys)
     old_primary.send_signal_to_all(signal.SIGSTOP)
     await retry_until_available(lambda: store.commit([build_batch(1)]))
     databases = await read_databases(servers, *standbys)
@@ -103,6 +105,7 @@ async def test_paused_primary_is_replaced_and_acknowledges_nothing_while_diverge
 async def test_interrupted_rewind_does_not_block_the_next_election(servers: StoreServers) -> None:
     async with run_writer(create_store(servers.config, 0)) as writer:
         old_primary, *standbys = await wait_for_redundancy(servers)
+        write_unreplicated_wal(servers, old_primary, standbys)
         old_primary.kill()
         await writer.wait_for_commits()
         old_primary.start()
@@ -125,6 +128,7 @@ async def test_rewound_member_that_lacks_wal_does_not_block_the_next_election(
 ) -> None:
     async with run_writer(create_store(servers.config, 0)) as writer:
         rewound, *standbys = await wait_for_redundancy(servers)
+        write_unreplicated_wal(servers, rewound, standbys)
         rewound.kill()
         await writer.wait_for_commits()
         states = [database.state for database in await read_databases(servers, *standbys)]
@@ -278,3 +282,16 @@ async def test_status_reports_the_disk_and_a_lost_standby(servers: StoreServers)
         while (await retry_until_available(store.read_status)).synchronous_standby_count != 1:
             pass
     await store.close()
+
+
+async def test_primary_commits_without_an_etcd_quorum(servers: StoreServers) -> None:
+    async with run_writer(create_store(servers.config, 0)) as writer:
+        primary, paused, lost = await wait_for_redundancy(servers)
+        [database] = await read_databases(servers, primary)
+        lost.kill()
+        [etcd] = [process for process in paused.list_processes() if process.name() == "etcd"]
+        etcd.suspend()
+        await asyncio.sleep(45)  # Patroni would demote the primary after 30 s.
+        assert (await read_databases(servers, primary))[0].started_at == database.started_at
+        await writer.wait_for_commits()
+        etcd.resume()

@@ -38,7 +38,9 @@ class SimulatedCluster:
     def __init__(self, seed):
         self.rng = random.Random(seed)
         self.numbers = itertools.count(1)
-        self.leader, self.revision = None, 0
+        self.leader = None
+        """The member that last took the leader key."""
+        self.bootstraps = {}
         self.cut_links = Counter()
         self.acknowledged_wal = ()
         self.events = []
@@ -56,10 +58,11 @@ class SimulatedCluster:
             self._cut_links,
             self._slow_disk,
             self._pause_patroni,
+            self._crash_postgres,
         )
-        self._fault_kinds = self.rng.choices(kinds, (2, 1, 3, 1, 1), k=4)
+        self._fault_kinds = self.rng.choices(kinds, (2, 1, 3, 1, 1, 1), k=4)
         self.stale_members = set()
-        """The members whose disks are old, empty or being copied, until they have caught up."""
+        """The members whose disks are old or empty, until they have caught up."""
         self._event_fault_probability = self.rng.choice((0.1, 0.4, 0.8))
 
     async def run(self, scenario):
@@ -99,12 +102,6 @@ class SimulatedCluster:
         shorter, longer = sorted((wal, self.acknowledged_wal), key=len)
         assert longer[: len(shorter)] == shorter, "an acknowledged commit was lost"
         self.acknowledged_wal = longer
-
-    def replace_leader(self, revision, name):
-        if is_current := revision == self.revision:
-            self.leader, self.revision = name, revision + 1
-            self.report_event(f"{name} takes the leader key")
-        return is_current
 
     def draw_delay_s(self):
         """A long delay stands for a paused process or a retransmission."""
@@ -149,8 +146,6 @@ class SimulatedCluster:
             return
         self.stale_members = {m for m in self.stale_members if not m.is_caught_up()}
         member.kill()
-        if sum(bool(other.task) for other in self.members.values()) < 2:
-            self.leader, self.revision = None, self.revision + 1  # etcd starts empty.
         disk = self.rng.choice(("intact", "old", "empty"))
         if disk == "intact" or self.stale_members - {member}:
             disk, self._old_files[member.name] = "intact", copy(member.database.files)
@@ -160,6 +155,19 @@ class SimulatedCluster:
         self._record_event(f"{member.name} crashes for {duration_s:.1f} s, with an {disk} disk")
         await asyncio.sleep(duration_s)
         member.start()
+
+    async def _crash_postgres(self, member, _duration_s):
+        """Only PostgreSQL ends, and damage can have shortened its WAL."""
+        if member.task is None or not member.database.started_at:
+            return
+        self.stale_members = {m for m in self.stale_members if not m.is_caught_up()}
+        member.database.stop_server()
+        files, lost_count = member.database.files, 0
+        if not (self.stale_members - {member} or files.promoted_at):
+            lost_count = min(self.rng.randrange(20), len(files.wal) - 1)
+            files.wal = files.wal[: len(files.wal) - lost_count]
+            self.stale_members.add(member)
+        self._record_event(f"PostgreSQL of {member.name} crashes, and loses {lost_count} records")
 
     async def _crash_all(self, _member, duration_s):
         members = self.rng.sample(list(self.members.values()), 3)

@@ -1,17 +1,21 @@
-"""One simulated member: the production `Failover` and `StallDetector` on models of its servers."""
+"""One simulated member: the production `Failover`, `StallDetector` and `EtcdMember` on models."""
 
 import asyncio
 from contextlib import suppress
+from copy import copy
 from types import SimpleNamespace
 
 import msgspec
 
+from plas.deploy.member.context import wait_until
 from plas.deploy.member.failover import Failover
 from plas.deploy.member.patroni import LEADER_KEY, format_standby_names
 from plas.deploy.member.peers import STATUS_TIMEOUT_S, PeerStatuses
 from plas.deploy.member.processes import MemberError
 from plas.deploy.member.stalls import Activity, StallDetector
-from plas.deploy.member.status import DatabaseStatus, EtcdStatus
+from plas.deploy.member.status import DatabaseStatus
+from plas.deploy.member.supervisor import RESTART_DELAY_S
+from tests.store.election_simulation.etcd import SimulatedEtcd
 
 
 class Files(msgspec.Struct):
@@ -21,6 +25,7 @@ class Files(msgspec.Struct):
     """Each record is its timeline and a unique number. Its LSN is its index plus 1."""
     promoted_at: tuple | None = None
     standby_names: tuple = ()
+    fallback: "Files | None" = None
 
     def get_position(self):
         return self.wal[-1][0], len(self.wal)
@@ -33,6 +38,10 @@ class SimulatedPeers(PeerStatuses):
         self._queues = {peer.name: asyncio.Queue() for peer in member.list_peers()}
 
     def publish_status(self, status):
+        etcd = msgspec.structs.replace(
+            status.etcd, admitted_session_ids=dict(status.etcd.admitted_session_ids)
+        )
+        status = msgspec.structs.replace(status, etcd=etcd)
         for peer in self._member.list_peers():
             if self._member.can_reach(peer, "status"):
                 arrival_time = asyncio.get_running_loop().time() + peer.cluster.draw_delay_s()
@@ -49,31 +58,6 @@ class SimulatedPeers(PeerStatuses):
                 self.forget_peer(name)
 
 
-class SimulatedEtcd:
-    """A linearizable register, which a member can use while it reaches a peer."""
-
-    def __init__(self, member):
-        self._member = member
-        self._cluster = member.cluster
-
-    async def read_key(self, _key):
-        return await self._execute(lambda: (self._cluster.leader, self._cluster.revision))
-
-    async def confirm_value(self, _key, value):
-        return await self._execute(lambda: self._cluster.leader == value)
-
-    async def replace_key(self, _key, revision, value):
-        return await self._execute(lambda: self._cluster.replace_leader(revision, value))
-
-    async def _execute(self, operation):
-        await self._cluster.sleep_randomly()
-        if not any(self._member.can_reach(peer, "etcd") for peer in self._member.list_peers()):
-            raise MemberError("no quorum")
-        result = operation()
-        await self._cluster.sleep_randomly()
-        return result
-
-
 class SimulatedDatabase:
     """PostgreSQL, as journal/external-assumptions.md describes it."""
 
@@ -81,6 +65,11 @@ class SimulatedDatabase:
         self._member = member
         self._cluster = member.cluster
         self.files = files
+        self.first_retained_lsn = 0
+        self.fallback = SimpleNamespace(
+            exists=lambda: self.files.fallback is not None,
+            has_space=lambda: asyncio.sleep(0, True),
+        )
         self.stop_server()
 
     def stop_server(self):
@@ -103,6 +92,8 @@ class SimulatedDatabase:
             source.database.is_primary or self._cluster.allows_cascading
         ):
             return
+        if len(wal) < source.database.first_retained_lsn:
+            return
         self.is_streaming = True
         if source_files.wal[: len(wal)] == wal:
             self.files.wal = source_files.wal[: len(wal) + self._cluster.rng.randrange(6)]
@@ -111,6 +102,15 @@ class SimulatedDatabase:
             self._cluster.acknowledge(source_files.wal[: len(self.files.wal)])
 
     def read_file_status(self):
+        if not self.files.wal and self.files.fallback:
+            return DatabaseStatus("unavailable")
+        return self.read_directory_status()
+
+    def save_fallback(self):
+        if self._member.failover.needs_fallback():
+            self.files.fallback = copy(self.files)
+
+    def read_directory_status(self):
         if not self.files.wal:
             return DatabaseStatus("empty")
         return DatabaseStatus("unavailable", 1, promoted_at=self.files.promoted_at)
@@ -118,6 +118,7 @@ class SimulatedDatabase:
     async def read_status(self):
         status = self.read_file_status()
         if self.started_at:
+            self.files.fallback = None
             if fork := self.files.promoted_at:
                 fork = fork[0], sum(timeline <= fork[0] for timeline, _ in self.files.wal)
             status = msgspec.structs.replace(
@@ -161,7 +162,8 @@ class SimulatedDatabase:
 class SimulatedMember:
     def __init__(self, cluster, name, files):
         self.cluster = cluster
-        self.name = name
+        self.name = self.host = name
+        self.etcd_peer_port = 2380
         self.database = SimulatedDatabase(self, files)
         self.flush_s = 0.001
         self.patroni_pause_count = 0
@@ -180,20 +182,16 @@ class SimulatedMember:
 
     def start(self):
         self.peers = SimulatedPeers(self)
-        self._etcd = SimulatedEtcd(self)
-        self.failover = Failover(
-            SimpleNamespace(
-                member=self,
-                peers=self.list_peers(),
-                is_disk_full=lambda: False,
-                read_disk_space=lambda: (1, 1),
-            ),
-            self.peers,
-            self.database,
-            SimpleNamespace(status=EtcdStatus(str(next(self.cluster.numbers)))),
-            self._etcd,
-            SimpleNamespace(get_flush_s=lambda: self.flush_s),
+        context = SimpleNamespace(
+            member=self,
+            members=self.cluster.members,
+            peers=self.list_peers(),
+            is_disk_full=lambda: False,
+            read_disk_space=lambda: (1, 1),
         )
+        self.etcd = SimulatedEtcd(self, context)
+        disk = SimpleNamespace(get_flush_s=lambda: self.flush_s)
+        self.failover = Failover(context, self.peers, self.database, self.etcd, self.etcd, disk)
         self.task = self.cluster.tasks.create_task(self._supervise())
 
     def kill(self):
@@ -206,17 +204,35 @@ class SimulatedMember:
     async def _supervise(self):
         coroutines = [self.failover.publish_statuses(), self.failover.run_elections()]
         coroutines += [self.peers.follow_peer(peer.name) for peer in self.list_peers()]
-        self._tasks = list(map(self.cluster.tasks.create_task, coroutines))
+        self._tasks = list(map(self.cluster.tasks.create_task, (*coroutines, self._run_etcd())))
         stalls = StallDetector(self.failover, self.database)
         while True:
-            self._tasks.append(self.cluster.tasks.create_task(self._run_patroni()))
-            stall = await stalls.wait_for_stall(lambda: Activity.SLEEPING)
-            self._tasks.pop().cancel()
-            self.database.stop_server()
-            if stall.requires_copy():
-                self.database.files = Files()
-                self.cluster.stale_members.add(self)
-            self.cluster.report_event(f"{self.name} stalls with {stall.name}")
+            files = self.database.files
+            if not files.wal and files.fallback and not self.failover.find_source():
+                self.database.files = copy(files.fallback)
+            await wait_until(lambda: self.etcd.status.has_quorum)
+            await self._run_until_stall(stalls)
+
+    async def _run_etcd(self):
+        while True:
+            with suppress(MemberError):
+                await self.etcd.run_session()
+            await asyncio.sleep(RESTART_DELAY_S)
+
+    async def _run_until_stall(self, stalls):
+        etcd_status, create_task = self.etcd.status, self.cluster.tasks.create_task
+        stall = create_task(stalls.wait_for_stall(lambda: Activity.SLEEPING))
+        self._tasks += [stall, create_task(self._run_patroni())]
+        await wait_until(lambda: stall.done() or self.etcd.status is not etcd_status)
+        is_stalled = stall.done()
+        self._tasks.pop().cancel()
+        self._tasks.pop().cancel()
+        self.database.stop_server()
+        if is_stalled:
+            if stall.result().requires_copy():
+                self.database.save_fallback()
+                self.database.files = Files(fallback=self.database.files.fallback)
+            self.cluster.report_event(f"{self.name} stalls with {stall.result().name}")
 
     async def _run_patroni(self):
         while True:
@@ -224,7 +240,7 @@ class SimulatedMember:
             if self.patroni_pause_count:
                 continue
             with suppress(MemberError):
-                leader, _ = await self._etcd.read_key(LEADER_KEY)
+                leader, _ = await self.etcd.read_key(LEADER_KEY)
                 if self.database.files.wal and not self.database.started_at:
                     self.database.started_at = next(self.cluster.numbers)
                 elif leader == self.name:
@@ -246,8 +262,8 @@ class SimulatedMember:
                 return  # Patroni detects a divergence by the timelines.
             # A rewind or a base backup leaves no usable data if it is interrupted.
             database.stop_server()
+            database.save_fallback()
             database.files.wal = ()
-            self.cluster.stale_members.add(self)
             self.cluster.report_event(f"{self.name} copies from {leader.name}")
             await asyncio.sleep(self.cluster.rng.uniform(0.1, 2))
             if source.is_primary and self.can_reach(leader, "wal"):
@@ -262,7 +278,7 @@ class SimulatedMember:
         try:
             while not hook.done():
                 await asyncio.wait([hook], timeout=0.5)
-                if not hook.done() and (await self._etcd.read_key(LEADER_KEY))[0] != self.name:
+                if not hook.done() and (await self.etcd.read_key(LEADER_KEY))[0] != self.name:
                     return
         finally:
             hook.cancel()

@@ -5,12 +5,14 @@ import asyncio
 import pytest
 
 from plas.deploy.member import election
+from plas.deploy.member.failover import Failover
 from plas.deploy.member.status import DatabaseStatus
 from tests.store.election_simulation.cluster import (
     SimulatedCluster,
     find_violation,
     run_in_virtual_time,
 )
+from tests.store.election_simulation.etcd import SimulatedEtcd
 from tests.store.election_simulation.member import Files
 
 
@@ -32,7 +34,8 @@ MUTATIONS = {
         "is_following",
         lambda self, primary: self.is_streaming and self.upstream == primary.name,
     ),
-    "no copy to confirm": ("plas.deploy.member.failover.must_copy_to_confirm", lambda *_: False),
+    "no copy to confirm": (Failover, "find_source", Failover.find_primary),
+    "etcd identities are reused": (SimulatedEtcd, "replace_member", lambda *_: asyncio.sleep(0)),
 }
 
 
@@ -44,10 +47,11 @@ def test_no_acknowledged_commit_is_lost_and_the_store_recovers(seed):
 @pytest.mark.parametrize(
     ("mutation", "first_seed"),
     [
-        ("no fencing", 208),
-        ("old disks vote", 22),
-        ("diverged standbys count", 174),
-        ("no copy to confirm", 395),
+        ("no fencing", 206),
+        ("old disks vote", 2),
+        ("diverged standbys count", 112),
+        ("no copy to confirm", 94),
+        ("etcd identities are reused", 2),
     ],
 )
 def test_simulation_finds_a_removed_rule(monkeypatch, mutation, first_seed):
@@ -84,7 +88,6 @@ def test_commits_that_a_candidate_acknowledges_during_its_promotion_survive(seed
             member.kill()
         old_primary.database.files, old_primary.flush_s = Files(), 0.001
         cluster.cut_links.clear()
-        cluster.leader = None  # etcd starts empty.
         for member in cluster.members.values():
             member.start()
 

@@ -9,6 +9,7 @@ import sys
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
+from subprocess import PIPE, STDOUT
 from typing import Any
 
 import msgspec
@@ -19,6 +20,7 @@ from psycopg.rows import namedtuple_row
 
 from plas.deploy.data_directory import sync_path, write_json
 from plas.deploy.member.context import SUPERUSER, TICK_S, MemberContext, wait_until
+from plas.deploy.member.fallback import FallbackCopy
 from plas.deploy.member.patroni import format_standby_names
 from plas.deploy.member.processes import MemberError, run_to_completion
 from plas.deploy.member.reaper import end_processes
@@ -33,11 +35,17 @@ SELECT pg_is_in_recovery() AS is_standby,
     date_part('epoch', pg_postmaster_start_time()) AS started_at,
     current_setting('synchronous_standby_names') AS standby_names,
     current_setting('primary_conninfo') AS configured_source,
+    pg_size_bytes(current_setting('wal_keep_size')) AS wal_keep_bytes,
+    EXISTS (SELECT FROM pg_replication_slots WHERE wal_status = 'lost') AS has_invalid_slot,
     (SELECT conninfo FROM pg_stat_wal_receiver) AS current_source,
     EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming') AS is_streaming,
     EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
             AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'))
         AS is_replay_idle
+"""
+_INVALID_SLOT_STATEMENT = """
+SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+WHERE wal_status = 'lost' AND NOT active
 """
 _SLOT_STATEMENT = """
 SELECT pg_create_physical_replication_slot('{0}', immediately_reserve => true)
@@ -59,10 +67,8 @@ class Database:
         self._promotion_path = context.state_directory / "promotion.json"
         self._connection: psycopg.AsyncConnection[Any] | None = None
         self._probe: asyncio.Task[DatabaseStatus] | None = None
-        self._promoted_at: Position | None = None
-        with suppress(FileNotFoundError):
-            content = self._promotion_path.read_bytes()
-            self._promoted_at = msgspec.json.decode(content, type=Promotion).position
+        self._promoted_at = self._read_promotion()
+        self.fallback = FallbackCopy(context, self._promotion_path)
 
     async def create(self) -> None:
         """Create a new database under another name first, so that a crash leaves no partial one."""
@@ -88,7 +94,9 @@ class Database:
         directory.rename(self._directory)
         sync_path(context.state_directory)
 
-    async def discard(self) -> None:
+    async def discard(self, keeps_fallback: bool = False) -> None:
+        if keeps_fallback:
+            self.fallback.save_by_rename(self._directory)
         # The rename is atomic, so a crash cannot leave a part of the files that looks intact.
         discarded_directory = self._context.run_directory / "discarded"
         with suppress(FileNotFoundError):
@@ -99,6 +107,19 @@ class Database:
         self.confirm_promotion()
         await asyncio.to_thread(shutil.rmtree, discarded_directory, ignore_errors=True)
 
+    async def restore_fallback(self) -> None:
+        await self.discard()
+        self.fallback.restore()
+        self._promoted_at = self._read_promotion()
+
+    async def is_control_file_damaged(self) -> bool:
+        """PostgreSQL must be stopped. The system ID in such a file identifies no database."""
+        program = self._context.postgres_bin_directory / "pg_controldata"
+        process = await asyncio.create_subprocess_exec(
+            program, self._directory, stdout=PIPE, stderr=STDOUT, env={}
+        )
+        return b"CRC checksum does not match" in (await process.communicate())[0]
+
     async def run_writeback(self) -> None:
         """Write a base backup to the disk while it arrives.
 
@@ -107,7 +128,7 @@ class Database:
         while True:
             await asyncio.sleep(TICK_S)
             with suppress(OSError):
-                status = self.read_file_status()
+                status = self.read_directory_status()
                 if status.state == "copying" and not status.system_id:  # pg_control arrives last.
                     await asyncio.to_thread(_start_writeback, self._directory)
 
@@ -136,6 +157,11 @@ class Database:
                 return process
         return None
 
+    def _read_promotion(self) -> Position | None:
+        with suppress(FileNotFoundError):
+            return msgspec.json.decode(self._promotion_path.read_bytes(), type=Promotion).position
+        return None
+
     def record_promotion(self, position: Position) -> None:
         if self._promoted_at is None:
             write_json(self._promotion_path, Promotion(position), sync=True)
@@ -160,7 +186,13 @@ class Database:
         return self.read_file_status()
 
     def read_file_status(self) -> DatabaseStatus:
-        """Return what the files alone tell."""
+        """Return what the files alone tell. With a fallback copy, the member still has data."""
+        status = self.read_directory_status()
+        if not status.has_data() and self.fallback.exists():
+            return DatabaseStatus("unavailable")
+        return status
+
+    def read_directory_status(self) -> DatabaseStatus:
         try:
             with (self._directory / "global" / "pg_control").open("rb") as control_file:
                 system_id = int.from_bytes(control_file.read(8), sys.byteorder)
@@ -176,9 +208,12 @@ class Database:
         )
 
     async def create_slots(self) -> None:
-        """Create the peers' replication slots, which Patroni does only 2 s after a promotion."""
+        """Create the peers' replication slots, which Patroni does only 2 s after a promotion.
+
+        Patroni never notices that `max_slot_wal_keep_size` has invalidated one.
+        """
         slot_names = [peer.name.replace("-", "_") for peer in self._context.peers]
-        await self._execute(*map(_SLOT_STATEMENT.format, slot_names))
+        await self._execute(_INVALID_SLOT_STATEMENT, *map(_SLOT_STATEMENT.format, slot_names))
 
     async def set_standby_names(self, names: Iterable[str]) -> None:
         await self._execute(
@@ -227,6 +262,7 @@ class Database:
 
     async def _query_status(self) -> DatabaseStatus:
         was_replaying = self._context.replay_marker_path.exists()
+        had_fallback = self.fallback.exists()
         try:
             if self._connection is None:
                 self._connection = await self._connect(self._context.member)
@@ -239,6 +275,9 @@ class Database:
         if was_replaying:  # PostgreSQL accepts connections only on consistent data.
             self._context.replay_marker_path.unlink(missing_ok=True)
             sync_path(self._context.state_directory)
+        if had_fallback and self.fallback.exists():
+            await self.fallback.delete()
+            return await self._query_status()  # The deletion can take long.
         upstream = self._find_member_name(row.configured_source) if row.is_standby else None
         if row.current_source and self._find_member_name(row.current_source) != upstream:
             upstream = None
@@ -252,6 +291,8 @@ class Database:
             is_streaming=row.is_streaming,
             started_at=row.started_at,
             standby_names=row.standby_names,
+            wal_keep_bytes=row.wal_keep_bytes,
+            has_invalid_slot=row.has_invalid_slot,
             promoted_at=self._promoted_at and self._find_fork(self._promoted_at, position),
         )
 
@@ -271,9 +312,9 @@ class Database:
 
     def _find_member_name(self, connection_string: str) -> str | None:
         parameters = conninfo_to_dict(connection_string)
-        address = parameters.get("host"), parameters.get("port")
+        address = str(parameters.get("host")).lower(), parameters.get("port")
         for member in self._context.members.values():
-            if (member.host, str(member.postgres_port)) == address:
+            if (member.host.lower(), str(member.postgres_port)) == address:
                 return member.name
         return None
 

@@ -18,7 +18,9 @@ def choose_candidate(statuses: Iterable[MemberStatus]) -> str | None:
     """Return the member that should take the leader key, if enough members lack a primary."""
     voters = [status for status in statuses if _can_vote(status) and status.lacks_primary]
     fast_voters = [voter for voter in voters if voter.flush_s < SLOW_FLUSH_S]
-    return min(_list_eligible_names(fast_voters) or _list_eligible_names(voters), default=None)
+    candidates = _list_candidates(fast_voters) or _list_candidates(voters)
+    candidates.sort(key=lambda candidate: candidate.name)
+    return max(candidates, key=_get_rank).name if candidates else None
 
 
 def can_promote(candidate: MemberStatus, peers: Iterable[MemberStatus]) -> bool:
@@ -32,26 +34,45 @@ def can_promote(candidate: MemberStatus, peers: Iterable[MemberStatus]) -> bool:
         for peer in peers
         if peer.database.upstream == candidate.name or not peer.database.has_data()
     ]
-    voters = [status for status in (candidate, *followers) if _can_vote(status)]
-    quorums = [voters, *map(list, combinations(voters, QUORUM_SIZE))]
-    return any(candidate.name in _list_eligible_names(quorum) for quorum in quorums)
+    return _wins_quorum(candidate, list(filter(_can_vote, (candidate, *followers))))
 
 
 def is_outranked(candidate: MemberStatus, peers: Iterable[MemberStatus]) -> bool:
     return any(_can_vote(peer) and _get_rank(peer) > _get_rank(candidate) for peer in peers)
 
 
-def must_copy_to_confirm(member: MemberStatus, peers: list[MemberStatus]) -> bool:
-    """Tell whether the primary's promotion can be confirmed only if `member` copies its data.
+def is_data_redundant(member: MemberStatus, peers: list[MemberStatus]) -> bool:
+    """Tell whether a primary and the third member both hold every commit that `member` holds.
 
-    A member whose own promotion was interrupted cannot confirm another one. If both standbys are
-    in that state, the one with the lower rank has no acknowledged commit that the others lack.
+    Of two standbys that do not follow the primary, at most one finds its data redundant.
     """
-    unconfirmed = [status for status in (member, *peers) if status.database.promoted_at]
-    standbys = [status for status in unconfirmed if status.database.state != "primary"]
-    if (len(unconfirmed), len(standbys)) != (MEMBER_COUNT, MEMBER_COUNT - 1):
+    primaries = [peer for peer in peers if peer.database.state == "primary"]
+    standbys = [peer for peer in peers if peer.database.state == "standby"]
+    if not (primaries and standbys):
         return False
-    return member is min(standbys, key=lambda standby: (_get_rank(standby), standby.name))
+    [primary], [standby] = primaries, standbys
+    if standby.database.is_following(primary):
+        return _get_rank(standby) >= _get_rank(member)
+    return (
+        member.database.state == "standby"
+        and member.database.is_replay_idle
+        and member.database.system_id == standby.database.system_id
+        and (_get_rank(standby), standby.name) > (_get_rank(member), member.name)
+    )
+
+
+def _list_candidates(voters: list[MemberStatus]) -> list[MemberStatus]:
+    """A member counts only on the voters that it reaches, so all members choose the same one."""
+    return [
+        candidate
+        for candidate in voters
+        if _wins_quorum(candidate, [v for v in voters if v.name not in candidate.unreachable_names])
+    ]
+
+
+def _wins_quorum(candidate: MemberStatus, voters: list[MemberStatus]) -> bool:
+    quorums = [voters, *map(list, combinations(voters, QUORUM_SIZE))]
+    return any(candidate.name in _list_eligible_names(quorum) for quorum in quorums)
 
 
 def _can_vote(status: MemberStatus) -> bool:

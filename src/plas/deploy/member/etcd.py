@@ -18,7 +18,7 @@ from plas.deploy.member.context import LOOPBACK, TICK_S, MemberContext, wait_unt
 from plas.deploy.member.etcd_client import EtcdClient
 from plas.deploy.member.peers import Peers
 from plas.deploy.member.processes import MemberError, run_process
-from plas.deploy.member.status import EtcdStatus
+from plas.deploy.member.status import EtcdStatus, MemberStatus
 from plas.runtime.config import StoreMemberSettings
 from plas.runtime.ports import join_address
 
@@ -145,9 +145,17 @@ class EtcdMember:
                 ):
                     await self._client.replace_member(peer_url)
                     self.status.admitted_session_ids[peer.name] = peer.etcd.session_id
-                elif self.is_beside_primary and peer.etcd.has_quorum:
-                    # Otherwise a failover would first wait for a Raft election.
+                elif peer.etcd.has_quorum and self._is_better_leader(peer):
                     await self._client.yield_leadership(peer_url)
+
+    def _is_better_leader(self, peer: MemberStatus) -> bool:
+        """Prefer a Raft leader that reaches more members, since only those have a quorum.
+
+        Then prefer a standby, or a failover would first wait for a Raft election.
+        """
+        unreachable_count = sum(not self._peers.is_reachable(p.name) for p in self._context.peers)
+        peer_cost = len(peer.unreachable_names), peer.database.state == "primary"
+        return peer_cost < (unreachable_count, self.is_beside_primary)
 
     def _build_command(self, data_directory: Path) -> list[str | Path]:
         context, member = self._context, self._context.member

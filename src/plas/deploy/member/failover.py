@@ -12,8 +12,8 @@ from plas.deploy.member.disk import SLOW_FLUSH_S, DiskMonitor, is_disk_slower
 from plas.deploy.member.election import (
     can_promote,
     choose_candidate,
+    is_data_redundant,
     is_outranked,
-    must_copy_to_confirm,
 )
 from plas.deploy.member.etcd import EtcdMember
 from plas.deploy.member.etcd_client import EtcdClient
@@ -25,6 +25,8 @@ from plas.deploy.member.status import DatabaseStatus, MemberStatus, Position, su
 # Counted in ticks, so that a pause of this process does not look like a lost primary.
 FAILOVER_TICKS = 20
 SLOW_DISK_TICKS = 30
+BLOCKED_WAL_TICKS = 50
+"""Applies while the primary's statuses arrive, but its WAL does not."""
 CANDIDACY_TICKS = 30
 """For this long after taking the leader key, a member keeps the others from taking it."""
 PROMOTION_TICKS = 100
@@ -52,6 +54,7 @@ class Failover:
         self._disk = disk
         self._primary_age_ticks = FAILOVER_TICKS
         self._slow_disk_ticks = 0
+        self._blocked_wal_ticks = 0
         self._primary_status_count = 0
         self._promoting_ticks = 0
         self._leader_revision = 0
@@ -67,8 +70,18 @@ class Failover:
         primaries = [peer for peer in peers if peer.database.is_confirmed_primary()]
         return max(primaries, key=lambda peer: peer.database.position, default=None)
 
-    def must_copy_to_confirm(self) -> bool:
-        return must_copy_to_confirm(self.status, self._peers.get_statuses())
+    def find_source(self) -> MemberStatus | None:
+        """Return the primary to follow. An unconfirmed one needs a standby to confirm it."""
+        primaries = (p for p in self._peers.get_statuses() if p.database.state == "primary")
+        return self.find_primary() or next(primaries, None)
+
+    def needs_fallback(self) -> bool:
+        """Tell whether the member must keep its data until the replacement is usable."""
+        return (
+            self._database.read_directory_status().has_data()
+            and not self._database.fallback.exists()
+            and not is_data_redundant(self.status, self._peers.get_statuses())
+        )
 
     def is_primary_slow(self) -> bool:
         return self._get_primary_flush_s() >= SLOW_FLUSH_S
@@ -106,6 +119,8 @@ class Failover:
                     await self._take_leader_key()
                 if self.status.database.state == "primary":
                     await self._update_standby_names()
+                    if self.status.database.has_invalid_slot:
+                        await self._database.create_slots()
                 if not self._is_caught_up:
                     await self._check_catch_up()
             except (MemberError, OSError) as error:
@@ -148,10 +163,14 @@ class Failover:
             lacks_primary=(
                 self._primary_age_ticks >= FAILOVER_TICKS
                 or self._slow_disk_ticks >= SLOW_DISK_TICKS
+                or self._blocked_wal_ticks >= BLOCKED_WAL_TICKS
             ),
             is_disk_full=self._context.is_disk_full(),
             flush_s=self._disk.get_flush_s(),
             disk_space=self._context.read_disk_space(),
+            unreachable_names=[
+                peer.name for peer in self._context.peers if not self._peers.is_reachable(peer.name)
+            ],
         )
         if database.state != "primary":
             return status
@@ -167,12 +186,24 @@ class Failover:
             0 if has_new_wal or has_new_status else self._primary_age_ticks + 1
         )
         self._promoting_ticks = 0 if database.state != "standby" else self._promoting_ticks - 1
+        self._blocked_wal_ticks = self._blocked_wal_ticks + 1 if self._lacks_wal(database) else 0
         if any(peer.is_promoting for peer in (self.status, *self._peers.get_statuses())):
-            self._slow_disk_ticks = 0
+            self._slow_disk_ticks = self._blocked_wal_ticks = 0
         elif is_disk_slower(self._get_primary_flush_s(), self._disk.get_flush_s()):
             self._slow_disk_ticks = min(self._slow_disk_ticks + 1, 2 * SLOW_DISK_TICKS)
         else:
             self._slow_disk_ticks = max(self._slow_disk_ticks - 1, 0)
+
+    def _lacks_wal(self, database: DatabaseStatus) -> bool:
+        """Tell whether this standby waits for WAL of a running primary, and has received none."""
+        source = self.find_source()
+        return (
+            source is not None
+            and database.is_replay_idle
+            and database.position == self.status.database.position
+            and (not database.is_following(source) or database.position < source.database.position)
+            and self._disk.get_flush_s() < SLOW_FLUSH_S
+        )
 
     def _get_primary_flush_s(self) -> float:
         primary = self.find_primary()

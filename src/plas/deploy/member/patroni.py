@@ -17,8 +17,8 @@ SCOPE = "plas"
 LEADER_KEY = f"/service/{SCOPE}/leader"
 CONFIG_KEY = f"/service/{SCOPE}/config"
 
-# The hook blocks until the supervisor allows the promotion. It imports nothing slow.
-_PROMOTION_HOOK = (
+# A hook blocks until the supervisor allows the step. It imports nothing slow.
+_HOOK = (
     "import _socket, sys; s = _socket.socket(_socket.AF_UNIX); s.connect('\\0' + sys.argv[1]); "
     "sys.exit(s.recv(1) != b'y')"
 )
@@ -63,6 +63,8 @@ _REQUIRED_PARAMETERS = {
     "fsync": "on",
     "full_page_writes": "on",
     "wal_level": "replica",
+    # A restart without Patroni would bring a primary back without an election, on any files.
+    "restart_after_crash": "off",
     "unix_socket_directories": "",
     "log_error_verbosity": "terse",  # The details of an error can quote a row.
 }
@@ -77,7 +79,8 @@ def build_cluster_settings(context: MemberContext) -> dict[str, Any]:
         # Supervisors move the leader key, and quorum commit fences a deposed primary. A short lease
         # would add nothing but a demotion whenever etcd is slow.
         "ttl": 3600,
-        "retry_timeout": 30,
+        "retry_timeout": 1790,  # After this time without an etcd quorum, Patroni demotes a primary.
+        "primary_start_timeout": 0,  # A crashed primary starts as a standby.
         "loop_wait": 1,
         "member_slots_ttl": 0,
         "postgresql": {
@@ -87,7 +90,9 @@ def build_cluster_settings(context: MemberContext) -> dict[str, Any]:
     }
 
 
-def write_patroni_config(context: MemberContext, hook_socket_name: str) -> Path:
+def write_patroni_config(
+    context: MemberContext, promotion_socket_name: str, rewind_socket_name: str
+) -> Path:
     """Write the member's own settings. JSON is valid YAML."""
     member = context.member
     certificate, authority = str(context.certificate_path), str(context.authority_path)
@@ -122,7 +127,10 @@ def write_patroni_config(context: MemberContext, hook_socket_name: str) -> Path:
             "connect_address": postgres_address,
             "data_dir": str(context.postgres_directory),
             "bin_dir": str(context.postgres_bin_directory),
-            "bin_name": {"pg_rewind": str(_write_rewind_script(context))},
+            "bin_name": {
+                "pg_rewind": str(_write_rewind_script(context, rewind_socket_name)),
+                "postgres": str(_write_postgres_script(context)),
+            },
             "pgpass": str(context.run_directory / "pgpass"),
             "authentication": {
                 "superuser": {"username": SUPERUSER, **context.get_login(SUPERUSER)},
@@ -136,9 +144,7 @@ def write_patroni_config(context: MemberContext, hook_socket_name: str) -> Path:
                 for database in ("all", "replication")
             ],
             "basebackup": {"checkpoint": "fast"},
-            "pre_promote": shlex.join(
-                [sys.executable, "-I", "-S", "-c", _PROMOTION_HOOK, hook_socket_name]
-            ),
+            "pre_promote": _format_hook(promotion_socket_name),
             "parameters": _write_tls_parameters(context),
         },
     }
@@ -146,13 +152,31 @@ def write_patroni_config(context: MemberContext, hook_socket_name: str) -> Path:
     return context.write_private_file(path, msgspec.json.encode(settings))
 
 
-def _write_rewind_script(context: MemberContext) -> Path:
+def _format_hook(socket_name: str) -> str:
+    return shlex.join([sys.executable, "-I", "-S", "-c", _HOOK, socket_name])
+
+
+def _write_postgres_script(context: MemberContext) -> Path:
+    """Skip Patroni's crash recovery in single-user mode, which appends up to a segment of WAL.
+
+    An old or damaged disk would then outrank intact ones. A standby recovers without writing WAL,
+    and pg_rewind runs its own recovery.
+    """
+    program = shlex.quote(str(context.postgres_bin_directory / "postgres"))
+    script = f"""#!/bin/sh
+[ "$1" = --single ] || exec {program} "$@"
+"""
+    return context.write_private_file(context.run_directory / "postgres", script.encode(), 0o700)
+
+
+def _write_rewind_script(context: MemberContext, socket_name: str) -> Path:
     """Wrap pg_rewind, which leaves no sign that it was interrupted."""
     program = shlex.quote(str(context.postgres_bin_directory / "pg_rewind"))
     marker = shlex.quote(str(context.rewind_marker_path))
     directory = shlex.quote(str(context.state_directory))
     script = f"""#!/bin/sh -e
 [ "$1" != --help ] || exec {program} --help
+{_format_hook(socket_name)}
 set -C
 : > {marker}
 sync {directory}

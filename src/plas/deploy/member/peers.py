@@ -30,6 +30,9 @@ class PeerStatuses:
     def get_nonces(self) -> list[str]:
         return [status.nonce for status in self._statuses.values()]
 
+    def is_reachable(self, name: str) -> bool:
+        return name in self._statuses
+
     def renew_nonce(self) -> None:
         self.nonce = secrets.token_hex(8)
 

@@ -1,6 +1,7 @@
 """Detects a database that Patroni cannot bring back by itself."""
 
 import asyncio
+import logging
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -14,8 +15,11 @@ from plas.deploy.member.failover import Failover
 CHECK_INTERVAL_S = 0.25
 RESTART_CHECK_COUNT = 20
 DISCARD_CHECK_COUNT = 80
+SPACE_CHECK_INTERVAL_S = 5.0
 MIN_PROCESS_AGE_S = 2.0
 """A younger process can belong to a server that fails and is restarted in a loop."""
+
+logger = logging.getLogger(__name__)
 
 
 class Stall(Enum):
@@ -53,7 +57,7 @@ class StallDetector:
         failover, previous_state, idle_count = self._failover, None, 0
         while True:
             await asyncio.sleep(CHECK_INTERVAL_S)
-            local, primary = failover.status.database, failover.find_primary()
+            local, primary = failover.status.database, failover.find_source()
             is_disk_full = failover.status.is_disk_full
             if local.state == "primary" and is_disk_full and failover.can_peers_take_over():
                 return Stall.DISK_FULL
@@ -65,29 +69,38 @@ class StallDetector:
                 is_same_database = local.system_id in (0, primary.database.system_id)
                 is_stalled = is_same_database and not local.is_following(primary)
             state = local.position, primary and primary.name
-            if not is_stalled or state != previous_state:
+            if state != previous_state:
                 previous_state, idle_count = state, 0
+            elif not is_stalled:
+                # Each request for removed WAL shows as streaming until it fails.
+                if primary is None or local.position >= primary.database.position:
+                    idle_count = 0
             elif local.is_replay_idle or (activity := get_activity()) is Activity.SLEEPING:
                 idle_count += 1
             elif activity is Activity.RECOVERING:
                 # Not a reset: a process that only polls for WAL is also seen running at times.
                 idle_count = max(idle_count - 2, 0)
             if primary is None:
-                if failover.must_copy_to_confirm():
-                    return Stall.UNCONFIRMED_TIMELINE
                 if idle_count >= self._restart_check_count:
                     self._restart_check_count *= 2
                     return Stall.CANNOT_START
             elif local.state == "primary":
-                if primary.database.position[0] > local.position[0]:
+                is_newer = primary.database.position[0] > local.position[0]
+                if is_newer and primary.database.is_confirmed_primary():
                     return Stall.DEPOSED
             elif is_stalled and (local.promoted_at or idle_count >= DISCARD_CHECK_COUNT):
                 if is_disk_full:
                     return Stall.DISK_FULL  # A copy would fail too, so the data is kept.
-                name = primary.name
-                if await failover.is_leader(name) and await self._database.can_connect(name):
+                if await self.can_copy_from(primary.name):
                     return Stall.UNCONFIRMED_TIMELINE if local.promoted_at else Stall.CANNOT_FOLLOW
                 idle_count = 0
+
+    async def can_copy_from(self, name: str) -> bool:
+        if self._failover.needs_fallback() and not await self._database.fallback.has_space():
+            logger.error("waiting for the third member, or for free space to keep a fallback copy")
+            await asyncio.sleep(SPACE_CHECK_INTERVAL_S)
+            return False
+        return await self._failover.is_leader(name) and await self._database.can_connect(name)
 
 
 def read_activity(reaper_pid: int) -> Activity:

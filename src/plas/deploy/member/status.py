@@ -11,6 +11,7 @@ Position = tuple[int, int]
 """The timeline and the LSN of the end of a member's WAL."""
 
 NO_POSITION: Position = (0, 0)
+WAL_SEGMENT_BYTES = 16 << 20
 
 
 class DatabaseStatus(msgspec.Struct, frozen=True):
@@ -32,6 +33,9 @@ class DatabaseStatus(msgspec.Struct, frozen=True):
 
     Another member can create a different timeline with the same number.
     """
+    wal_keep_bytes: int = 0
+    """The setting `wal_keep_size`. A standby keeps no more WAL for a peer that lags behind it."""
+    has_invalid_slot: bool = False
 
     def has_data(self) -> bool:
         return self.state not in ("empty", "copying")
@@ -80,6 +84,8 @@ class MemberStatus(msgspec.Struct, frozen=True):
     """The free and the total bytes of the member's disk."""
     store: StoreStatus = msgspec.field(default_factory=StoreStatus)
     """The result of `summarize_store`, if the member is the primary."""
+    unreachable_names: list[str] = []
+    """The peers from which no status arrives."""
 
 
 def summarize_store(primary: MemberStatus, peers: list[MemberStatus]) -> StoreStatus:
@@ -88,7 +94,16 @@ def summarize_store(primary: MemberStatus, peers: list[MemberStatus]) -> StoreSt
     lsns = [member.database.position[1] for member in (primary, *standbys)]
     free_bytes, total_bytes = min(member.disk_space for member in (primary, *peers))
     synchronous = [peer for peer in standbys if f'"{peer.name}"' in primary.database.standby_names]
-    ready_count = sum(m.is_caught_up and m.etcd.has_quorum for m in (primary, *synchronous))
+    reachable_names = {member.name for member in (primary, *peers)}
+    # After a failover, a standby with more lag would first have to copy the whole database.
+    min_lsn = lsns[0] - max(primary.database.wal_keep_bytes, WAL_SEGMENT_BYTES)
+    ready_count = sum(
+        member.is_caught_up
+        and member.etcd.has_quorum
+        and not reachable_names.intersection(member.unreachable_names)
+        and member.database.position[1] >= min_lsn
+        for member in (primary, *synchronous)
+    )
     return StoreStatus(
         disk_free_bytes=free_bytes,
         disk_total_bytes=total_bytes,

@@ -34,14 +34,17 @@ class MemberSupervisor:
     def __init__(self, context: MemberContext) -> None:
         self._context = context
         self._cluster_settings = msgspec.json.encode(build_cluster_settings(context)).decode()
-        self._hook_socket_name = f"plas-promotion-{secrets.token_hex(8)}"
+        self._promotion_socket_name = f"plas-promotion-{secrets.token_hex(8)}"
+        self._rewind_socket_name = f"plas-rewind-{secrets.token_hex(8)}"
         self._peers = Peers(context)
         self._database = Database(context)
         self._database.prepare_start()
         context.check_ports()
         context.prepare_directories()
         write_certificates(context)
-        self._patroni_config_path = write_patroni_config(context, self._hook_socket_name)
+        self._patroni_config_path = write_patroni_config(
+            context, self._promotion_socket_name, self._rewind_socket_name
+        )
         self._etcd_client = EtcdClient(context)
         self._etcd = EtcdMember(context, self._peers, self._etcd_client)
         self._disk = DiskMonitor(context.run_directory / "probe")
@@ -58,10 +61,11 @@ class MemberSupervisor:
             stack.push_async_callback(self._etcd_client.close)
             stack.push_async_callback(self._database.close)
             stack.callback((await self._peers.start_server()).close)
-            hook_server = await asyncio.start_unix_server(
-                self._failover.answer_promotion_hook, f"\0{self._hook_socket_name}"
-            )
-            stack.callback(hook_server.close)
+            for name, answer_hook in (
+                (self._promotion_socket_name, self._failover.answer_promotion_hook),
+                (self._rewind_socket_name, self._answer_rewind_hook),
+            ):
+                stack.callback((await asyncio.start_unix_server(answer_hook, f"\0{name}")).close)
             try:
                 async with asyncio.TaskGroup() as tasks:
                     for peer in self._context.peers:
@@ -84,6 +88,22 @@ class MemberSupervisor:
                 async with asyncio.timeout(DRAIN_TIMEOUT_S):
                     # Patroni does not get to this while it waits for an etcd without quorum.
                     await self._database.shut_down()
+
+    async def _answer_rewind_hook(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        """Let pg_rewind start once the member's commits would survive the loss of its source."""
+        try:
+            if self._failover.needs_fallback():
+                if not await self._database.fallback.has_space():
+                    raise MemberError("the disk has no space for a fallback copy")
+                logger.warning("the third member lacks commits; keeping a fallback copy")
+                await self._database.fallback.save_by_copy(reader.at_eof)
+            writer.write(b"y")
+        except (ConfigError, MemberError, OSError) as error:
+            logger.error("cannot prepare the rewind: %s", error)
+        finally:
+            writer.close()
 
     async def _repeat(self, step: Callable[[], Awaitable[None]]) -> None:
         while not self._is_draining:
@@ -122,18 +142,29 @@ class MemberSupervisor:
                 )
             finally:
                 is_stalled = not stall.cancel()
+            needs_fallback = self._failover.needs_fallback()  # While the position is known.
         if not is_stalled:
             raise MemberError(f"Patroni ended; see {self._context.log_directory / 'patroni.log'}")
         logger.warning("%s", stall.result().value)
         if stall.result().requires_copy():
-            await self._database.discard()
+            await self._database.discard(needs_fallback)
 
     async def _prepare_data(self) -> None:
         """Return once the directory holds a database, or is empty and a primary can fill it."""
-        while not (local := self._database.read_file_status()).has_data():
+        if (
+            (primary := self._failover.find_primary())
+            and await self._database.is_control_file_damaged()
+            and await self._stalls.can_copy_from(primary.name)
+        ):
+            logger.warning("pg_control is damaged; copying the primary's data")
+            await self._database.discard(self._failover.needs_fallback())
+        while not (local := self._database.read_directory_status()).has_data():
             peers = self._peers.get_statuses()
             if any(peer.database.state == "primary" for peer in peers):
                 return await self._database.discard()
+            if self._database.fallback.exists():
+                logger.warning("there is no primary to copy; restoring the fallback copy")
+                return await self._database.restore_fallback()
             if sum(peer.database.state == "empty" for peer in peers) == len(self._context.peers):
                 if local.system_id:
                     return  # A base backup that an operator has restored.

@@ -1,0 +1,100 @@
+"""Faults that last, under which the store must go on committing."""
+
+import asyncio
+
+import pytest
+
+from tests.store.election_simulation.cluster import CHANNELS, SimulatedCluster, run_in_virtual_time
+from tests.store.election_simulation.member import Files
+
+
+def list_links(names, channels=CHANNELS):
+    return [(*sorted(names), channel) for channel in channels]
+
+
+async def assert_commits_continue(cluster, after_s):
+    await asyncio.sleep(after_s)
+    for _ in range(30):
+        count = len(cluster.acknowledged_wal)
+        await asyncio.sleep(2)
+        assert len(cluster.acknowledged_wal) > count, "\n".join(cluster.events)
+
+
+@pytest.mark.parametrize("raft_leader", "bc")
+@pytest.mark.parametrize("link", ["ab", "ac", "bc"])
+def test_every_member_keeps_its_quorum_with_one_cut_link(link, raft_leader):
+    cluster = SimulatedCluster(0)
+
+    async def cut_link():
+        cluster.members["a"].etcd.raft.raft_leader = cluster.members[raft_leader]
+        cluster.cut_links.update(list_links(link))
+        await assert_commits_continue(cluster, after_s=0)
+        assert all(member.etcd.status.has_quorum for member in cluster.members.values())
+        assert cluster.members["a"].failover.status.store.unready_member_count > 0
+        cluster.cut_links.clear()
+
+    run_in_virtual_time(cluster.run(cut_link))
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_standby_takes_over_from_a_crashed_primary_that_only_one_peer_reaches(seed):
+    cluster = SimulatedCluster(seed)
+    cluster.allows_cascading = False
+
+    async def cut_link_and_crash():
+        cluster.cut_links.update(list_links("ab"))
+        await asyncio.sleep(5)
+        database = cluster.members["a"].database
+        database.append_record(database.files.get_position()[0])
+        database.stop_server()
+        await assert_commits_continue(cluster, after_s=10)
+        cluster.cut_links.clear()
+
+    run_in_virtual_time(cluster.run(cut_link_and_crash))
+
+
+def test_primary_whose_wal_reaches_no_standby_is_replaced():
+    cluster = SimulatedCluster(0)
+
+    async def block_replication():
+        cluster.cut_links.update(list_links("ab", ["wal"]) + list_links("ac", ["wal"]))
+        await assert_commits_continue(cluster, after_s=10)
+        cluster.cut_links.clear()
+
+    run_in_virtual_time(cluster.run(block_replication))
+
+
+def test_standby_that_lags_beyond_the_retained_wal_copies_the_new_primary():
+    cluster = SimulatedCluster(0)
+
+    async def lose_primary():
+        cluster.cut_links.update(list_links("ac", ["wal"]))
+        await asyncio.sleep(5)
+        cluster.members["a"].kill()
+        cluster.members["b"].database.first_retained_lsn = len(cluster.acknowledged_wal)
+        await assert_commits_continue(cluster, after_s=35)
+        cluster.cut_links.clear()
+        cluster.members["a"].start()
+
+    run_in_virtual_time(cluster.run(lose_primary))
+
+
+def test_commits_survive_the_loss_of_a_disk_while_the_old_primary_copies_it():
+    cluster = SimulatedCluster(0)
+    old_primary, new_primary, _ = cluster.members.values()
+
+    async def lose_source():
+        cluster.cut_links.update(list_links("ac", ["wal"]) + list_links("bc", ["wal"]))
+        await asyncio.sleep(5)
+        old_primary.database.append_record(old_primary.database.files.get_position()[0])
+        old_primary.kill()
+        await asyncio.sleep(5)
+        old_primary.start()
+        while old_primary.database.files.wal:
+            await asyncio.sleep(0.01)
+        new_primary.kill()
+        new_primary.database.files = Files()
+        cluster.cut_links.clear()
+        new_primary.start()
+
+    run_in_virtual_time(cluster.run(lose_source))

@@ -1,0 +1,124 @@
+"""Members of the replicated store whose disks are damaged, old or lost."""
+
+import asyncio
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+
+import psutil
+import pytest
+
+from plas.store.connect import create_store
+from tests.store.members import (
+    connect_to,
+    pause_replication,
+    read_databases,
+    wait_for_redundancy,
+    write_unreplicated_wal,
+)
+from tests.store.servers import WAIT_TIMEOUT_S, StoreServers, wait_until
+from tests.store.writer import run_writer
+
+pytestmark = pytest.mark.anyio
+
+
+@pytest.fixture
+def servers(tmp_path: Path) -> Iterator[StoreServers]:
+    with StoreServers(tmp_path, is_replicated=True) as servers:
+        yield servers
+
+
+def get_postgres_directory(member):
+    return member.data_directory / "member" / "postgres"
+
+
+def invert_bit(path, offset):
+    with path.open("r+b") as file:
+        file.seek(offset)
+        [byte] = file.read(1)
+        file.seek(offset)
+        file.write(bytes([byte ^ 1]))
+
+
+@pytest.mark.parametrize("crash", ["backend", "postmaster", "all members"])
+async def test_primary_with_damaged_wal_loses_no_commit(servers, crash):
+    async with run_writer(create_store(servers.config, 0)) as writer:
+        primary, *standbys = await wait_for_redundancy(servers)
+        with connect_to(servers, primary) as connection:
+            connection.execute("CHECKPOINT")
+            [(name, offset)] = connection.execute(
+                "SELECT * FROM pg_walfile_name_offset(pg_logical_emit_message(true, '', 'x') - 8)"
+            )
+            await writer.wait_for_commits(100)
+            invert_bit(get_postgres_directory(primary) / "pg_wal" / name, offset)
+            backend = psutil.Process(connection.info.backend_pid)
+            if crash == "all members":
+                for member in (primary, *standbys):
+                    member.kill()
+                for member in (primary, *standbys):
+                    member.start()
+            else:
+                (backend if crash == "backend" else backend.parent()).kill()
+        await writer.wait_for_commits()
+        assert (await wait_for_redundancy(servers))[0] is not primary
+
+
+async def test_loss_of_the_source_of_a_rewind_loses_no_commit(servers):
+    async with run_writer(create_store(servers.config, 0)) as writer:
+        rewound, source, lagging = await wait_for_redundancy(servers)
+        pause_replication(servers, rewound, lagging)
+        await writer.wait_for_commits()
+        with connect_to(servers, source) as connection:
+            # While this session holds its slot, `lagging` cannot stream from `source`.
+            query = "SELECT pg_create_physical_replication_slot(%s, true, temporary => true)"
+            connection.execute(query, [lagging.name])
+            write_unreplicated_wal(servers, rewound, [source])
+            rewound.kill()
+            async with asyncio.timeout(WAIT_TIMEOUT_S):
+                while (await read_databases(servers, source))[0].state != "primary":
+                    await asyncio.sleep(0.1)
+                rewound.start()
+                while not any((rewound.data_directory / "member").glob("re*ing")):
+                    await asyncio.sleep(0.001)
+            source.send_signal_to_all(signal.SIGSTOP)
+            rewound.kill()
+            source.send_signal_to_all(signal.SIGKILL)
+            source.process.wait()
+        source.replace_disk(None)
+        source.start()
+        rewound.start()
+        await writer.wait_for_commits()
+        await wait_for_redundancy(servers)
+        assert not (rewound.data_directory / "member" / "fallback" / "postgres").exists()
+
+
+async def test_member_with_a_damaged_system_id_copies_the_primary(servers):
+    _, standby, _ = await wait_for_redundancy(servers)
+    standby.kill()
+    invert_bit(get_postgres_directory(standby) / "global" / "pg_control", 0)
+    standby.start()
+    await wait_for_redundancy(servers)
+
+
+async def test_member_rejoins_after_its_slot_was_invalidated(tmp_path: Path):
+    parameters = {
+        "shared_buffers": "32MB",
+        "wal_keep_size": "16MB",
+        "max_slot_wal_keep_size": "64MB",
+    }
+    with StoreServers(tmp_path, True, postgres_parameters=parameters) as servers:
+        primary, standby, _ = await wait_for_redundancy(servers)
+        await asyncio.sleep(5)  # Patroni reads the slots again only just after it creates one.
+        standby.kill()
+        with connect_to(servers, primary) as connection:
+
+            def invalidate_slot():
+                connection.execute("SELECT pg_switch_wal()")
+                connection.execute("CHECKPOINT")
+                log = (primary.data_directory / "logs" / "patroni.log").read_text()
+                return f'invalidating obsolete replication slot "{standby.name}"' in log
+
+            await wait_until(invalidate_slot)
+        standby.replace_disk(None)
+        standby.start()
+        await wait_for_redundancy(servers)
