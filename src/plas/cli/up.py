@@ -253,13 +253,16 @@ def resolve_identity(
         ("--shards", arguments.shards, identity.shard_count, active[0].shard_count),
         ("--store", store_kind, identity.store_kind, active[0].store_kind),
     ):
-        if value not in (None, initial_value, stored_value):
+        if value is None:
+            continue
+        if value not in (initial_value, stored_value, identity.size_options.get(option)):
             raise ConfigError(
                 f"{option} is {value}, but {data_dir} was created with {option} {stored_value}; "
                 "start it with that value, then run `plas resize`"
             )
+        identity.size_options[option] = value
     uses_url = any(size.store_kind == "url" and size.engine_count for size in identity.cell_sizes)
-    if uses_url and arguments.store is None:
+    if uses_url and store_kind != "url":
         raise ConfigError(f"{data_dir} was created with a PostgreSQL URL; pass it as --store")
     return identity
 

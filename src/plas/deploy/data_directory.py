@@ -71,6 +71,8 @@ class Identity(msgspec.Struct):
     """The cells after any resizes. The three first fields keep their initial values."""
     engines_option: int = 0
     """`--engines` of the last start. A start with the same value keeps the size of a resize."""
+    size_options: dict[str, int | str] = {}
+    """The last accepted `--cells`, `--shards` and `--store`, which stay valid after a resize."""
     fleet_id: str = ""
     """Set by `plas restore`, because the copy keeps the original's `secret`."""
     server_models: dict[str, str] = {}

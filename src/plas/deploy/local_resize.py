@@ -3,9 +3,9 @@
 import asyncio
 import fcntl
 import logging
-import shutil
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
 
 import psutil
@@ -19,13 +19,14 @@ from plas.deploy.data_directory import (
     Identity,
     StoreKind,
     read_json,
-    read_process_list,
 )
 from plas.deploy.reload_status import find_launcher, request_sizes
 from plas.deploy.resize_connection import resize_fleet
+from plas.deploy.retired_stores import delete_stores, record_store_urls
 from plas.deploy.topology import split_evenly
 from plas.protocol.routing import choose_shard_count
 from plas.protocol.slots import SlotMap
+from plas.runtime.children import PLAS_COMMAND
 from plas.runtime.config import ConfigError, load_config
 
 STOP_TIMEOUT_S = 120.0
@@ -114,10 +115,11 @@ def resize_local_cluster(
         engine_counts = {cell: size.target_engine_count for cell, size in enumerate(sizes)}
         slot_map, moved_count = uvloop.run(_move_data(data_dir, launcher, engine_counts))
         retired_cells = {cell for cell, size in enumerate(sizes) if not size.shard_count}
-        stores = _find_stores(data_dir, retired_cells)
+        processes = _find_store_processes(launcher, retired_cells)
+        record_store_urls(data_dir, retired_cells)
         logger.info("stopping the removed processes")
         _update_sizes(data_dir, lambda current: finish_cell_sizes(current, slot_map))
-        _remove_stores(data_dir, retired_cells, stores)
+        _remove_stores(data_dir, retired_cells, processes)
     return moved_count
 
 
@@ -163,20 +165,24 @@ def _update_sizes(
                 raise
 
 
-def _find_stores(data_dir: Path, cells: set[int]) -> list[psutil.Process]:
-    processes = []
-    for entry in read_process_list(data_dir).processes:
-        if entry.role == "store" and entry.cell in cells:
-            with suppress(psutil.NoSuchProcess):
-                processes.append(psutil.Process(entry.pid))
+def _find_store_processes(launcher: psutil.Process, cells: set[int]) -> list[psutil.Process]:
+    """Include the schedulers, which would create a missing schema again.
+
+    The process list omits those that an interrupted resize has removed, and that still run.
+    """
+    processes, cell_options = [], {("--cell", str(cell)) for cell in cells}
+    for process in launcher.children():
+        with suppress(psutil.NoSuchProcess):
+            arguments = process.cmdline()[len(PLAS_COMMAND) :]
+            has_cell = not cell_options.isdisjoint(pairwise(arguments))
+            if has_cell and arguments[0] in ("store", "scheduler"):
+                processes.append(process)
     return processes
 
 
 def _remove_stores(data_dir: Path, cells: set[int], processes: list[psutil.Process]) -> None:
-    """Delete the stores of retired `cells` once they have stopped. Their logs still hold text."""
+    """Delete the stores of retired `cells` once their `processes` have stopped."""
     _, running = psutil.wait_procs(processes, STOP_TIMEOUT_S)
     if running:
         raise ConfigError(f"the stores of cells {sorted(cells)} have not stopped; resize again")
-    for cell in cells:
-        for path in (*data_dir.glob(f"store-{cell}"), *data_dir.glob(f"store-{cell}-*")):
-            shutil.rmtree(path)
+    delete_stores(data_dir, cells)

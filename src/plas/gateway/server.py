@@ -29,6 +29,8 @@ FLUSH_TIMEOUT_S = 1.0
 DRAIN_POLL_INTERVAL_S = 0.1
 HANDOVER_TIMEOUT_S = 20.0
 """In a drain, a response that has not started by then is a 503. Its retry joins the call."""
+ERROR_FLUSH_TIMEOUT_S = 0.2
+STOP_MESSAGE = "the gateway is shutting down; resubmit the same call ID"
 
 logger = logging.getLogger(__name__)
 
@@ -104,7 +106,10 @@ async def serve(
         for task in (*tasks, pacing):
             task.cancel()
         await asyncio.wait((*tasks, pacing))
-        await gateway.server.drain(0)
+        error = HttpError(503, "gateway_stopping", STOP_MESSAGE, UNAVAILABLE_RETRY_AFTER_S)
+        for operation in list(gateway.owners.cells.iterate_operations()):
+            gateway.owners.fail(operation, error)  # A stream must not just break off.
+        await gateway.server.drain(ERROR_FLUSH_TIMEOUT_S)
 
 
 async def _drain(gateway: Gateway, drain_requested: asyncio.Event) -> None:
@@ -116,7 +121,6 @@ async def _drain(gateway: Gateway, drain_requested: asyncio.Event) -> None:
     logger.info("draining %d pending requests", gateway.owners.pending_count)
     started_at, owners = time.monotonic(), gateway.owners
     timeout_s = gateway.config.gateway.drain_timeout_s
-    message = "the gateway is shutting down; resubmit the same call ID"
     server, handover_s, elapsed_s = gateway.server, min(HANDOVER_TIMEOUT_S, timeout_s), 0.0
     server.stop_accepting()
     while (
@@ -131,7 +135,7 @@ async def _drain(gateway: Gateway, drain_requested: asyncio.Event) -> None:
                 if elapsed_s >= timeout_s or not operation.has_started_response():
                     owners.fail(
                         operation,
-                        HttpError(503, "gateway_stopping", message, UNAVAILABLE_RETRY_AFTER_S),
+                        HttpError(503, "gateway_stopping", STOP_MESSAGE, UNAVAILABLE_RETRY_AFTER_S),
                     )
         await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
     await gateway.server.drain(FLUSH_TIMEOUT_S)
