@@ -172,10 +172,10 @@ async def _complete_probe(client: ServerClient, body: bytes) -> Completion:
     return completion
 
 
-async def _fetch_optional(client: ServerClient, path: str, body: bytes = b"") -> bytes:
+async def _fetch_optional(client: ServerClient, path: str) -> bytes:
     """Return an empty body if the server, or a proxy in front of it, does not serve `path`."""
     try:
-        return await client.fetch(path, body, PROBE_TIMEOUT_S if body else None)
+        return await client.fetch(path)
     except ServerError as error:
         if error.status is None:
             raise
@@ -183,10 +183,10 @@ async def _fetch_optional(client: ServerClient, path: str, body: bytes = b"") ->
 
 
 async def _fetch_document(
-    client: ServerClient, path: str, document_type: type[_Document], body: bytes = b""
+    client: ServerClient, path: str, document_type: type[_Document]
 ) -> _Document | None:
     with contextlib.suppress(msgspec.DecodeError, UnicodeError):
-        return msgspec.json.decode(await _fetch_optional(client, path, body), type=document_type)
+        return msgspec.json.decode(await _fetch_optional(client, path), type=document_type)
     return None
 
 
@@ -205,7 +205,8 @@ async def _inspect_vllm(client: ServerClient, info: ServerInfo) -> None:
     if info.kv_event_endpoint is None:
         info.warnings.append(
             "publishes no KV events over TCP, so its evictions are estimated; start it with "
-            """--kv-events-config '{"enable_kv_cache_events": true, "endpoint": "tcp://*:5557"}'"""
+            """--kv-events-config '{"enable_kv_cache_events": true, "endpoint": "tcp://*:0"}'"""
+            " and with VLLM_HOST_IP set to its private address"
         )
 
 
@@ -253,9 +254,10 @@ async def _inspect_llama_cpp(client: ServerClient, info: ServerInfo) -> None:
         info.max_num_seqs = properties.total_slots
         if info.context_tokens:
             info.cache_tokens = properties.total_slots * info.context_tokens
-        probe = await _fetch_document(client, "/completion", _LlamaCompletion, LLAMA_SETTINGS_PROBE)
-        if probe is not None and probe.generation_settings.n_predict > 0:
-            info.default_max_tokens = probe.generation_settings.n_predict
+        with contextlib.suppress(ServerError, msgspec.DecodeError, UnicodeError):
+            data = await client.fetch("/completion", LLAMA_SETTINGS_PROBE, PROBE_TIMEOUT_S)
+            settings = msgspec.json.decode(data, type=_LlamaCompletion).generation_settings
+            info.default_max_tokens = settings.n_predict if settings.n_predict > 0 else None
 
 
 async def _test_options(client: ServerClient, info: ServerInfo) -> None:
