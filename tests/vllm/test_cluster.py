@@ -60,10 +60,12 @@ def check_kill_in_mid_call(cluster, engines):
     body = {"messages": messages, "max_tokens": OUTPUT_TOKENS}
     wait_until(lambda: not list_busy_servers(engines))
     chunks = stream_chat(cluster.url, body)
-    first_text = next(filter(None, map(get_chunk_text, chunks)))
+    next(filter(None, map(get_chunk_text, chunks)))
     [server] = wait_until(lambda: list_busy_servers(engines))
     server.send_signal(signal.SIGKILL)
-    text = first_text + "".join(map(get_chunk_text, chunks))
+    with pytest.raises(AssertionError, match="stream_diverged"):  # The output is random.
+        list(chunks)
+    text = "".join(map(get_chunk_text, stream_chat(cluster.url, body)))
     assert len(text) == 4 * OUTPUT_TOKENS
     assert "".join(map(get_chunk_text, stream_chat(cluster.url, body))) == text
     with Client(cluster.url) as client:

@@ -269,10 +269,11 @@ class Enrolment:
 
     async def _handle_error(self, attempt_id: int, error: ServerError) -> None:
         if error.is_invalid_request():
-            if not error.is_context_overflow():
+            if error.is_context_overflow():
+                reason = f"{CONTEXT_OVERFLOW_PREFIX}{error}"  # Agents parse its start.
+            else:
                 await self._breaker.check_rejection()
-            prefix = CONTEXT_OVERFLOW_PREFIX if error.is_context_overflow() else ""
-            reason = f"{prefix}the server rejected the request: {error}"
+                reason = f"the server rejected the request: {error}"
             self._end_attempt(attempt_id, "failed", reason, error.status)
             return
         # The message of a server can quote the prompt, so only the status is logged.
