@@ -12,11 +12,10 @@ the prompt with the limit.
 **Fix.** `select_max_tokens` decides the request's limit, and the grant covers that value. llama.cpp always gets one:
 the client's, else its own `--n-predict`, else its context length. If the fleet's limit is below the server's context
 and the call can reach it, the server counts the prompt, and the output gets the rest. A prompt is truncated only
-if its count overflows, and then leaves room
-for `max_tokens`, up to a quarter of the limit. A `max_tokens` that a server rejects is lowered to the remaining context.
+if its count overflows. A `max_tokens` that a server rejects is lowered to the remaining context.
 
 **Cost.** One `/tokenize` request for each such call. If the fleet's limit applies to a call without `max_tokens`, it
-replaces a lower default of vLLM's model.
+replaces a lower default of vLLM's model. A prompt that is truncated to that limit gets one token, as on vLLM itself.
 
 **Tests.** tests/engine/test_context_limit.py, `test_request_has_an_output_limit_that_its_charge_covers`
 (tests/engine/test_server_engine.py), and the default limit's case in tests/engine/test_llama_cpp.py.

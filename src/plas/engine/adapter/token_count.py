@@ -71,7 +71,7 @@ class TokenCounter:
                 kept_tokens = limit_tokens - 1 if server_tokens and not is_server_limit else -1
                 conversation.options[TRUNCATION_OPTION] = msgspec.Raw(b"%d" % kept_tokens)
                 return None
-            token_count = limit_tokens - max(1, min(sampling.max_tokens, limit_tokens // 4))
+            token_count = limit_tokens - 1  # As in vLLM's own Responses API.
             conversation.options[TRUNCATION_OPTION] = msgspec.Raw(b"%d" % token_count)
         elif token_count is None or is_server_limit:
             return None
