@@ -94,7 +94,9 @@ class Coordinator:
         self._cell_models = cell_models or dict.fromkeys(cells, "")
         self._time_scale = time_scale
         self._engine_counts = engine_counts
-        self._remaining_wait_s = attempt_timeout_s
+        self._attempt_timeout_s = self._remaining_wait_s = attempt_timeout_s
+        self._awaited_resize_id = 0
+        """The resize to which `_remaining_wait_s` applies."""
         self._remaining_model_wait_s = MODEL_TIMEOUT_S
 
     async def run(self) -> None:
@@ -246,6 +248,9 @@ class Coordinator:
 
     async def _finish_resize(self, slot_map: SlotMap, resize: Resize) -> None:
         fleet, self.step = self._fleet, "moving the remaining programs"
+        if self._awaited_resize_id != resize.resize_id:
+            self._awaited_resize_id = resize.resize_id
+            self._remaining_wait_s = self._attempt_timeout_s
         sources = resize.source.count_slots() - slot_map.assignment.count_slots()
         if not all(await fleet.gather(self._sweep_shard(slot_map, resize, s) for s in sources)):
             await fleet.sleep(STEP_INTERVAL_S)

@@ -23,9 +23,15 @@ async def move_program(
     """Copy the program page by page. `fetch(cell, request)` returns a shard's reply."""
     (source_cell, source_shard), (target_cell, target_shard) = move.source, move.target
     outcome = MoveOutcome(0, "incomplete")
-    while outcome.status in ("incomplete", "other_program"):
-        if outcome.key:
-            move = replace(move, key=outcome.key, call_keys=())
+    while outcome.status in ("incomplete", "other_program", "aliased"):
+        if outcome.status == "aliased":
+            move = replace(move, alias=b"")
+            outcome = await move_program(fetch, replace(move, key=outcome.key, call_keys=()))
+            if outcome.status == "not_ready":
+                return outcome
+            outcome = MoveOutcome(0, "incomplete")  # An alias does not wait for a running call.
+        elif outcome.key:
+            move = replace(move, key=outcome.key, call_keys=(), alias=b"")
         export = ExportProgram(0, source_shard, move, outcome.offset, aborts_attempts)
         reply = await fetch(source_cell, export)
         if isinstance(reply, ProgramPage):

@@ -23,6 +23,8 @@ class Move(msgspec.Struct, array_like=True, frozen=True):
     target: ShardAddress
     call_keys: tuple[bytes, ...] = ()
     """If the source's call index has one of these keys, that entry's program moves instead."""
+    alias: bytes = b""
+    """If this names an idle program of the source, that program moves first."""
 
 
 class Redirect(Message):
@@ -41,12 +43,12 @@ class MoveNeeded(Message):
 
 class MoveOutcome(Message):
     request_id: int
-    status: Literal["done", "incomplete", "running", "not_ready", "other_program"]
+    status: Literal["done", "incomplete", "running", "not_ready", "other_program", "aliased"]
     """`running`: the program has an attempt. `not_ready`: the maps differ, or a commit is full."""
     offset: int = 0
     """For `incomplete`, the number of calls that the target has stored."""
     key: str = ""
-    """For `other_program`, the program that the source has indexed under `Move.call_keys`."""
+    """The program that the source has under `Move.call_keys`, or for `aliased`, `Move.alias`."""
 
 
 class ProgramPage(Message):
@@ -65,6 +67,8 @@ class ProgramPage(Message):
     """The first page has the keys of the program's entries in the call index."""
     exported_at: float | None = None
     """The source's model time, on whose clock the times in `snapshot` are."""
+    is_continuable: bool = False
+    """The program was inferred and live, so an alias must find it in the target too."""
 
 
 class ProgramKeys(Message):

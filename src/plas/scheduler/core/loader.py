@@ -148,7 +148,12 @@ class ProgramLoader:
             is_live = program is not None and program.is_live
             if self._guard and (
                 redirect := self._guard.find_redirect(
-                    request.request_id, key, call_keys, is_live=is_live, is_present=is_present
+                    request.request_id,
+                    key,
+                    call_keys,
+                    is_live=is_live,
+                    is_present=is_present,
+                    alias=request.alias if type(request) is Submit else b"",
                 )
             ):
                 self._commits.add_reply(peer, redirect)

@@ -227,7 +227,7 @@ class Shard:
         self._guard = guard
         if guard is not None:
             self._demand_transfer = DemandTransfer(guard, policy)
-            self._exporter = Exporter(guard, commits, call_index, programs, lifecycle)
+            self._exporter = Exporter(guard, commits, call_index, programs, lifecycle, aliases)
             self._importer = Importer(guard, commits, programs, takeover.take_over_program)
         if replay.snapshots:
             lifecycle.held_calls = {}

@@ -3,15 +3,18 @@
 from collections.abc import Callable
 from functools import partial
 
+from plas.protocol.call_keys import get_root
 from plas.protocol.moves import (
     ExportProgram,
     ListPrograms,
+    Move,
     MoveOutcome,
     ProgramKeys,
     ProgramPage,
     PurgeProgram,
 )
 from plas.protocol.routing import build_program_key, split_program_key
+from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.call_index import CallIndex, decode_entries
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import decode_summary
@@ -44,12 +47,16 @@ class Exporter:
         call_index: CallIndex,
         programs: Programs,
         lifecycle: Lifecycle,
+        aliases: Aliases,
     ) -> None:
         self._guard = guard
         self._commits = commits
         self._call_index = call_index
         self._programs = programs
         self._lifecycle = lifecycle
+        self._aliases = aliases
+        self._continuable_keys: set[str] = set()
+        """The inferred programs that were live until their export, and have not been purged."""
 
     def list_programs(self, peer: int, request: ListPrograms) -> None:
         prefix = "" if request.tenant is None else build_program_key(request.tenant, "")
@@ -89,10 +96,22 @@ class Exporter:
         else:
             self._hand_over_program(peer, request, now)
 
+    def _find_aliased_program(self, move: Move) -> str:
+        """Return the key that `move.alias` names, if it has the root and so the slot of the key."""
+        target = self._aliases.find(split_program_key(move.key)[0], move.alias)
+        has_same_root = target and get_root(target.program_key) == get_root(move.key)
+        return target.program_key if target and has_same_root else ""
+
     def _hand_over_program(self, peer: int, request: ExportProgram, now: float) -> None:
         """Make the program dormant, and send a page of what that commit has stored."""
         key = request.move.key
+        if aliased_key := self._find_aliased_program(request.move):
+            outcome = MoveOutcome(request.request_id, "aliased", key=aliased_key)
+            self._commits.add_reply(peer, outcome)
+            return
         if (program := self._programs.by_key.get(key)) is not None:
+            if program.is_live and program.is_inferred and not program.is_finished:
+                self._continuable_keys.add(key)
             if program.attempts and not request.aborts_attempts:
                 self._commits.add_reply(peer, MoveOutcome(request.request_id, "running"))
                 return
@@ -113,6 +132,7 @@ class Exporter:
     def drop_program(self, key: str, row: ReadResult) -> None:
         """Delete the stored program that `row` has, with no tombstone."""
         self._programs.dormant.discard(key)
+        self._continuable_keys.discard(key)
         rows = self._commits.get_moved_rows()
         for stored in row.programs:
             rows.dropped_keys.append(key)
@@ -141,6 +161,7 @@ class Exporter:
             return
         snapshot = decode_snapshot(row.programs[0].state)
         record, summaries = snapshot.record, snapshot.summaries
+        page.is_continuable = key in self._continuable_keys
         references: list[PromptReference] = []
         result_ids: list[int] = []
         prompt_bytes = result_bytes = 0

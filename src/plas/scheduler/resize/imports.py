@@ -86,7 +86,7 @@ class Importer:
             commits.get_moved_rows().archived_prompts.append((key, index, *location))
 
     def _store_program(self, key: str, page: ProgramPage, record: ImportRecord, now: float) -> None:
-        """Point the snapshot at this shard's copies. A program with open calls becomes live."""
+        """Point the snapshot at this shard's copies. An active program becomes live."""
         snapshot = decode_snapshot(page.snapshot)
         for position, result_id in enumerate(record.result_ids):
             summary = decode_summary(snapshot.summaries[position])
@@ -99,7 +99,7 @@ class Importer:
             ProgramStatus.DORMANT,
             encode_record(snapshot),
         )
-        if snapshot.record.calls:
+        if snapshot.record.calls or page.is_continuable:
             self._take_over_program(key, snapshot, page.exported_at, now)
             if (program := self._programs.live.get(key)) is not None:
                 self._commits.mark_changed(program)

@@ -47,6 +47,7 @@ class SlotGuard:
         *,
         is_live: bool,
         is_present: bool,
+        alias: bytes = b"",
     ) -> Redirect | MoveNeeded | None:
         """Return the reply to a request for `key`, unless this shard's state is authoritative.
 
@@ -62,5 +63,13 @@ class SlotGuard:
         knows_call = not call_keys or (resize.resize_id, call_keys) in absent_keys
         if source == self.address or (knows_program and knows_call):
             return None
-        move = Move(key, resize.resize_id, slot_map.version, source, self.address, call_keys)
+        move = Move(
+            key,
+            resize.resize_id,
+            slot_map.version,
+            source,
+            self.address,
+            call_keys,
+            b"" if is_present else alias,
+        )
         return MoveNeeded(request_id, move)
