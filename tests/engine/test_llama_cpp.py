@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
 
+import anthropic
 import httpx
 import pytest
 
@@ -122,6 +123,21 @@ def test_default_output_limit_of_the_server_applies_only_without_max_tokens(serv
             request = build_request("Tell a long story", max_tokens, temperature=0.0)
             call = client.run_call(f"p{max_tokens}", "c0", request)
             assert call.usage.output_tokens == (max_tokens or 7)
+
+
+def test_reply_to_a_prefill_is_its_continuation_with_and_without_a_stream(server, start_cluster):
+    server.start()
+    cluster = start_cluster("--server-url", server.url)
+    prefill = {"role": "assistant", "content": "Sure: 1, 2,"}
+    messages = [{"role": "user", "content": "Count from 1 to 10."}, prefill]
+    arguments = {"model": "any", "max_tokens": 3, "messages": messages}
+    arguments["extra_body"] = {"temperature": 0}
+    with (
+        anthropic.Anthropic(base_url=cluster.url, api_key="unused") as client,
+        client.messages.stream(**arguments) as stream,
+    ):
+        texts = [stream.get_final_text(), client.messages.create(**arguments).content[0].text]
+    assert [text.strip()[:1] for text in texts] == ["3", "3"]
 
 
 def test_calls_that_overflow_a_shared_cache_together_all_complete(server, start_cluster):

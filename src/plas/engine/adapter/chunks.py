@@ -68,6 +68,12 @@ class Chunk(msgspec.Struct, gc=False):
     error: Any = None
     model: Any = None
 
+    def remove_message_prefix(self, prefix: str) -> None:
+        for choice in self.choices or ():
+            if (message := choice.message) is not None and message.content:
+                content = message.content.removeprefix(prefix)
+                choice.message = msgspec.structs.replace(message, content=content)
+
 
 class Completion(msgspec.Struct):
     """What one request has returned so far."""

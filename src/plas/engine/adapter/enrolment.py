@@ -19,7 +19,7 @@ from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.gauges import follow_load
 from plas.engine.adapter.health import CircuitBreaker
 from plas.engine.adapter.kv_events import KvEvent
-from plas.engine.adapter.requests import Request, encode_request
+from plas.engine.adapter.requests import Request, encode_request, find_repeated_prefill
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.slots import QUEUED_DELAY_S, REJECTED_DELAY_S
 from plas.engine.adapter.subscriber import receive_kv_events
@@ -209,8 +209,11 @@ class Enrolment:
     async def _stream_completion(self, dispatch: Dispatch, request: Request) -> None:
         engine, attempt_id, task = self.engine, dispatch.attempt_id, asyncio.current_task()
         get_time, sampling = self._host.clock.get_time, dispatch.sampling
+        prefill = find_repeated_prefill(request, self._info)
 
         def deliver_chunk(chunk: Chunk) -> None:
+            if prefill:
+                chunk.remove_message_prefix(prefill)
             # A cancelled request stays open until its task runs again.
             is_current = self._tasks.get(attempt_id) is task
             if is_current and engine.accept_chunk(attempt_id, chunk, get_time()):

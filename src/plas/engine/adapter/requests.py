@@ -67,6 +67,23 @@ def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) 
     return msgspec.json.encode(body)
 
 
+@raise_as_invalid_prompt()
+def find_repeated_prefill(request: Request, info: ServerInfo) -> str:
+    """Return the prefill with which llama.cpp starts an unstreamed reply, unlike a streamed one.
+
+    A client that sets `add_generation_prompt` uses the server's own options, and gets its reply.
+    """
+    conversation = request.conversation
+    if info.kind != "llama.cpp" or request.is_streamed:
+        return ""
+    body: dict[str, Any] = {**conversation.options, "messages": conversation.messages[-1:]}
+    if "add_generation_prompt" in body:
+        return ""
+    _continue_final_message(body, needs_string=True)
+    is_continued = "continue_final_message" in body
+    return str(msgspec.json.decode(body["messages"][-1])["content"]) if is_continued else ""
+
+
 def select_max_tokens(
     requested_tokens: int | None, conversation: Conversation, info: ServerInfo
 ) -> int | None:
