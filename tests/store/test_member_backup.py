@@ -4,6 +4,7 @@ import asyncio
 import signal
 from pathlib import Path
 
+import msgspec
 import psutil
 import pytest
 
@@ -11,11 +12,12 @@ from plas.deploy.member import backup_source
 from plas.deploy.member.backup import copy_database
 from plas.deploy.member.context import MemberContext
 from plas.runtime.config import ConfigError
+from plas.scheduler.log.records import CommitRecord
 from plas.store.connect import create_store
 from plas.store.postgres.replication import CLIENT_ROLE
 from tests.store.members import connect_to, pause_replication, wait_for_redundancy
 from tests.store.servers import WAIT_TIMEOUT_S, StoreServers, wait_until
-from tests.store.writer import open_and_acquire
+from tests.store.writer import EMPTY_RECORD, build_batch, open_and_acquire, retry_until_available
 
 pytestmark = pytest.mark.anyio
 
@@ -68,3 +70,18 @@ async def test_backup_fails_if_its_primary_is_paused(tmp_path: Path, monkeypatch
                 connection.close()
                 primary.send_signal_to_all(signal.SIGCONT)
     assert "pg_dump" not in [child.name() for child in psutil.Process().children()]
+
+
+async def test_uncompressed_record_stays_readable_for_schema_6(tmp_path: Path):
+    record = msgspec.msgpack.encode(CommitRecord([], [], policy_state=b"record of schema 6 " * 20))
+    with StoreServers(tmp_path, is_replicated=True) as servers:
+        store = create_store(servers.config, 0)
+        await open_and_acquire(store)
+        await retry_until_available(lambda: store.commit([build_batch(1, record=EMPTY_RECORD)]))
+        await store.close()
+        primary, *_ = await wait_for_redundancy(servers)
+        with connect_to(servers, primary, CLIENT_ROLE) as connection:
+            connection.execute("UPDATE plas_cell_0.log SET record = %s", [record])
+        await back_up(servers, primary, tmp_path / "backup")
+    paths = (tmp_path / "backup").glob("member/postgres/base/*/*")
+    assert any(record in path.read_bytes() for path in paths)

@@ -9,6 +9,8 @@ import psutil
 import pytest
 
 from plas.store.connect import create_store
+from plas.store.postgres.replicated import ReplicatedStore
+from plas.store.postgres.replication import DATABASE
 from tests.store.members import (
     connect_to,
     pause_replication,
@@ -17,7 +19,7 @@ from tests.store.members import (
     write_unreplicated_wal,
 )
 from tests.store.servers import WAIT_TIMEOUT_S, StoreServers, wait_until
-from tests.store.writer import run_writer
+from tests.store.writer import retry_until_available, run_writer
 
 pytestmark = pytest.mark.anyio
 
@@ -92,6 +94,30 @@ async def test_loss_of_the_source_of_a_rewind_loses_no_commit(servers):
         assert not (rewound.data_directory / "member" / "fallback" / "postgres").exists()
 
 
+async def test_primary_with_a_damaged_page_gives_way_to_a_standby(servers):
+    async with run_writer(create_store(servers.config, 0)) as writer:
+        await writer.wait_for_commits()
+        primary, *_ = await wait_for_redundancy(servers)
+        with connect_to(servers, primary, dbname=DATABASE) as connection:
+            connection.execute("CREATE TABLE public.damaged AS SELECT 1 AS value")
+            connection.execute("GRANT SELECT ON public.damaged TO PUBLIC")
+            [(path,)] = connection.execute("SELECT pg_relation_filepath('public.damaged')")
+            connection.execute("CHECKPOINT")
+            connection.execute("CREATE EXTENSION pg_buffercache")
+            connection.execute("SELECT pg_buffercache_evict_relation('public.damaged')")
+            invert_bit(get_postgres_directory(primary) / path, 8191)
+
+        async def read_value():
+            async with store._pool.use_connection() as connection:
+                return await connection.fetchval("SELECT value FROM public.damaged")
+
+        store = ReplicatedStore(servers.config, 0)
+        assert await retry_until_available(read_value) == 1
+        await store.close()
+        await writer.wait_for_commits()
+        await wait_for_redundancy(servers)
+
+
 async def test_member_with_a_damaged_system_id_copies_the_primary(servers):
     _, standby, _ = await wait_for_redundancy(servers)
     standby.kill()
@@ -109,7 +135,7 @@ async def test_member_rejoins_after_its_slot_was_invalidated(tmp_path: Path):
     with StoreServers(tmp_path, True, postgres_parameters=parameters) as servers:
         primary, standby, _ = await wait_for_redundancy(servers)
         await asyncio.sleep(5)  # Patroni reads the slots again only just after it creates one.
-        standby.kill()
+        standby.stop()
         with connect_to(servers, primary) as connection:
 
             def invalidate_slot():
@@ -119,6 +145,5 @@ async def test_member_rejoins_after_its_slot_was_invalidated(tmp_path: Path):
                 return f'invalidating obsolete replication slot "{standby.name}"' in log
 
             await wait_until(invalidate_slot)
-        standby.replace_disk(None)
         standby.start()
         await wait_for_redundancy(servers)

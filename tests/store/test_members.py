@@ -254,6 +254,8 @@ def test_bad_member_configuration_names_its_cause(servers: StoreServers) -> None
     for settings, expected_error in [
         ({"secret": ""}, "requires `secret`"),
         ({"postgres_parameters": {"fsync": "off"}}, "cannot set ['fsync']"),
+        ({"postgres_parameters": {"shared_bufers": "1GB"}}, 'parameter "shared_bufers"'),
+        ({"postgres_parameters": {"shared_buffers": "1XB"}}, "invalid value"),
     ]:
         write_config(servers.config_path, msgspec.structs.replace(servers.config, **settings))
         assert expected_error in read_error(member.command)
@@ -295,3 +297,18 @@ async def test_primary_commits_without_an_etcd_quorum(servers: StoreServers) -> 
         assert (await read_databases(servers, primary))[0].started_at == database.started_at
         await writer.wait_for_commits()
         etcd.resume()
+
+
+@pytest.mark.xfail(strict=True, reason="Patroni starts a standby with the value in pg_control")
+async def test_restart_applies_a_lower_max_connections(servers: StoreServers) -> None:
+    members = await wait_for_redundancy(servers)
+    parameters = {**servers.config.postgres_parameters, "max_connections": 150}
+    config = msgspec.structs.replace(servers.config, postgres_parameters=parameters)
+    write_config(servers.config_path, config)
+    for member in members:
+        member.stop()
+    for member in members:
+        member.start()
+    primary, *_ = await wait_for_redundancy(servers)
+    with connect_to(servers, primary) as connection:
+        assert connection.execute("SHOW max_connections").fetchone() == ("150",)

@@ -98,3 +98,17 @@ def test_commits_survive_the_loss_of_a_disk_while_the_old_primary_copies_it():
         new_primary.start()
 
     run_in_virtual_time(cluster.run(lose_source))
+
+
+@pytest.mark.xfail(strict=True, reason="A restarted member could have an old disk, so it waits")
+def test_commits_continue_after_a_restart_while_another_member_is_down():
+    cluster = SimulatedCluster(0)
+
+    async def restart_second_member():
+        for name in "bc":
+            cluster.members[name].kill()
+        cluster.members["b"].start()
+        await assert_commits_continue(cluster, after_s=60)
+        cluster.members["c"].start()
+
+    run_in_virtual_time(cluster.run(restart_second_member))

@@ -27,7 +27,7 @@ from plas.runtime.config import ConfigError
 from plas.scheduler.log.redaction import LogRedactor
 from plas.store.interface import ProgramStatus, StorePermanentError, StoreUnavailableError
 from plas.store.postgres.client import get_schema_name
-from plas.store.postgres.compression import compress_value, decompress_value
+from plas.store.postgres.compression import MARKER, compress_value, decompress_value
 from plas.store.postgres.pool import PrimaryPool
 from plas.store.postgres.replication import CLIENT_ROLE, DATABASE, build_client_url
 
@@ -150,12 +150,14 @@ def _copy_rows(source: psycopg.Connection[Any], copy: psycopg.Connection[Any]) -
         copy.cursor().copy("COPY log FROM STDIN") as log,
     ):
         for number, shard, segment, changes, record, prompts in rows.execute(_LOG_QUERY):
+            is_compressed = record.startswith(MARKER)  # Schema 6 has no compressed records.
             record = decompress_value(record)
             record, prompt_ranges = redactor.redact_record(shard, number, record, len(prompts))
             prompts = bytearray(prompts)
             for offset, length in prompt_ranges:
                 prompts[offset : offset + length] = bytes(length)
-            log.write_row((number, shard, segment, Jsonb(changes), compress_value(record), prompts))
+            record = compress_value(record) if is_compressed else record
+            log.write_row((number, shard, segment, Jsonb(changes), record, prompts))
     return redactor.slot_map
 
 

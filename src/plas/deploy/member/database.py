@@ -26,17 +26,25 @@ from plas.deploy.member.processes import MemberError, run_to_completion
 from plas.deploy.member.reaper import end_processes
 from plas.deploy.member.status import DatabaseStatus, Position
 from plas.runtime.config import StoreMemberSettings
-from plas.store.postgres.replication import CLIENT_ROLE, DATABASE, REPLICATION_ROLE
+from plas.store.postgres.replication import (
+    CLIENT_ROLE,
+    DAMAGE_REPORT_NAME,
+    DATABASE,
+    REPLICATION_ROLE,
+)
 
 PROBE_TIMEOUT_S = 1.0
 
-_STATUS_QUERY = """
+_STATUS_QUERY = f"""
 SELECT pg_is_in_recovery() AS is_standby,
     date_part('epoch', pg_postmaster_start_time()) AS started_at,
     current_setting('synchronous_standby_names') AS standby_names,
     current_setting('primary_conninfo') AS configured_source,
     pg_size_bytes(current_setting('wal_keep_size')) AS wal_keep_bytes,
     EXISTS (SELECT FROM pg_replication_slots WHERE wal_status = 'lost') AS has_invalid_slot,
+    EXISTS (SELECT FROM pg_stat_activity WHERE application_name = '{DAMAGE_REPORT_NAME}')
+        OR EXISTS (SELECT FROM pg_stat_database
+                   WHERE checksum_last_failure > pg_postmaster_start_time()) AS is_damaged,
     (SELECT conninfo FROM pg_stat_wal_receiver) AS current_source,
     EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming') AS is_streaming,
     EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
@@ -68,6 +76,8 @@ class Database:
         self._connection: psycopg.AsyncConnection[Any] | None = None
         self._probe: asyncio.Task[DatabaseStatus] | None = None
         self._promoted_at = self._read_promotion()
+        self._damaged_run: float | None = None
+        """The `started_at` of the last run of PostgreSQL that read damaged data."""
         self.fallback = FallbackCopy(context, self._promotion_path)
 
     async def create(self) -> None:
@@ -278,6 +288,8 @@ class Database:
         if had_fallback and self.fallback.exists():
             await self.fallback.delete()
             return await self._query_status()  # The deletion can take long.
+        if row.is_damaged:
+            self._damaged_run = row.started_at
         upstream = self._find_member_name(row.configured_source) if row.is_standby else None
         if row.current_source and self._find_member_name(row.current_source) != upstream:
             upstream = None
@@ -293,6 +305,7 @@ class Database:
             standby_names=row.standby_names,
             wal_keep_bytes=row.wal_keep_bytes,
             has_invalid_slot=row.has_invalid_slot,
+            is_damaged=self._damaged_run == row.started_at,
             promoted_at=self._promoted_at and self._find_fork(self._promoted_at, position),
         )
 

@@ -1,6 +1,7 @@
 """The configuration of Patroni and, through it, of PostgreSQL."""
 
 import shlex
+import subprocess
 import sys
 from collections.abc import Iterable
 from pathlib import Path
@@ -88,6 +89,16 @@ def build_cluster_settings(context: MemberContext) -> dict[str, Any]:
             "parameters": {**_TUNING_PARAMETERS, **overrides, **_REQUIRED_PARAMETERS},
         },
     }
+
+
+def check_parameters(context: MemberContext) -> None:
+    """Reject a name or value in `postgres_parameters` that Patroni would silently drop."""
+    # PostgreSQL parses its options before it fails on the data directory.
+    command = [f"{context.postgres_bin_directory}/postgres", "-C", "port", "-D", "/dev/null/none"]
+    command += [f"--{name}={value}" for name, value in context.config.postgres_parameters.items()]
+    output = subprocess.run(command, env={}, capture_output=True, text=True).stderr
+    if message := output.partition("FATAL:")[2].partition("\n")[0].strip():
+        raise ConfigError(f"`postgres_parameters`: {message}")
 
 
 def write_patroni_config(

@@ -26,6 +26,7 @@ class Stall(Enum):
     CANNOT_START = "PostgreSQL does not start and there is no primary; restarting Patroni"
     DEPOSED = "another member has become the primary; restarting Patroni"
     DISK_FULL = "the disk is full; stopping PostgreSQL until there is free space"
+    DAMAGED = "the data is damaged; letting a standby take over, and copying its data"
     CANNOT_FOLLOW = "recovery makes no progress; copying the primary's data"
     UNCONFIRMED_TIMELINE = "no other member has this member's timeline; copying the primary's data"
 
@@ -61,6 +62,8 @@ class StallDetector:
             is_disk_full = failover.status.is_disk_full
             if local.state == "primary" and is_disk_full and failover.can_peers_take_over():
                 return Stall.DISK_FULL
+            if local.state == "primary" and local.is_damaged and failover.can_peers_take_over():
+                return Stall.DAMAGED
             if is_running := local.state in ("standby", "primary"):
                 self._restart_check_count = RESTART_CHECK_COUNT
             if primary is None:

@@ -36,6 +36,8 @@ class DatabaseStatus(msgspec.Struct, frozen=True):
     wal_keep_bytes: int = 0
     """The setting `wal_keep_size`. A standby keeps no more WAL for a peer that lags behind it."""
     has_invalid_slot: bool = False
+    is_damaged: bool = False
+    """This run of PostgreSQL has read a damaged page."""
 
     def has_data(self) -> bool:
         return self.state not in ("empty", "copying")

@@ -17,10 +17,15 @@ from plas.deploy.member.disk import DiskMonitor
 from plas.deploy.member.etcd import EtcdMember
 from plas.deploy.member.etcd_client import EtcdClient
 from plas.deploy.member.failover import Failover
-from plas.deploy.member.patroni import CONFIG_KEY, build_cluster_settings, write_patroni_config
+from plas.deploy.member.patroni import (
+    CONFIG_KEY,
+    build_cluster_settings,
+    check_parameters,
+    write_patroni_config,
+)
 from plas.deploy.member.peers import Peers
 from plas.deploy.member.processes import MemberError, run_process
-from plas.deploy.member.stalls import StallDetector, read_activity
+from plas.deploy.member.stalls import Stall, StallDetector, read_activity
 from plas.runtime.config import ConfigError
 from plas.store.postgres.replication import choose_first_primary
 
@@ -34,6 +39,7 @@ class MemberSupervisor:
     def __init__(self, context: MemberContext) -> None:
         self._context = context
         self._cluster_settings = msgspec.json.encode(build_cluster_settings(context)).decode()
+        check_parameters(context)
         self._promotion_socket_name = f"plas-promotion-{secrets.token_hex(8)}"
         self._rewind_socket_name = f"plas-rewind-{secrets.token_hex(8)}"
         self._peers = Peers(context)
@@ -146,7 +152,9 @@ class MemberSupervisor:
         if not is_stalled:
             raise MemberError(f"Patroni ended; see {self._context.log_directory / 'patroni.log'}")
         logger.warning("%s", stall.result().value)
-        if stall.result().requires_copy():
+        if stall.result() is Stall.DAMAGED:
+            await self._database.discard()  # A fallback copy would be elected again.
+        elif stall.result().requires_copy():
             await self._database.discard(needs_fallback)
 
     async def _prepare_data(self) -> None:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 from datetime import datetime
 from urllib.parse import parse_qs
@@ -29,6 +29,7 @@ CONNECTION_ERRORS = (
     asyncpg.InterfaceError,
     asyncpg.InternalClientError,
 )
+_DAMAGE_ERRORS = (asyncpg.DataCorruptedError, asyncpg.IndexCorruptedError)
 # The classes of SQLSTATE that a repeated operation would only get again.
 _PERMANENT_ERRORS = (
     asyncpg.DataError,
@@ -36,8 +37,7 @@ _PERMANENT_ERRORS = (
     asyncpg.SyntaxOrAccessError,
     asyncpg.ProgramLimitExceededError,
     asyncpg.PLPGSQLError,
-    asyncpg.DataCorruptedError,
-    asyncpg.IndexCorruptedError,
+    *_DAMAGE_ERRORS,
 )
 _CONFIGURATION_ERRORS = (
     asyncpg.InvalidAuthorizationSpecificationError,
@@ -107,6 +107,8 @@ class PrimaryPool:
             "search_path": schema,
             "plas.host_count": str(len(self.host_urls)),
         }
+        self.report_damage: Callable[[], Awaitable[None]] | None = None
+        """If set, it has the primary replaced, so damaged data is not a permanent error."""
         self._has_connected = False
         self._timelines: dict[int, int] = {}
         """By the index of each reachable primary."""
@@ -142,6 +144,10 @@ class PrimaryPool:
             # asyncpg can raise anything on a connection that a change of primary has terminated.
             failures = CONNECTION_ERRORS if connection in self._connections else Exception
             self._discard_connection(connection)
+            if self.report_damage and isinstance(error, _DAMAGE_ERRORS):
+                logger.error("the PostgreSQL primary has damaged data: %s", error.args[0])
+                await self.report_damage()
+                raise StoreUnavailableError(f"PostgreSQL failed: {error.args[0]}") from error
             if isinstance(error, _PERMANENT_ERRORS):
                 raise StorePermanentError(f"PostgreSQL failed: {error.args[0]}") from error
             if isinstance(error, failures):

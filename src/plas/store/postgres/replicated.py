@@ -16,6 +16,7 @@ from plas.store.postgres.client import PostgresStore
 from plas.store.postgres.pool import RESPONSE_TIMEOUT_S
 from plas.store.postgres.replication import (
     CLIENT_ROLE,
+    DAMAGE_REPORT_NAME,
     build_client_url,
     derive_credential,
     get_members,
@@ -38,6 +39,13 @@ class ReplicatedStore(PostgresStore):
         super().__init__(build_client_url(config, cell), cell, password)
         self._members = get_members(config, cell)
         self._credentials = build_credentials(config, cell)
+        self._pool.report_damage = self._report_damage
+
+    async def _report_damage(self) -> None:
+        async with self._pool.use_connection() as connection:
+            await connection.execute(
+                f"SET LOCAL application_name = {DAMAGE_REPORT_NAME}; SELECT pg_sleep(0.5)"
+            )
 
     async def read_status(self) -> StoreStatus:
         size_bytes = (await super().read_status()).size_bytes

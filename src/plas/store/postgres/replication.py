@@ -14,6 +14,8 @@ MEMBER_COUNT = 3
 CLIENT_ROLE = "plas"
 REPLICATION_ROLE = "replicator"
 DATABASE = "plas"
+DAMAGE_REPORT_NAME = "plas_damage_report"
+"""The `application_name` by which a scheduler tells the primary's supervisor of damaged data."""
 MIN_MINOR_VERSIONS = {15: 13, 16: 9, 17: 5}
 """Just after its start, an earlier release can acknowledge a commit without a standby."""
 
