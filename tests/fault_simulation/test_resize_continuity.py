@@ -87,9 +87,6 @@ def test_each_resize_of_one_command_waits_for_running_calls(start_fleet, monkeyp
         assert second_s - first_s >= resize.ATTEMPT_TIMEOUT_S
 
 
-@pytest.mark.xfail(
-    strict=True, reason="only a request or another resize imports a program that has been exported"
-)
 def test_exported_call_runs_although_the_coordinator_has_died(start_fleet, monkeypatch):
     monkeypatch.setattr(resize.Coordinator.__init__, "__defaults__", (1.0, None, 0.0, None))
     fleet = start_fleet()

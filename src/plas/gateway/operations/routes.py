@@ -11,6 +11,7 @@ from plas.gateway.operations.metrics import get_metrics
 from plas.gateway.operations.recording import RECORDING_PATH, read_recording
 from plas.gateway.operations.tenants import TENANT_PATH, delete_tenant
 from plas.gateway.operations.usage import UsageApi
+from plas.gateway.stalled_resize import move_stalled_programs
 
 
 def add_operations_routes(gateway: Gateway, multiplexed_router: Router) -> None:
@@ -26,4 +27,4 @@ def add_operations_routes(gateway: Gateway, multiplexed_router: Router) -> None:
     gateway.router.add("DELETE", TENANT_PATH, partial(delete_tenant, gateway))
     gateway.router.add("POST", RECORDING_PATH, partial(read_recording, gateway))
     Dashboard(gateway, history).add_routes()
-    gateway.monitors.append(history.run)
+    gateway.monitors += [history.run, partial(move_stalled_programs, gateway.owners)]
