@@ -1,9 +1,17 @@
 """What the files of a backup hold, and what a restore needs of them."""
 
 import shutil
+import sqlite3
+from contextlib import closing
 from pathlib import Path
 
+import httpx
+import pytest
+
+from plas.deploy import sqlite_backup
 from plas.deploy.local import LocalCluster
+from plas.store.sqlite.server import DATABASE_FILE_NAME
+from tests.engine.helpers import TIMEOUT_S
 from tests.operations.helpers import run_plas
 from tests.operations.test_copies import ARGUMENTS, create_programs, list_statuses
 
@@ -22,3 +30,35 @@ def test_postgres_backup_starts_after_it_has_lost_its_empty_directories(start_cl
     assert list(copy_dir.rglob("pg_notify"))
     with LocalCluster(copy_dir, *ARGUMENTS) as copy:
         assert list_statuses(copy.url, program_ids) == {200}
+
+
+def test_sqlite_backup_has_no_unused_space_from_before_its_redaction(
+    start_cluster, tmp_path, monkeypatch
+):
+    """SQLite leaves copies of rows that it has moved between pages, as this deletion does."""
+    redact_log = sqlite_backup._redact_log
+
+    def leave_remnant(connection):
+        connection.execute("PRAGMA secure_delete = OFF")
+        connection.execute("CREATE TABLE remnants AS SELECT 'secret-' || 'marker' AS text")
+        connection.execute("DROP TABLE remnants")
+        return redact_log(connection)
+
+    cluster, copy_dir = start_cluster(*ARGUMENTS), tmp_path / "copy"
+    copy_dir.mkdir()
+    monkeypatch.setattr(sqlite_backup, "_redact_log", leave_remnant)
+    sqlite_backup.copy_sqlite_database(cluster.data_dir / "store-0", copy_dir)
+    assert [path.name for path in copy_dir.iterdir()] == [DATABASE_FILE_NAME]
+    assert b"secret-marker" not in (copy_dir / DATABASE_FILE_NAME).read_bytes()
+
+
+@pytest.mark.xfail(strict=True, reason="a deletion leaves its tenant's rows in these tables")
+@pytest.mark.parametrize("table", ["log WHERE instr(prompts, 'step 0')", "programs"])
+def test_deleted_tenant_leaves_no_text_and_no_tombstone(start_cluster, table):
+    cluster = start_cluster(*ARGUMENTS)
+    create_programs(cluster.url, "p")
+    url = f"{cluster.url}/v1/tenants/default"
+    assert httpx.delete(url, timeout=TIMEOUT_S, trust_env=False).json()["deleted_program_count"]
+    cluster.stop()
+    with closing(sqlite3.connect(cluster.data_dir / "store-0" / DATABASE_FILE_NAME)) as store:
+        assert store.execute(f"SELECT count(*) FROM {table}").fetchall() == [(0,)]

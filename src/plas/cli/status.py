@@ -2,10 +2,13 @@
 
 Exits with 1, and says why, if a shard cannot serve, an engine is missing, or a member of a
 replicated store is not ready for a failover. Wait for 0 between the steps of a rolling restart.
+With --url, it first waits up to 45 s for nodes that have just stopped, which can be restarting.
 """
 
 import argparse
 import json
+import math
+import sys
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -18,6 +21,8 @@ from plas.deploy.status_client import fetch_cluster_status
 
 POLL_INTERVAL_S = 0.2
 STORE_STATUS_TIMEOUT_S = 5.0
+DEPARTURE_TIMEOUT_S = 45.0
+"""Above the time after which a scheduler counts a node that has ended as removed."""
 MAX_LISTED_HOSTS = 10
 SHARD_COLUMNS = {
     "cell": "cell",
@@ -40,12 +45,29 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     with connect_to_gateway(arguments) as (client, url):
         status = fetch_current_status(client, url)
-    problems = [f"Problem   {problem}" for problem in iterate_problems(status)]
+        stopping_nodes: list[str] = []
+        # `plas up` restarts its own processes, and removes some at each resize.
+        if arguments.url and status.get("departed_nodes") and not any(iterate_problems(status)):
+            stopping_nodes = wait_for_restarts(client, url, status["departed_nodes"])
+            status = fetch_current_status(client, url)
+    descriptions = [*iterate_problems(status), *(f"{node} is stopping" for node in stopping_nodes)]
+    problems = [f"Problem   {description}" for description in descriptions]
     if arguments.json:
         print(json.dumps(status, indent=2))
     else:
         print(format_status(url, status), *[""] * bool(problems), *problems, sep="\n")
     return 1 if problems else 0
+
+
+def wait_for_restarts(client: httpx.Client, url: str, nodes: list[str]) -> list[str]:
+    """Return those of `nodes` that have neither returned nor been absent for long enough."""
+    print(f"waiting for the return of {', '.join(nodes[:MAX_LISTED_HOSTS])}", file=sys.stderr)
+    deadline = time.monotonic() + DEPARTURE_TIMEOUT_S
+    while nodes and time.monotonic() < deadline:
+        time.sleep(POLL_INTERVAL_S)
+        departed_nodes = fetch_cluster_status(client, url)["departed_nodes"]
+        nodes = [node for node in nodes if node in departed_nodes]
+    return nodes
 
 
 def fetch_current_status(client: httpx.Client, url: str) -> dict[str, Any]:
@@ -98,16 +120,17 @@ def iterate_problems(status: dict[str, Any]) -> Iterator[str]:
 
 
 def format_status(url: str, status: dict[str, Any]) -> str:
+    bound_s = status["worst_case_bound_s"]
     summary = (
         "Cluster   {url}, time scale {time_scale:g}\n"
         "Policy    {policy}, promotion after {promotion_threshold_s:g} s, "
-        "progress bound {progress_bound_s:g} s\n"
+        "progress bound {bound}\n"
         "Cells     {cell_count}\n"
         "Shards    {shard_count} per cell, {unavailable_shard_count} unavailable\n"
         "Engines   {engine_count:,} serving\n"
         "Programs  {live_program_count:,} live\n"
         "Calls     {running_call_count:,} on engines, {waiting_call_count:,} waiting"
-    ).format(url=url, **status)
+    ).format(url=url, bound=f"{math.ceil(bound_s):,} s" if bound_s else "none", **status)
     if not status["shards"]:
         return summary
     rows = [list(SHARD_COLUMNS.values())] + [

@@ -16,14 +16,19 @@ from plas.store.sqlite.server import DATABASE_FILE_NAME
 def copy_sqlite_database(data_dir: Path, copy_dir: Path) -> SlotMap | None:
     """Return the copy's slot map, or None if it has the initial one."""
     source_path, copy_path = data_dir.resolve() / DATABASE_FILE_NAME, copy_dir / DATABASE_FILE_NAME
+    draft_path = copy_path.with_suffix(".draft")
     try:
         with closing(sqlite3.connect(f"{source_path.as_uri()}?mode=ro", uri=True)) as source:
-            source.execute("VACUUM INTO ?", (str(copy_path),))  # Copies no free page.
-        with closing(sqlite3.connect(copy_path)) as copy, copy:
+            source.execute("VACUUM INTO ?", (str(draft_path),))
+        with closing(sqlite3.connect(draft_path)) as copy:
             verify_log(copy)
             slot_map = _redact_log(copy)
             renew_log_checksums(copy)
-            return slot_map
+            copy.commit()
+            # The unused space of a page can still hold a removed row, even with `secure_delete`.
+            copy.execute("VACUUM INTO ?", (str(copy_path),))
+        draft_path.unlink()
+        return slot_map
     except (sqlite3.Error, StorePermanentError) as error:
         raise ConfigError(f"cannot back up {source_path}: {error}") from error
 

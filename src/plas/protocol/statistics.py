@@ -153,6 +153,8 @@ class ShardLoad(msgspec.Struct, gc=False):
     """By host, the engines of the whole cell that should serve, and do not."""
     missing_server_urls: dict[str, list[str]] = {}
     """By host, the servers of those engines. A lost host has no entry."""
+    departed_nodes: list[str] = []
+    """The nodes of the cell that have left so recently that they can be restarting."""
 
 
 class ShardActivity(msgspec.Struct, gc=False):

@@ -100,6 +100,8 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     """The counts by engine host."""
     missing_servers: dict[str, list[str]]
     """By responsive engine host, the URLs of its servers that do not serve."""
+    departed_nodes: list[str]
+    """The nodes that have left so recently that they can be restarting."""
     counters: dict[str, int]
     """Sums of each shard's totals since its last takeover."""
 
@@ -138,6 +140,7 @@ def build_cluster_status(
     cells = [slot_map.cells.get(cell, CellEntry(0)) for cell in range(max(slot_map.cells) + 1)]
     has_changed = slot_map.assignment != config.build_initial_map().assignment
     missing_engines = merge_missing_engines(answers)
+    departed_nodes = {node for stats in answers for node in stats.load.departed_nodes}
     counters: Counter[str] = Counter()
     for stats in answers:
         counters.update(stats.counters)
@@ -169,6 +172,7 @@ def build_cluster_status(
         shards=shards if is_operator else [],
         missing_engines=dict(missing_engines) if is_operator else {},
         missing_servers=merge_missing_servers(answers) if is_operator else {},
+        departed_nodes=sorted(departed_nodes) if is_operator else [],
         counters=dict(counters) if is_operator else {},
     )
 

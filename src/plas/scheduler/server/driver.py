@@ -32,6 +32,7 @@ from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
 from plas.scheduler.core.shard import Shard
 from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.server.departures import DepartureTracker
 from plas.scheduler.server.host_registry import HostRegistry
 from plas.scheduler.server.leases import LEASE_S
 from plas.scheduler.server.model_publisher import ModelPublisher
@@ -86,6 +87,7 @@ class SchedulerServer:
         self.restored_at_ms = 0
         """That of the last heartbeat's `Membership`."""
         self._host_registry = HostRegistry()
+        self._departures = DepartureTracker()
         self._config = config
         self._name = name
         self._cell = cell
@@ -304,6 +306,7 @@ class SchedulerServer:
         now, retention_s = self.read_clock(), self._config.retention_s
         self._update_slow_peers()
         self._host_registry.expire_hosts(self._read_wall_clock())
+        self._departures.update(self._pings, self.scheduler_addresses, time.monotonic())
         lost_hosts = self._host_registry.list_lost_hosts()
         for shard in self.shards.values():
             shard.lost_hosts = lost_hosts
@@ -406,6 +409,8 @@ class SchedulerServer:
         stats.load.store_age_s = time.monotonic() - self._store_status_at
         stats.load.missing_engine_counts = self._host_registry.count_missing_engines()
         stats.load.missing_server_urls = self._host_registry.list_missing_servers()
+        self._departures.update(self._pings, self.scheduler_addresses, time.monotonic())
+        stats.load.departed_nodes = self._departures.list_nodes()
         return stats
 
     def _build_announcement(self) -> Announcement:
