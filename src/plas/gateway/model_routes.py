@@ -67,6 +67,11 @@ class ModelRoutes:
             raise convert_error(_OBSTACLE_ERRORS[obstacle], time_scale=1.0)
         raise self.build_unknown_model_error(requested_name)
 
+    def is_last_step(self, requested_name: str, step: RouteStep | None) -> bool:
+        if step is None or step.table_version != self.table.version:
+            return not self._needs_routes
+        return replace(step, obstacle=RouteObstacle.NONE) == self._get_route(requested_name)[-1]
+
     def select_model_index(self, requested_name: str) -> int:
         """Return the model that a new program for `requested_name` gets."""
         if not self._needs_routes:

@@ -7,6 +7,7 @@ from functools import partial
 
 import msgspec
 
+from plas.gateway.compatible.earlier_translations import find_earlier_body, restrict_body_mac
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error, decode_json
 from plas.gateway.http.exchange import Exchange, HttpError, send_error
@@ -90,7 +91,16 @@ class NativeApi:
         tenant = self._authorize(exchange, program_id)
         wait_s = _parse_wait_s(exchange)
         self._pacer.admit_without_delay(exchange)
-        body = decode_json(_request_decoder, exchange.body, "request body")
+        submit, model = self._build_submit(exchange, exchange.body, tenant, program_id, call_id)
+        submit.wait = Wait.ADMISSION_AND_FINAL if wait_s else Wait.NONE
+        submit.route_step = self._owners.model_routes.select_first_step(model)
+        self._send_submit(exchange, submit, model, wait_s or math.inf, exchange.body)
+
+    def _build_submit(
+        self, exchange: Exchange, data: bytes, tenant: str, program_id: str, call_id: str
+    ) -> tuple[calls.Submit, str]:
+        """Return the call of the body `data`, and its requested model."""
+        body = decode_json(_request_decoder, data, "request body")
         depends_on = body.depends_on or ()
         if len(depends_on) > (limit := self._gateway.config.limits.dependencies_per_call):
             message = f"`depends_on` has {len(depends_on)} entries; the limit is {limit}"
@@ -103,22 +113,26 @@ class NativeApi:
         submit = self._gateway.prompts.build_submit(
             tenant, program_id, check_id(call_id, "call_id"), call, is_incremental=False
         )
-        submit.wait = Wait.ADMISSION_AND_FINAL if wait_s else Wait.NONE
         submit.created_unix_s = int(time.time())
         submit.connection_id = _get_connection_id(exchange)
         sampling = submit.sampling
         sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
         default_model = _parse_model(exchange)
-        model = body.model or default_model
-        submit.route_step = self._owners.model_routes.select_first_step(model)
-        self._send_submit(exchange, submit, model, wait_s or math.inf, len(exchange.body))
+        return submit, body.model or default_model
 
     def _send_submit(
-        self, exchange: Exchange, submit: calls.Submit, model: str, wait_s: float, body_bytes: int
+        self, exchange: Exchange, submit: calls.Submit, model: str, wait_s: float, data: bytes
     ) -> None:
         owners, step = self._owners, submit.route_step
 
         def choose_fallback(error: calls.Error) -> Callable[[], None] | None:
+            is_first_mismatch = error.code == "call_id_reused" and not submit.is_lookup
+            if is_first_mismatch and (earlier := find_earlier_body(CALL_PATH, data, 2)):
+                ids = (submit.tenant, submit.program_id, submit.call_id)
+                lookup, _ = self._build_submit(exchange, earlier.data, *ids)
+                lookup.body_mac = restrict_body_mac(lookup.body_mac, earlier.translation_version)
+                lookup.is_lookup, lookup.wait, lookup.route_step = True, submit.wait, step
+                return partial(self._send_submit, exchange, lookup, model, wait_s, data)
             if error.code not in ROUTE_ERROR_CODES:
                 return None
             next_step = owners.model_routes.select_next_step(
@@ -126,11 +140,11 @@ class NativeApi:
             )
             # The previous message can still be in the outbox of a connection.
             next_submit = msgspec.structs.replace(submit, request_id=0, route_step=next_step)
-            return partial(self._send_submit, exchange, next_submit, model, wait_s, body_bytes)
+            return partial(self._send_submit, exchange, next_submit, model, wait_s, data)
 
         operation = NativeOperation(exchange, submit.program_id)
         cell = owners.locate(submit, step.model_index if step else 0)
-        owners.start(operation, cell, submit, wait_s, body_bytes, choose_fallback)
+        owners.start(operation, cell, submit, wait_s, len(data), choose_fallback)
         exchange.on_disconnect = partial(owners.cancel, operation)
 
     def _get_call(self, exchange: Exchange, program_id: str, call_id: str) -> None:

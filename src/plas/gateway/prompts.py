@@ -64,6 +64,8 @@ class CallInput(msgspec.Struct, gc=False):
     """This joins `messages` for hashing, so that a span of the body can stand for several."""
     keys: PromptKeys | None = None
     """These replace the hashes of `messages`, which can then omit the messages of the base."""
+    hashed_messages: Sequence[EncodedMessage] = ()
+    """With a `parent`, the hashes cover these instead of `messages`, unless they are empty."""
     extensions: JsonObject | None = None
     """Further fields of the server's request. They override `parameters`."""
     thinking_budget_tokens: int | None = None
@@ -128,7 +130,12 @@ class PromptEncoder:
         tools, separator, salt = call.tools_message, call.separator, KEY_SALTS[call.retains_prompt]
         preamble = tools + separator if tools and not call.has_parent_tools else b""
         keys = self.hash.compute_prompt_keys(
-            preamble, call.messages, separator, start, salt if start else None, salt
+            preamble,
+            call.hashed_messages or call.messages,
+            separator,
+            start,
+            salt if start else None,
+            salt,
         )
         return PromptKeys(*keys)
 

@@ -14,7 +14,7 @@ from plas.gateway.compatible.history import (
 )
 from plas.gateway.compatible.models import DEFAULT_MODEL, ModelName
 from plas.gateway.compatible.rendering import Renderer
-from plas.gateway.compatible.requests import CompletionRequest
+from plas.gateway.compatible.requests import TRANSLATION_VERSION, CompletionRequest
 from plas.gateway.compatible.submission import submit_request
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error, decode_json
@@ -197,9 +197,9 @@ class ChatRenderer(Renderer):
 
 
 def decode_chat_request(
-    data: bytes,
+    data: bytes, translation_version: int = TRANSLATION_VERSION
 ) -> tuple[ChatRequest[msgspec.Raw, msgspec.Raw], CallInput, ChatRenderer]:
-    body, extensions = _request_decoder.decode(data)
+    body, extensions = _request_decoder.decode(data, translation_version)
     if body.user is not None:
         extensions["user"] = body.user
     body.max_tokens = body.max_completion_tokens or body.max_tokens
@@ -235,9 +235,13 @@ def create_chat_completion(gateway: Gateway, exchange: Exchange) -> None:
 
 
 def _decode_request(
-    _prompts: PromptEncoder, data: bytes, history: memoryview | None, _is_whole: bool
+    _prompts: PromptEncoder,
+    data: bytes,
+    history: memoryview | None,
+    _is_whole: bool,
+    translation_version: int = TRANSLATION_VERSION,
 ) -> CompletionRequest:
-    body, call, renderer = decode_chat_request(data)
+    body, call, renderer = decode_chat_request(data, translation_version)
     call.messages = restore_history(call.messages, history)
     return CompletionRequest(
         body.model, call, renderer, bool(body.stream), None, body.prompt_cache_key

@@ -12,7 +12,7 @@ BodyT = TypeVar("BodyT", bound=msgspec.Struct)
 
 MAX_FIELD_COUNT = 256
 
-_UNSUPPORTED_FIELDS = {
+UNSUPPORTED_FIELDS = {
     name: reason
     for reason, names in {
         "a call has one output": "n n_cmpl best_of use_beam_search",
@@ -38,6 +38,11 @@ _UNSUPPORTED_FIELDS = {
     }.items()
     for name in names.split()
 }
+_VERSION_2_EXTENSIONS = (
+    "logprob_token_ids return_token_offsets return_prompt_text return_weight_versions thread "
+    "enable_response_messages previous_input_messages resumption ec_transfer_params"
+)
+"""Translation version 2 forwarded these, so the hashes of its calls cover them."""
 _DISABLED_VALUES = (b"null", b"false", b"0", b"[]", b'{"type":"disabled"}')
 
 _fields_decoder = msgspec.json.Decoder(dict[str, msgspec.Raw])
@@ -50,7 +55,7 @@ class BodyDecoder(Generic[BodyT]):
         self._decoder = msgspec.json.Decoder(body_type)
         self._field_names = frozenset(body_type.__struct_encode_fields__)
 
-    def decode(self, data: bytes) -> tuple[BodyT, JsonObject]:
+    def decode(self, data: bytes, translation_version: int) -> tuple[BodyT, JsonObject]:
         """Return the body and its extensions."""
         try:
             return self._decoder.decode(data), {}
@@ -63,10 +68,11 @@ class BodyDecoder(Generic[BodyT]):
         extensions: JsonObject = {}
         for name in sorted(fields.keys() - self._field_names):
             value = fields.pop(name)
-            if name not in _UNSUPPORTED_FIELDS:
+            was_forwarded = translation_version == 2 and name in _VERSION_2_EXTENSIONS.split()
+            if name not in UNSUPPORTED_FIELDS or was_forwarded:
                 extensions[name] = decode_json(_value_decoder, value, f"`{name}`")
             elif not _is_disabled(name, bytes(value).replace(b" ", b"")):
-                raise build_unsupported_error(name, _UNSUPPORTED_FIELDS[name])
+                raise build_unsupported_error(name, UNSUPPORTED_FIELDS[name])
         return decode_json(self._decoder, msgspec.json.encode(fields), "request body"), extensions
 
 

@@ -15,6 +15,7 @@ from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.tool_call_ids import tag_tool_call_id
+from plas.protocol.call_keys import get_root
 from plas.protocol.calls import Call, CallState, GetCall
 from plas.protocol.chat import decode_tool_calls
 
@@ -28,7 +29,12 @@ class ItemReferences:
     def __init__(self, gateway: Gateway, exchange: Exchange) -> None:
         self._gateway = gateway
         self._exchange = exchange
-        self._outputs: dict[_CallKey, Call] = {}
+        self._outputs: dict[_CallKey, Call | None] = {}
+        """None stands for a call that its shard has deleted."""
+        self.has_references = False
+        self.error: HttpError | None = None
+        self.unavailable_roots: list[str] = []
+        """The error for a reference to a deleted call, and the root of the last such call."""
         self._missing: dict[_CallKey, tuple[str, ResponseId]] = {}
         """The ID of one referencing item, and the response, of each call that must be read."""
         self._resolved_bytes = 0
@@ -38,14 +44,18 @@ class ItemReferences:
         if item.type != "item_reference":
             append_item(messages, item)
             return
-        item_id = item.id or ""
+        item_id, self.has_references = item.id or "", True
         if (parts := decode_item_id(item_id)) is None:
             raise _build_unknown_item_error(item_id)
         kind, response_id, index = parts
         key = _build_call_key(response_id)
         if key not in self._outputs:
             self._missing[key] = (item_id, response_id)
-        elif resolved := _select_item(self._outputs[key], response_id, kind, index):
+        elif (output := self._outputs[key]) is None:
+            self.error = _build_unknown_item_error(item_id)
+            self.unavailable_roots = [get_root(response_id.program_id)]
+            append_item(messages, InputItem(role="assistant", content=item_id))
+        elif resolved := _select_item(output, response_id, kind, index):
             self._count_bytes(len(resolved.content or resolved.arguments))
             append_item(messages, resolved)
 
@@ -75,6 +85,9 @@ class ItemReferences:
             cell = owners.locate(request, response_id.model_index)
             reply = await owners.fetch(cell, request, owners.settings.outcome_timeout_s)
         except HttpError as error:
+            if error.code == "program_deleted":  # A call that has used the item can remain.
+                self._outputs[key] = None
+                return
             raise _build_unknown_item_error(item_id) if error.status < 429 else error from None
         assert isinstance(reply, CallState)
         if reply.call.status != "completed":

@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from plas.gateway.compatible.earlier_translations import EARLIER_MESSAGE_FORMATS
 from plas.gateway.compatible.errors import encode_anthropic_error
 from plas.gateway.compatible.extensions import BodyDecoder
 from plas.gateway.compatible.history import detect_separator, restore_history
@@ -14,7 +15,7 @@ from plas.gateway.compatible.messages_request import (
     translate_request,
 )
 from plas.gateway.compatible.rendering import Renderer
-from plas.gateway.compatible.requests import CompletionRequest
+from plas.gateway.compatible.requests import TRANSLATION_VERSION, CompletionRequest
 from plas.gateway.compatible.submission import submit_request
 from plas.gateway.compatible.turns import Conversation
 from plas.gateway.context import Gateway
@@ -185,11 +186,16 @@ async def count_message_tokens(gateway: Gateway, exchange: Exchange) -> None:
 
 
 def _decode_request(
-    prompts: PromptEncoder, data: bytes, history: memoryview | None, is_whole: bool
+    prompts: PromptEncoder,
+    data: bytes,
+    history: memoryview | None,
+    is_whole: bool,
+    translation_version: int = TRANSLATION_VERSION,
 ) -> CompletionRequest:
-    body, extensions = _request_decoder.decode(data)
+    body, extensions = _request_decoder.decode(data, translation_version)
     items = restore_history(body.messages, history)
-    conversation = Conversation(ITEM_FORMAT, items, detect_separator(data))
+    item_format = EARLIER_MESSAGE_FORMATS.get(translation_version, ITEM_FORMAT)
+    conversation = Conversation(item_format, items, detect_separator(data))
     call = translate_request(body, extensions, conversation.ends_with_output())
     conversation.translate_prompt(call, prompts, is_whole)
     renderer = MessageRenderer(body.model)

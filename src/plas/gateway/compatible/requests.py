@@ -7,8 +7,12 @@ import msgspec
 
 from plas.gateway.compatible.rendering import Renderer
 from plas.gateway.hashing import EncodedMessage
+from plas.gateway.http.exchange import HttpError
 from plas.gateway.prompts import CallInput, PromptEncoder
 from plas.protocol import calls
+
+TRANSLATION_VERSION = 4
+"""Version N is how release 0.N translated requests. See earlier_translations.py."""
 
 
 class Parent(msgspec.Struct, gc=False):
@@ -35,6 +39,10 @@ class CompletionRequest(msgspec.Struct, gc=False):
     parent: Parent | None = None
     requires_stored_text: bool = False
     """Whether the prompt is stored even if the client has not named the call."""
+    rejection: HttpError | None = None
+    """Set if a part of the prompt is unavailable. The request can then only repeat a call."""
+    other_roots: Sequence[str] = ()
+    """The roots that the unavailable part could have selected."""
 
 
 class MissingInputError(Exception):
@@ -47,6 +55,12 @@ class MissingInputError(Exception):
 
 class RequestDecoder(Protocol):
     def __call__(
-        self, prompts: PromptEncoder, data: bytes, history: memoryview | None, is_whole: bool, /
+        self,
+        prompts: PromptEncoder,
+        data: bytes,
+        history: memoryview | None,
+        is_whole: bool,
+        translation_version: int = TRANSLATION_VERSION,
+        /,
     ) -> CompletionRequest:
         """`history` was cut from `data`. Unless `is_whole`, the call can omit repeated messages."""

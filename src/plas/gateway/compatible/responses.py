@@ -5,10 +5,11 @@ from functools import partial
 
 import msgspec
 
+from plas.gateway.compatible.earlier_translations import EARLIER_INPUT_FORMATS
 from plas.gateway.compatible.extensions import BodyDecoder
 from plas.gateway.compatible.history import detect_separator, restore_history
 from plas.gateway.compatible.item_references import ItemReferences
-from plas.gateway.compatible.requests import CompletionRequest
+from plas.gateway.compatible.requests import TRANSLATION_VERSION, CompletionRequest
 from plas.gateway.compatible.responses_chain import ResponseId, continue_response, describe_preamble
 from plas.gateway.compatible.responses_rendering import ResponseRenderer
 from plas.gateway.compatible.responses_request import (
@@ -43,22 +44,27 @@ def _decode_request(
     data: bytes,
     history: memoryview | None,
     is_whole: bool,
+    translation_version: int = TRANSLATION_VERSION,
 ) -> CompletionRequest:
-    body, extensions = _request_decoder.decode(data)
+    body, extensions = _request_decoder.decode(data, translation_version)
     items = (
         [msgspec.json.encode({"content": body.input})]
         if isinstance(body.input, str)
         else body.input
     )
     conversation = Conversation(
-        replace(ITEM_FORMAT, append_item=references.append_item),
+        EARLIER_INPUT_FORMATS.get(translation_version)
+        or replace(ITEM_FORMAT, append_item=references.append_item),
         restore_history(items, history),
         detect_separator(data),
     )
-    tools, instructions, parent = collect_tools(body), body.instructions or "", None
-    call = translate_request(body, tools, extensions)
+    tools = collect_tools(body, translation_version)
+    call = translate_request(body, tools, extensions, translation_version)
+    instructions, parent = body.instructions or "", None
     if body.previous_response_id:
         call.messages = encode_messages(conversation.translate_items())
+        if references.has_references and translation_version > 3:
+            call.hashed_messages = items  # A resubmission can outlive the referenced text.
         response_id, parent = continue_response(
             prompts.hash, call, instructions, body.previous_response_id
         )
@@ -72,10 +78,12 @@ def _decode_request(
     return CompletionRequest(
         body.model,
         call,
-        ResponseRenderer(body, tools, response_id),
+        ResponseRenderer(body, dict(tools), response_id),
         bool(body.stream),
         conversation.translate_outline,
         body.prompt_cache_key,
         parent,
         requires_stored_text=True,
+        rejection=references.error,
+        other_roots=references.unavailable_roots,
     )

@@ -113,18 +113,25 @@ def build_previous_response_error(cause: str) -> HttpError:
     return HttpError(400, "previous_response_not_found", message)
 
 
+def decode_schema_6_id(text: str) -> tuple[ResponseId, str]:
+    """Return a response ID of store schema 6, and its one hash of the instructions and tools."""
+    program_id, call_id, preamble_hash = _decode_base64_id(text).decode().split("\n")
+    is_inferred = program_id.startswith(DERIVED_ID_PREFIX)
+    return ResponseId(program_id, call_id, is_inferred, True, b"unknown", b"", 0), preamble_hash
+
+
+def _decode_base64_id(text: str) -> bytes:
+    return base64.urlsafe_b64decode(text.removeprefix(RESPONSE_ID_PREFIX) + "==")
+
+
 def _decode_response_id(
     text: str, next_id: ResponseId, call: CallInput, instructions: str
 ) -> ResponseId:
     try:
-        data = base64.urlsafe_b64decode(text.removeprefix(RESPONSE_ID_PREFIX) + "==")
         try:
-            response_id = _id_decoder.decode(data)
+            response_id = _id_decoder.decode(_decode_base64_id(text))
         except msgspec.DecodeError:
-            # The ID of a response in store schema 6 has one hash of the instructions and tools.
-            program_id, call_id, preamble_hash = data.decode().split("\n")
-            is_inferred = program_id.startswith(DERIVED_ID_PREFIX)
-            response_id = ResponseId(program_id, call_id, is_inferred, True, b"unknown", b"", 0)
+            response_id, preamble_hash = decode_schema_6_id(text)
             if preamble_hash not in map(xxh3_64_hexdigest, (b"", call.tools_message or b"")):
                 response_id.instructions_length = sys.maxsize  # They are the whole system message.
             if preamble_hash == xxh3_64_hexdigest(
@@ -164,6 +171,7 @@ def _copy_prompt(
         call,
         messages=[*encode_messages(messages), *call.messages],
         tools_message=call.tools_message if call.offers_tools() else None,
+        hashed_messages=(),
         parent=None,
         has_parent_tools=False,
     )

@@ -159,40 +159,48 @@ class OfferedTool(msgspec.Struct, gc=False):
     definition: ResponsesTool
 
 
-def collect_tools(request: ResponsesRequest[msgspec.Raw]) -> dict[str, OfferedTool]:
-    """Return the tools by the name that the model sees."""
-    offered_tools: dict[str, OfferedTool] = {}
+def collect_tools(
+    request: ResponsesRequest[msgspec.Raw], translation_version: int
+) -> list[tuple[str, OfferedTool]]:
+    """Return each tool with the name that the model sees. Only version 1 repeats a name."""
+    by_name: dict[str, OfferedTool] = {}
+    all_tools = []
     for index, entry in enumerate(request.tools or ()):
         namespace, tools = (
             (entry.name, entry.tools) if entry.type == "namespace" else (None, [entry])
         )
         for tool in tools:
-            if tool.type in ("function", "custom"):
-                name = _qualify_name(namespace, tool.name)
-                if name in offered_tools and offered_tools[name].namespace != namespace:
-                    raise build_request_error(f"`tools[{index}]` repeats the name {name!r}")
-                offered_tools[name] = OfferedTool(namespace, tool)
-            else:
+            if tool.type not in ("function", "custom"):
                 check_vendor_tool(index, tool.type, len(request.tools or ()))
+                continue
+            name = _qualify_name(namespace, tool.name)
+            if name in by_name and by_name[name].namespace != namespace and translation_version > 3:
+                raise build_request_error(f"`tools[{index}]` repeats the name {name!r}")
+            by_name[name] = OfferedTool(namespace, tool)
+            all_tools.append((name, by_name[name]))
     choice = request.tool_choice
     if isinstance(choice, FunctionChoice) and choice.type == "allowed_tools":
         names = {str(entry.get("name")) for entry in choice.tools or ()}
-        return {
-            name: tool
-            for name, tool in offered_tools.items()
+        return [
+            (name, tool)
+            for name, tool in by_name.items()
             if not names.isdisjoint((name, tool.namespace, tool.definition.name))
-        }
-    return offered_tools
+        ]
+    return all_tools if translation_version == 1 else list(by_name.items())
 
 
 def translate_request(
-    request: ResponsesRequest[msgspec.Raw], tools: dict[str, OfferedTool], extensions: JsonObject
+    request: ResponsesRequest[msgspec.Raw],
+    tools: list[tuple[str, OfferedTool]],
+    extensions: JsonObject,
+    translation_version: int,
 ) -> CallInput:
     """Return the call without the items of `request.input`."""
-    _check_fields(request)
+    if translation_version > 2:
+        _check_fields(request)
     instructions = [ChatMessage("system", request.instructions)] if request.instructions else []
-    functions = [_translate_tool(name, tool.definition) for name, tool in tools.items()]
-    parameters = _build_parameters(request, tools)
+    functions = [_translate_tool(name, tool.definition) for name, tool in tools]
+    parameters = _build_parameters(request, dict(tools) if translation_version > 3 else {})
     if request.text is not None:
         _add_text_options(request.text, parameters, extensions)
     return CallInput(

@@ -10,6 +10,12 @@ from typing import Any
 import msgspec
 
 from plas.gateway.compatible.delivery import Completion, StreamedCompletion
+from plas.gateway.compatible.earlier_translations import (
+    derive_earlier_roots,
+    find_earlier_body,
+    has_changed_opening,
+    restrict_body_mac,
+)
 from plas.gateway.compatible.history import (
     MIN_BODY_BYTES,
     HistorySearch,
@@ -26,6 +32,7 @@ from plas.gateway.compatible.programs import (
 )
 from plas.gateway.compatible.rendering import Renderer
 from plas.gateway.compatible.requests import (
+    TRANSLATION_VERSION,
     CompletionRequest,
     MissingInputError,
     Parent,
@@ -33,7 +40,7 @@ from plas.gateway.compatible.requests import (
 )
 from plas.gateway.compatible.volatility import can_keep_body
 from plas.gateway.context import Gateway
-from plas.gateway.errors import build_request_error
+from plas.gateway.errors import build_request_error, convert_error
 from plas.gateway.hashing import KEY_BYTES, KEY_ID_BYTES
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import (
@@ -124,6 +131,12 @@ class _Submission(msgspec.Struct):
     route_step: RouteStep | None = None
     ignores_tag: bool = False
     """Set once text that resembles a program tag has named no program."""
+    rejection: HttpError | None = None
+    """If set, nothing is admitted, and this is the answer unless the request repeats a call."""
+    translation_version: int = TRANSLATION_VERSION
+    earlier_body: bytes = b""
+    """`body` as rewritten for an earlier `translation_version`."""
+    has_tried_other_secret: bool = False
     # `start` sets these.
     model: str = ""
     parent: Parent | None = None
@@ -140,6 +153,32 @@ class _Submission(msgspec.Struct):
             step()
         except MissingInputError as error:
             self.gateway.router.start_task(self.exchange, self._load_and_repeat(error, step))
+        except HttpError as error:
+            if error.status != 400 or self.has_generated_id:
+                raise
+            self._look_up_earlier_translation(error)
+
+    def _look_up_earlier_translation(self, error: HttpError) -> None:
+        """Raise the request's first `error`, unless an earlier release can have admitted it."""
+        rejection = self.rejection or error
+        earlier = find_earlier_body(self.exchange.path, self.body, self.translation_version)
+        if earlier is None:
+            raise rejection
+        self.rejection, self.route_step = rejection, None
+        self.translation_version, self.earlier_body = earlier.translation_version, earlier.data
+        self.run_decoding_step(self.decode_and_start)
+
+    def _look_up_under_other_secret(self) -> None:
+        """Whether a call has its parent's tools depends on the secret of the parent's ID."""
+        self.has_tried_other_secret = True
+        call = self.decode(self.gateway.prompts, self.body, None, True).call
+        call.has_parent_tools = not call.has_parent_tools
+        # This `body_mac` matches no call of the present secret.
+        body_hash, key_id = (
+            self._build_whole_submit(call).body_hash,
+            self.gateway.prompts.hash.key_id,
+        )
+        self._resubmit(body_hash=body_hash, body_mac=key_id, is_lookup=True)
 
     async def _load_and_repeat(self, error: MissingInputError, step: Callable[[], None]) -> None:
         await error.load_input()
@@ -147,6 +186,11 @@ class _Submission(msgspec.Struct):
 
     def decode_and_start(self) -> None:
         data, prompts = self.body, self.gateway.prompts
+        if self.earlier_body:
+            request = self.decode(prompts, self.earlier_body, None, False, self.translation_version)
+            request.renderer = self.renderer or request.renderer  # It echoes the client's fields.
+            self.start(request, self.earlier_body)
+            return
         # A reply alias includes the input that precedes the last output.
         output_count = 1 if self.explicit_program_id or self.session else 2
         if len(data) >= MIN_BODY_BYTES and (parts := cut_history(data, self.search, output_count)):
@@ -171,6 +215,11 @@ class _Submission(msgspec.Struct):
         )
         submit.wait = _STREAM if request.is_streaming else _ADMISSION_AND_FINAL
         submit.created_unix_s = int(time.time())
+        if request.rejection is not None and self.has_generated_id:
+            raise request.rejection
+        self.rejection, self.after_lookup = self.rejection or request.rejection, None
+        submit.is_lookup = self.rejection is not None
+        submit.body_mac = restrict_body_mac(submit.body_mac, self.translation_version)
         self.submit, self.renderer = submit, request.renderer
         self.parent, self.model = parent, request.model
         routes = self.gateway.owners.model_routes
@@ -225,12 +274,25 @@ class _Submission(msgspec.Struct):
         if self.has_generated_id or tag:
             self._send_submit()
             return
-        # Store schema 6, which had no tags, can have the call under a root of another shard.
+        # An earlier release can have the call under a root of another shard.
         root = find_schema_6_program(self.headers, request.prompt_cache_key)
-        if root in ("", get_root(submit.program_id)):
+        roots, path, prompts = (
+            {root, *request.other_roots},
+            self.exchange.path,
+            self.gateway.prompts,
+        )
+        if not (session and root) and has_changed_opening(path, self.body):
+            roots.update(derive_earlier_roots(prompts, self.decode, self.tenant, path, self.body))
+        self._look_up_roots(sorted(roots - {"", get_root(submit.program_id)}), submit)
+
+    def _look_up_roots(self, roots: list[str], submit: Submit) -> None:
+        """Deliver the call if one of `roots` has it, and otherwise send `submit`."""
+        if roots:
+            self._look_up_call(roots[0], partial(self._look_up_roots, roots[1:], submit))
+        elif submit is self.submit:
             self._send_submit()
         else:
-            self._look_up_call(root, partial(self._send_instead, submit))
+            self._send_instead(submit)
 
     def _look_up_call(self, program_id: str, after_lookup: Callable[[], None]) -> None:
         """Deliver the call if it has been admitted, and otherwise run `after_lookup`."""
@@ -247,7 +309,7 @@ class _Submission(msgspec.Struct):
         if parent.is_inferred and self.explicit_program_id is None:
             self._mark_inferred(call)
         submit = self.submit
-        if parent.new_instructions:
+        if parent.new_instructions and self.translation_version > 1:
             mac, end = submit.body_mac, KEY_ID_BYTES + KEY_BYTES
             digest = sha256(mac[:end] + parent.new_instructions.encode()).digest()
             submit.body_mac = mac[:KEY_ID_BYTES] + digest[:KEY_BYTES] + mac[end:]
@@ -261,6 +323,8 @@ class _Submission(msgspec.Struct):
             send = partial(self._submit_copy, parent, submit)
         if self.has_generated_id:
             send()
+        elif self.rejection is not None:
+            self._send_submit()
         else:
             self._look_up_call(parent.program_id, send)
 
@@ -303,6 +367,13 @@ class _Submission(msgspec.Struct):
 
     def _choose_fallback(self, error: calls.Error) -> Callable[[], None] | None:
         submit, parent, code = self.submit, self.parent, error.code
+        if code == "call_not_found" and (after_lookup := self.after_lookup):
+            self.after_lookup = None
+            return after_lookup
+        if self.rejection is not None and code in ("call_not_found", "other_model"):
+            if self.gateway.owners.model_routes.is_last_step(self.model, submit.route_step):
+                return partial(self._look_up_earlier_translation, self.rejection)
+            code = "other_model"
         if code in ROUTE_ERROR_CODES:
             routes = self.gateway.owners.model_routes
             self.route_step = routes.select_next_step(
@@ -313,10 +384,14 @@ class _Submission(msgspec.Struct):
             self.ignores_tag, self.route_step = True, None
             return partial(self.run_decoding_step, self.decode_and_start)
         # A wrong base also changes `body_hash`, so a resubmission can look like a reused ID.
-        if code in ("base_unknown", "call_id_reused") and submit.base_key:
+        if code in ("base_unknown", "call_id_reused") and submit.base_key and not self.earlier_body:
             return partial(self.run_decoding_step, self._submit_whole_prompt)
-        if code == "call_not_found":
-            return self.after_lookup
+        if code == "call_id_reused":
+            self.rejection = self.rejection or convert_error(error, self.gateway.config.time_scale)
+            self.after_lookup = None
+            if parent is not None and not (self.has_tried_other_secret or self.earlier_body):
+                return self._look_up_under_other_secret
+            return partial(self._look_up_earlier_translation, self.rejection)
         if code == "other_program":
             return partial(self._continue_program, error.program_id)
         successor_id = build_successor_id(submit.program_id, self.call_digest)
@@ -347,7 +422,10 @@ class _Submission(msgspec.Struct):
 
     def _submit_whole_prompt(self) -> None:
         decode_whole = partial(self.decode, self.gateway.prompts, self.body, None, True)
-        whole = self._build_whole_submit(decode_whole().call)
+        request = decode_whole()
+        if request.rejection is not None and not self.submit.is_lookup:
+            raise request.rejection
+        whole = self._build_whole_submit(request.call)
         if whole.prompt_key == self.submit.prompt_key:
             self._send_with_fields(self.submit, whole, _PROMPT_FIELDS + _HASH_FIELDS)
         else:  # The guessed history has covered other fields of the body, such as `stream`.

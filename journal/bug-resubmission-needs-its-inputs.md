@@ -1,0 +1,19 @@
+# A resubmission depended on a deleted item or on the secret
+
+**Found by:** a model, testing 0.3.0.
+
+**Symptom:** The repeat of a Responses call got 400 once the program of its `item_reference` was
+deleted. The repeat of a follow-up with tools got 422 after the documented change of `secret`.
+
+**Cause:** References were resolved before the call was looked up. A response ID holds a keyed
+digest of its tools, so under a new secret the follow-up seemed to change them, which changed its
+hash.
+
+**Fix:** A reference to a deleted program makes the request a lookup, and hashes cover only the
+bytes of a reference. After a 422, a follow-up is looked up with the other reading of its tools,
+which matches only a call of another secret.
+
+**Cost:** The repeat under a new secret has another response ID, and does not notice changed tools.
+A follow-up that 0.3.0 has stored still needs its references, because its hash covers their text.
+
+**Test:** `tests/gateway/test_resubmissions.py`.

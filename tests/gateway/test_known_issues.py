@@ -1,0 +1,75 @@
+"""Open bugs of the gateway. Each test states the right behavior."""
+
+import queue
+from contextlib import suppress
+
+import msgspec
+import pytest
+
+from plas.protocol import calls
+from plas.scheduler.core.state import Program
+from plas.scheduler.core.submission import RequestError, find_submitted_call
+from plas.scheduler.log.records import CallSummary
+
+USER = {"role": "user", "content": "a"}
+
+
+def receive_submit(scripted, path, body, headers=None):
+    scripted.send("POST", path, body, headers)
+    submit = scripted.owner.receive(calls.Submit)
+    scripted.owner.send_call(submit)
+    return submit
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="search tools are omitted, because agents always list them",
+)
+def test_search_tool_is_not_silently_omitted(scripted):
+    tools = [{"type": "function", "name": "run"}, {"type": "web_search"}]
+    submit = receive_submit(scripted, "/v1/responses", {"input": "a", "tools": tools})
+    assert b"web_search" in submit.content
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="release 0.1.0 can have the call under its cache key"
+)
+def test_call_with_an_id_and_a_cache_key_needs_only_its_own_shard(scripted):
+    body = {"messages": [USER], "prompt_cache_key": "key"}
+    assert not receive_submit(scripted, "/v1/chat/completions", body, {"X-Call-Id": "c"}).is_lookup
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="the records of 0.1.0 and 0.2.0 lack the thinking budget",
+)
+def test_call_of_an_earlier_release_does_not_match_another_thinking_budget(scripted):
+    first, second = (
+        receive_submit(
+            scripted,
+            "/v1/messages",
+            {"messages": [USER], "thinking": {"type": "enabled", "budget_tokens": budget_tokens}},
+            {"X-Program-Id": "p", "X-Call-Id": "c"},
+        )
+        for budget_tokens in (10, 20)
+    )
+    summary = CallSummary(
+        "c", 1, "completed", first.body_hash, 0, None, True, first.segments, b"", 0, (0, 0, 0)
+    )
+    program = Program(
+        "key", "default", "p", 0.0, 0.0, history={"c": msgspec.msgpack.encode(summary)}
+    )
+    with pytest.raises(RequestError, match="another body"):
+        find_submitted_call(program, second)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="limits precede the call's lookup")
+def test_repeat_survives_a_lower_limit_on_dependencies(scripted):
+    limit = scripted.gateway.config.limits.dependencies_per_call
+    body = {"messages": [USER], "depends_on": [f"c{index}" for index in range(limit + 1)]}
+    request = scripted.send("PUT", "/v1/programs/p/calls/c", body)
+    with suppress(queue.Empty):  # The call stands for one that a higher limit has admitted.
+        scripted.owner.send_call(scripted.owner.receive(calls.Submit))
+    assert request.read_json()[0] == 200

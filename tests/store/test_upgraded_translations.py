@@ -1,0 +1,50 @@
+"""A resubmission matches its call, however the release that admitted it has translated it.
+
+After a change of the translation, this fails until `earlier_translations.py` reverts the change.
+"""
+
+import random
+
+import msgspec
+import pytest
+
+from plas.gateway.compatible.earlier_translations import find_earlier_body, has_changed_opening
+from tests.store.test_upgrade import start_upgraded_cluster
+from tests.store.test_upgraded_call_ids import count_calls
+from tests.store.upgrade.translations import CASES, LAST_TEXT, get_output
+
+
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+def test_same_body_gets_the_result_and_another_body_is_rejected(tmp_path, release):
+    with start_upgraded_cluster(
+        tmp_path, "sqlite", "--engines", 4, fixture_prefix=f"translations-{release}-"
+    ) as (client, list_calls):
+        calls, call_count, failures = list_calls("live"), count_calls(client), []
+        assert len(calls) > 50
+        for call in calls:
+            request = call["request"]
+            if (output := get_output(client.request(**request))) != call["output"]:
+                failures.append((request["headers"]["X-Call-Id"], output))
+            request["content"] = request["content"].replace(LAST_TEXT, "x").replace("0.5", "0.6")
+            if (status := client.request(**request).status_code) not in (400, 422):
+                failures.append((request["headers"]["X-Call-Id"], "another body", status))
+        assert failures == []
+        assert count_calls(client) == call_count
+
+
+def corrupt_value(value, rng):
+    if rng.random() < 0.05:
+        return rng.choice([None, 1, "a", [], [None], [[]], {}, {"type": []}])
+    if isinstance(value, dict):
+        return {key: corrupt_value(item, rng) for key, item in value.items()}
+    return [corrupt_value(item, rng) for item in value] if isinstance(value, list) else value
+
+
+def test_invalid_body_is_rewritten_as_json_or_not_at_all():
+    rng = random.Random(0)
+    for path, body in [requests[-1] for requests in CASES.values()] * 100:
+        link = {"previous_response_id": rng.choice([None, "resp_cApjCmg"])}
+        data = msgspec.json.encode(corrupt_value(body | link, rng))
+        if earlier := find_earlier_body(path, data, 2):
+            assert isinstance(msgspec.json.decode(earlier.data), dict)
+        has_changed_opening(path, data)  # It raises no exception either.
