@@ -35,7 +35,7 @@ def test_search_tool_is_not_silently_omitted(scripted):
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="release 0.1.0 can have the call under its cache key"
 )
-def test_call_with_an_id_and_a_cache_key_needs_only_its_own_shard(scripted):
+def test_call_with_a_cache_key_needs_only_its_own_shard_in_an_upgraded_fleet(scripted):
     body = {"messages": [USER], "prompt_cache_key": "key"}
     assert not receive_submit(scripted, "/v1/chat/completions", body, {"X-Call-Id": "c"}).is_lookup
 

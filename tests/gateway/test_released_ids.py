@@ -5,16 +5,26 @@ import base64
 import pytest
 from xxhash import xxh3_64_hexdigest
 
+from plas.gateway.model_routes import ModelRoutes
+from plas.protocol import calls
+from plas.protocol.models import ModelTable
 
-def test_a_call_is_found_in_the_program_that_its_prompt_id_named(http):
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_only_an_upgraded_fleet_looks_in_the_program_that_a_prompt_id_named(scripted, is_upgraded):
+    table = ModelTable(may_have_earlier_calls=is_upgraded)
+    scripted.gateway.owners.model_routes = ModelRoutes(table)
     body = {"model": "simulated", "messages": [{"role": "user", "content": "a"}], "max_tokens": 9}
     headers = {
         "Idempotency-Key": "k",
         "x-claude-code-session-id": "s",
         "x-claude-code-prompt-id": "old",
     }
-    first = http.post("/v1/messages", json=body, headers=headers | {"X-Program-Id": "old"})
-    assert http.post("/v1/messages", json=body, headers=headers).json() == first.json()
+    request = scripted.send("POST", "/v1/messages", body, headers)
+    submit = scripted.owner.receive(calls.Submit)
+    assert (submit.is_lookup, submit.program_id) == (is_upgraded, "old" if is_upgraded else "s")
+    scripted.owner.send_call(submit, text="result")
+    assert request.read_json()[1]["content"][0]["text"] == "result"
 
 
 @pytest.mark.parametrize("old_instructions", ["x" * 400, ""])

@@ -12,6 +12,7 @@ from plas.gateway.http.exchange import HttpError
 from plas.gateway.model_routes import ModelRoutes
 from plas.protocol.models import ModelEntry, find_model
 from plas.runtime.config import CellSettings, ClusterConfig, ConfigError, ModelSettings
+from plas.runtime.models import apply_model_table, plan_model_table
 from plas.scheduler.core.route_check import check_route, record_model_name
 from plas.scheduler.core.state import Program
 from plas.scheduler.core.submission import RequestError
@@ -179,3 +180,13 @@ def test_nodes_with_different_tables_keep_a_program_in_one_model_for_each_name(s
             except (StopIteration, HttpError):
                 submissions.remove(submission)
     assert models_by_request
+
+
+@pytest.mark.parametrize("has_served", [False, True])
+def test_only_the_first_table_decides_whether_earlier_calls_can_exist(has_served):
+    config = build_config(["large"])
+    first = plan_model_table(slot_map := config.build_initial_map(), config, "", has_served)
+    slot_map = apply_model_table(slot_map, first, config)
+    second = plan_model_table(slot_map, build_config(["large"], large=["a"]), "", not has_served)
+    assert second.version == 2
+    assert first.may_have_earlier_calls == second.may_have_earlier_calls == has_served

@@ -63,6 +63,8 @@ class ModelTable(msgspec.Struct, array_like=True, frozen=True):
     """The earlier values of `models`, oldest first. Programs that began under them remain."""
     model_indexes: dict[int, int] = {}
     """By cell. The other cells serve the first model."""
+    may_have_earlier_calls: bool = True
+    """False if the fleet began with store schema 12 or later, so no call needs an old lookup."""
 
     def get_model_index(self, cell: int) -> int:
         return self.model_indexes.get(cell, 0)

@@ -55,7 +55,10 @@ def plan_model_table(
     former_models = table.former_models
     if previous_models[0].name and previous_models not in (models, *former_models):
         former_models += (previous_models,)
-    planned = ModelTable(table.version, models, former_models, model_indexes)
+    may_have_earlier_calls = table.may_have_earlier_calls if table.version else has_served
+    planned = ModelTable(
+        table.version, models, former_models, model_indexes, may_have_earlier_calls
+    )
     return table if planned == table else replace(planned, version=table.version + 1)
 
 

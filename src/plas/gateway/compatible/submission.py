@@ -161,6 +161,8 @@ class _Submission(msgspec.Struct):
     def _look_up_earlier_translation(self, error: HttpError) -> None:
         """Raise the request's first `error`, unless an earlier release can have admitted it."""
         rejection = self.rejection or error
+        if not self.gateway.owners.model_routes.table.may_have_earlier_calls:
+            raise rejection
         earlier = find_earlier_body(self.exchange.path, self.body, self.translation_version)
         if earlier is None:
             raise rejection
@@ -274,16 +276,18 @@ class _Submission(msgspec.Struct):
         if self.has_generated_id or tag:
             self._send_submit()
             return
-        # An earlier release can have the call under a root of another shard.
-        root = find_schema_6_program(self.headers, request.prompt_cache_key)
-        roots, path, prompts = (
-            {root, *request.other_roots},
-            self.exchange.path,
-            self.gateway.prompts,
-        )
-        if not (session and root) and has_changed_opening(path, self.body):
-            roots.update(derive_earlier_roots(prompts, self.decode, self.tenant, path, self.body))
+        roots = {*request.other_roots, *self._list_earlier_roots(request.prompt_cache_key)}
         self._look_up_roots(sorted(roots - {"", get_root(submit.program_id)}), submit)
+
+    def _list_earlier_roots(self, prompt_cache_key: str | None) -> list[str]:
+        """An earlier release can have the call under these roots, which other shards can own."""
+        if not self.gateway.owners.model_routes.table.may_have_earlier_calls:
+            return []
+        root, path = find_schema_6_program(self.headers, prompt_cache_key), self.exchange.path
+        if (self.session and root) or not has_changed_opening(path, self.body):
+            return [root]
+        prompts = self.gateway.prompts
+        return [root, *derive_earlier_roots(prompts, self.decode, self.tenant, path, self.body)]
 
     def _look_up_roots(self, roots: list[str], submit: Submit) -> None:
         """Deliver the call if one of `roots` has it, and otherwise send `submit`."""
