@@ -147,3 +147,6 @@ async def test_member_rejoins_after_its_slot_was_invalidated(tmp_path: Path):
             await wait_until(invalidate_slot)
         standby.start()
         await wait_for_redundancy(servers)
+        query = "SELECT FROM pg_stat_replication WHERE state = 'streaming' AND sync_priority > 0"
+        with connect_to(servers, primary) as connection:
+            await wait_until(lambda: connection.execute(query).rowcount == 2)
