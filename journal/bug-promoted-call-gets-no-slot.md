@@ -10,7 +10,8 @@ requests. A request that waited inside the server was never promoted. Three queu
 bound assumed that every request can be preempted.
 
 **Fix.** The adapter preempts as many requests as it takes, and returns those beyond the slots at the promotion threshold.
-Only requests that a server has run count towards the three discards.
+Only requests that a server has run count towards the three discards. Moves to a faster engine still count every attempt:
+without that, an unsent call moved between two llama.cpp servers 140 times a second, and never ran.
 
 A stream cannot be paused, and a repeated one can differ, so preempting it would turn load into errors. A reserved slot
 does not bound the wait either, because a promoted stream keeps that slot to its end. While a full server can preempt

@@ -78,7 +78,7 @@ def test_slow_server_returns_only_attempts_that_can_move():
     harness.dispatch_call(2)
     harness.send_delta(2, Delta("A retry could contradict this."))
     harness.dispatch_call(3, priority=Priority(overdue_in_s=0.0))
-    harness.dispatch_call(4, discarded_count=3, priority=Priority(slowdown_target=2.0))
+    harness.dispatch_call(4, attempt=4, priority=Priority(slowdown_target=2.0))
     harness.dispatch_call(5, prompt=pack_segment(5, 1000), priority=Priority(slowdown_target=2.0))
     harness.dispatch_call(6)
     for call_count, expected_ids in ((1, [6]), (10, [6, 0, 1])):

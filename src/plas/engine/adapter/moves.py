@@ -11,6 +11,8 @@ from plas.engine.adapter.open_requests import OpenRequests
 from plas.policy.batching import PROMOTED_LEVEL, compute_return_time
 from plas.protocol.engines import ReturnCalls
 
+MAX_MOVED_ATTEMPT = 3
+"""A later attempt does not move to a faster engine, so that no call keeps moving between two."""
 MAX_DISCARDED_COUNT = 3
 """A call stays after this many discarded requests, which bounds the work that moves can waste."""
 PREEMPTION_DELAY_S = 30.0
@@ -34,7 +36,9 @@ def select_moved_attempts(
     movable = [
         attempt
         for attempt in attempts
-        if attempt.dispatch.prompt_tokens < command.context_tokens and _can_move(attempt)
+        if attempt.dispatch.prompt_tokens < command.context_tokens
+        and attempt.dispatch.attempt <= MAX_MOVED_ATTEMPT
+        and _can_move(attempt)
     ]
     movable.sort(key=lambda item: (item.dispatch.attempt_id not in waiting_ids, -item.arrived_at))
     return movable[: command.call_count]
