@@ -137,6 +137,19 @@ async def test_migration_waits_for_a_released_node_to_stop(cell, run_released_no
     assert cell.read_schema_version() == SCHEMA_VERSION
 
 
+@pytest.mark.xfail(strict=False, reason="the guard contacts only the configuration's addresses")
+@pytest.mark.parametrize("cell", ["postgres"], indirect=True)
+async def test_migration_waits_for_a_scheduler_that_is_paused_and_unlisted(cell):
+    with socket.create_server((HOST, 0)) as listener:
+        address = f"{HOST}:{listener.getsockname()[1]}"
+        call = f"CALL send_heartbeat(false, 's', 1, '{address}', false, 0, 0, NULL)"
+        cell.postgres.execute("SET search_path = plas_cell_0", call)
+        migration = asyncio.create_task(cell.migrate_store())
+        done, _ = await asyncio.wait([migration], timeout=5 * upgrade.RESTART_ALLOWANCE_S)
+    await asyncio.wait_for(migration, WAIT_TIMEOUT_S)
+    assert not done
+
+
 @pytest.mark.parametrize("cell", ["sqlite", "postgres"], indirect=True)
 async def test_stale_rows_and_current_nodes_do_not_delay_a_migration(cell, caplog):
     peer = asyncio.create_task(serve_forever(cell.peer_address, build_credentials(cell.config, 0)))
