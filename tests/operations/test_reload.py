@@ -41,7 +41,10 @@ def test_sighup_rotates_keys_and_changes_limits_without_a_restart(start_cluster,
     with Client(cluster.url, api_key="new-key") as client:
         assert client.get_results("p") == results
     response = httpx.put(
-        f"{cluster.url}/v1/programs/p/calls/c", content=bytes(5001), trust_env=False
+        f"{cluster.url}/v1/programs/p/calls/c",
+        content=bytes(5001),
+        headers={"x-api-key": "new-key"},
+        trust_env=False,
     )
     assert response.status_code == 413
     assert cluster.read_processes() == processes
