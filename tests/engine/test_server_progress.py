@@ -15,11 +15,13 @@ PROMOTED = Priority(overdue_in_s=0.0)
 UNLIMITED = Sampling(Limits().context_tokens)
 
 
-def start_burst():
-    """Return a harness with five unstreamed requests, of which the server runs four."""
+def start_burst(**last_fields):
+    """Return a harness with five requests, of which the server runs the first four, unstreamed."""
     harness = Harness(max_num_seqs=None)
-    for attempt_id in range(5):
-        harness.dispatch_call(attempt_id, is_streaming=False, attempt=5)
+    fields = {"is_streaming": False, "attempt": 5}
+    for attempt_id in range(4):
+        harness.dispatch_call(attempt_id, **fields)
+    harness.dispatch_call(4, **fields | last_fields)
     harness.engine.requests.slots.decrease(4, QUEUED_DELAY_S, 0.0)
     return harness
 
@@ -39,8 +41,11 @@ def test_promoted_call_preempts_until_a_slot_is_free():
     assert list(harness.open_requests) == [0, 1, 2, 5]
 
 
-def test_request_that_waits_inside_the_server_returns_for_promotion():
-    harness = start_burst()
+@pytest.mark.parametrize(
+    "fields", [{}, {"is_streaming": True}, {"is_streaming": True, "priority": PROMOTED}]
+)
+def test_request_that_waits_inside_the_server_returns_for_promotion(fields):
+    harness = start_burst(**fields)
     harness.advance_time(THRESHOLD_S - 1)
     assert not harness.list_reports(Finished)
     harness.advance_time(2)

@@ -60,14 +60,16 @@ def select_preempted_attempts(
 def select_overdue_attempts(
     requests: OpenRequests, threshold_s: float, now: float
 ) -> list[Attempt]:
-    """Return the attempts that wait inside the server, unobserved, and are due for promotion."""
+    """Return the attempts beyond the slots that wait inside the server, and are due for promotion.
+
+    A stream shows that it has not started, whereas an opaque request can lose work.
+    """
     queued_requests = list(requests.by_attempt.values())[requests.slots.count :]
     return [
-        attempt
+        request.attempt
         for request in queued_requests
-        if request.is_opaque
-        and _can_move(attempt := request.attempt)
-        and now >= compute_return_time(attempt.progressed_at, request.sent_at, threshold_s)
+        if (_can_move(request.attempt) if request.is_opaque else request.first_step is None)
+        and now >= compute_return_time(request.attempt.progressed_at, request.sent_at, threshold_s)
     ]
 
 
