@@ -20,7 +20,7 @@ class ModelServer(ThreadingHTTPServer):
         self.has_tokenizer = True
         self.requests = []
         self.scripts = []
-        """The deltas of each next response, which waits at an `Event` and breaks off at None."""
+        """The deltas of each next response. It waits at an event or barrier; None breaks it."""
 
 
 class _Handler(BaseHTTPRequestHandler):
@@ -56,7 +56,7 @@ class _Handler(BaseHTTPRequestHandler):
         for step in [{"role": "assistant"}, *script[:max_tokens]]:
             if step is None:
                 return
-            if isinstance(step, threading.Event):
+            if isinstance(step, threading.Event | threading.Barrier):
                 step.wait(3 * TIMEOUT_S)
             else:
                 finish_reason = "tool_calls" if "tool_calls" in step else finish_reason

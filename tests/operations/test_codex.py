@@ -1,6 +1,7 @@
 """Codex's tool loop, on a mock server whose tool calls a test scripts."""
 
 import json
+import threading
 from functools import partial
 
 import httpx
@@ -79,11 +80,18 @@ def test_reasoning_returns_to_the_server_and_a_custom_tool_runs(server, run_code
 
 
 def test_subagent_belongs_to_the_program_of_its_parent(server, cluster, run_codex):
+    def record_program_count():
+        counters = httpx.get(f"{cluster.url}/v1/cluster").json()["counters"]
+        program_counts.append(counters["programs_admitted"])
+
+    program_counts = []
     wait_for_other_agent = "echo >> arrivals; until [ $(wc -l < arrivals) = 2 ]; do sleep 0.1; done"
     server.scripts = [
         build_tool_calls("multi_agent_v1__spawn_agent", message="Subtask."),
         *[build_tool_calls("exec_command", cmd=wait_for_other_agent)] * 2,
+        # The parent's reply ends the program, so a call after it starts a successor.
+        *[[threading.Barrier(2, record_program_count), {"content": "Done."}]] * 2,
     ]
     run_codex("Delegate.")
     assert "Subtask." in [request["messages"][-1]["content"] for request in server.requests]
-    assert httpx.get(f"{cluster.url}/v1/cluster").json()["counters"]["programs_admitted"] == 1
+    assert program_counts == [1]
