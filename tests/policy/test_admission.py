@@ -133,7 +133,7 @@ def test_takeover_keeps_the_lowered_limit():
 def test_tenant_is_rejected_only_if_every_tenant_with_more_backlog_per_weight_is(tenants):
     fleet, _ = build_full_fleet()
     fleet.policy.set_tenants(
-        {f"t{index}": TenantSettings(weight=weight) for index, (_, weight) in enumerate(tenants)}, 1
+        {f"t{index}": TenantSettings(weight=weight) for index, (_, weight) in enumerate(tenants)}
     )
     fleet.run_pass(10_000)
     for index, (call_count, _) in enumerate(tenants):
@@ -157,30 +157,6 @@ def test_one_tenant_cannot_take_the_whole_limit_on_active_programs():
     assert counts[0] <= 95
     assert counts[1] >= 4
     assert sum(counts) == 100
-
-
-def test_shard_enforces_its_share_of_a_limit_on_concurrent_programs():
-    fleet = PlasFleet(1)
-    fleet.policy.set_tenants({"t": TenantSettings(concurrent_programs=4)}, 0.5)
-    calls = [fleet.submit_call(f"p{index}", 10) for index in range(2)]
-    assert (get_reason(fleet, "t"), get_reason(fleet, "other")) == ("tenant_program_limit", None)
-    fleet.finish_call(calls[0])
-    assert get_reason(fleet, "t") is None
-    fleet.submit_call("p2", 10)
-    assert get_reason(fleet, "t") == "tenant_program_limit"
-    assert fleet.policy.check_call(calls[0].program, 10, 0) is None
-
-
-def test_token_limit_rejects_until_the_excess_is_amortized_or_the_limit_is_removed():
-    fleet = PlasFleet(1)
-    fleet.policy.set_tenants({"t": TenantSettings(tokens_per_minute=6000)}, 1.0)
-    fleet.serve_program("p0", "t", 1000, prompt_tokens=5000)
-    assert get_reason(fleet, "t") is None
-    fleet.serve_program("p1", "t", 1000, prompt_tokens=4000)
-    assert fleet.policy.check_admission("t", False, 0) == ("tenant_token_limit", 30)
-    assert fleet.policy.check_admission("t", True, 30) is None
-    fleet.policy.set_tenants({}, 1.0)
-    assert get_reason(fleet, "t") is None
 
 
 def test_engines_that_attach_one_by_one_after_a_takeover_cause_no_overload():

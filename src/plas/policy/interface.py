@@ -60,8 +60,8 @@ class Policy(Protocol):
         `prompt_tokens` lacks the outputs of the calls that the call extends and that are not final.
         """
 
-    def set_tenants(self, tenants: Mapping[str, TenantSettings], shard_share: float) -> None:
-        """Replace all tenants' settings. The shard gets `shard_share` of its model's programs."""
+    def set_tenants(self, tenants: Mapping[str, TenantSettings]) -> None:
+        """Replace all tenants' weights. The shard itself enforces their limits."""
 
     def add_program(self, program: Program, now: float) -> None:
         """The program became live: it was admitted, taken over, or has returned from idle."""

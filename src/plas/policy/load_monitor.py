@@ -58,7 +58,7 @@ class LoadMonitor:
         elapsed_s = 0.0 if self._measured_at is None else now - self._measured_at
         self._measured_at, self.next_measure_at = now, now + MEASURE_INTERVAL_S
         admission, parameters = self.admission, self._parameters
-        self.tenants.update(elapsed_s, overflow_us, self.scale.mean_us, now)
+        self.tenants.update(elapsed_s, overflow_us, self.scale.mean_us)
         self.tenants.share_foreground(parameters.foreground_share * admission.total_speed)
         admission.update()
         limit_share = admission.queue_load / admission.compute_limit()

@@ -88,13 +88,11 @@ class PlasPolicy:
         for owner in status.evicted_programs:
             self._contexts.record_eviction(load, owner)
 
-    def set_tenants(self, tenants: Mapping[str, TenantSettings], shard_share: float) -> None:
-        self._tenants.replace_settings(tenants, shard_share)
+    def set_tenants(self, tenants: Mapping[str, TenantSettings]) -> None:
+        self._tenants.replace_settings(tenants)
 
     def check_admission(self, tenant: str, is_retry: bool, now: float) -> Rejection | None:
         state = self._tenants.ensure_tenant(tenant)
-        if (rejection := self._tenants.check_limits(state, now)) is not None:
-            return rejection
         rejection = self._slots.check_new_program(tenant)
         rejection = rejection or self._admission.check_new_program(state, is_retry, now)
         if rejection is None:
@@ -164,12 +162,10 @@ class PlasPolicy:
     ) -> None:
         program = call.program
         state = get_program_state(program)
-        tenant = state.tenant
         state.call_count -= 1
         self._pool.call_count -= 1
         self._pool.prompt_tokens -= call.prompt_tokens
         if not state.call_count:
-            tenant.active_count -= 1
             self._slots.remove_program(program.tenant, state.max_slot_count)
         if engine is None:
             self._queue.remove_call(call)
@@ -187,9 +183,6 @@ class PlasPolicy:
             self._next_schedule_at = now
         if report is None or report.outcome != "completed":
             self._handle_incomplete_attempt(call, report, now)
-        elif tenant.settings.tokens_per_minute:
-            token_count = (report.prompt_tokens or call.prompt_tokens) + call.record.output_tokens
-            self._tenants.add_tokens(tenant, token_count, now)
 
     def schedule(self, now: float) -> None:
         if now < self._next_schedule_at:
@@ -268,7 +261,6 @@ class PlasPolicy:
         state = get_program_state(call.program)
         self._contexts.deactivate(state)
         if not state.call_count:
-            state.tenant.active_count += 1
             self._slots.add_program(call.program.tenant, state.max_slot_count)
         state.call_count += 1
         self._raise_slots(call.program, count_slots(call.prompt_tokens + call.record.output_tokens))

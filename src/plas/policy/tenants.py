@@ -1,4 +1,4 @@
-"""What a shard's policy knows about each tenant: its usage, its load and its limits."""
+"""What a shard's policy knows about each tenant: its usage, its load and its weight."""
 
 import heapq
 import math
@@ -7,9 +7,7 @@ from copy import copy
 
 import msgspec
 
-from plas.policy.interface import Rejection
 from plas.policy.priority import HISTORY_S
-from plas.policy.slots import RETRY_AFTER_S
 from plas.protocol.priority import FOREGROUND, PriorityClass
 from plas.protocol.settings import TenantSettings
 
@@ -61,8 +59,6 @@ class Tenant(msgspec.Struct, gc=False, eq=False):
     load: TenantLoad = msgspec.field(default_factory=TenantLoad)
     program_count: int = 0
     """The number of its programs in the shard's memory."""
-    active_count: int = 0
-    """The number of its programs with an open call."""
     admitted_count: float = 0.0
     """The number of its new programs, decaying over `RECENT_S`."""
     usage_us: float = 0.0
@@ -75,8 +71,6 @@ class Tenant(msgspec.Struct, gc=False, eq=False):
     """The cost of promoting each of its queued calls once, and of prefilling its bound calls."""
     measured_waiting_us: int = 0
     """The value of `waiting_us` that `load.backlog_us` includes."""
-    token_bucket_full_at: float = -math.inf
-    """When the bucket of `tokens_per_minute` will have refilled."""
 
     def add_service(self, service_us: int, priority_class: PriorityClass) -> None:
         self.usage_us += service_us
@@ -102,10 +96,9 @@ class Tenants:
         self._max_usage = 0.0
         self._program_service_us = 0.0
         self._settings: Mapping[str, TenantSettings] = {}
-        self._shard_share = 1.0
 
-    def replace_settings(self, settings: Mapping[str, TenantSettings], shard_share: float) -> None:
-        self._settings, self._shard_share = settings, shard_share
+    def replace_settings(self, settings: Mapping[str, TenantSettings]) -> None:
+        self._settings = settings
         for name, tenant in self.by_name.items():
             tenant.settings = settings.get(name, DEFAULT_SETTINGS)
 
@@ -130,19 +123,6 @@ class Tenants:
             tenant.load, tenant.admitted_count = state.load, state.admitted_count
             tenant.usage_us, tenant.usage_count = state.usage_us, state.usage_count
 
-    def add_tokens(self, tenant: Tenant, token_count: int, now: float) -> None:
-        if rate := (tenant.settings.tokens_per_minute or 0) * self._shard_share / 60:
-            tenant.token_bucket_full_at = max(tenant.token_bucket_full_at, now) + token_count / rate
-
-    def check_limits(self, tenant: Tenant, now: float) -> Rejection | None:
-        """Check the shard's share of the tenant's limits for a new program."""
-        settings = tenant.settings
-        if tenant.active_count >= (settings.concurrent_programs or math.inf) * self._shard_share:
-            return Rejection("tenant_program_limit", RETRY_AFTER_S)
-        if settings.tokens_per_minute and (excess_s := tenant.token_bucket_full_at - now - 60) > 0:
-            return Rejection("tenant_token_limit", excess_s)
-        return None
-
     def record_admission(self, tenant: Tenant, is_retry: bool) -> None:
         service_us = self._estimate_program_us(tenant)
         if is_retry:
@@ -164,7 +144,7 @@ class Tenants:
         usage = tenant.compute_weighted_usage()
         return usage / self._max_usage if usage < self._max_usage else 1.0
 
-    def update(self, elapsed_s: float, overflow_us: float, program_us: float, now: float) -> None:
+    def update(self, elapsed_s: float, overflow_us: float, program_us: float) -> None:
         """Age the measurements, forget idle tenants, and sum the loads of the rest.
 
         `overflow_us` is the cost of promoting the bound calls that exceed their engines' caches,
@@ -190,7 +170,7 @@ class Tenants:
             tenant.usage_count *= usage_decay
             tenant.measured_waiting_us = tenant.waiting_us
             has_history = tenant.usage_us + load.rejected_us > program_us / 2
-            if tenant.program_count or has_history or tenant.token_bucket_full_at > now:
+            if tenant.program_count or has_history:
                 self.total = self.total.add(load)
             else:
                 del self.by_name[name]

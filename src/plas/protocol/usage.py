@@ -23,6 +23,9 @@ class UsageRecord(msgspec.Struct, array_like=True, gc=False):
     usage: TenantUsage
     model: str = ""
     """A shard takes another origin when its model changes. Empty in records of release 0.2.0."""
+    bucket_tokens: float = 0.0
+    bucket_updated_at: float = 0.0
+    """The tokens that count towards `tokens_per_minute` at a model time, in the log of `origin`."""
 
 
 def select_latest(first: TenantUsage, second: TenantUsage) -> TenantUsage:

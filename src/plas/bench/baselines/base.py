@@ -96,7 +96,7 @@ class BaselinePolicy(ABC):
     def restore_state(self, state: bytes, now: float) -> None:
         return
 
-    def set_tenants(self, tenants: Mapping[str, TenantSettings], shard_share: float) -> None:
+    def set_tenants(self, tenants: Mapping[str, TenantSettings]) -> None:
         """No baseline distinguishes between tenants."""
         return
 

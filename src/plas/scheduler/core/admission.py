@@ -16,6 +16,7 @@ from plas.scheduler.core.route_check import check_route, record_model_name
 from plas.scheduler.core.state import OpenCall, Program, Waiter
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import RequestError
+from plas.scheduler.core.tenant_limits import TenantLimits
 from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from plas.scheduler.core.waiters import Waiters
 
@@ -44,6 +45,7 @@ class Admission:
         aliases: Aliases,
         hosts: HostLinks,
         volatile_prompts: VolatilePrompts,
+        tenant_limits: TenantLimits,
     ) -> None:
         self._limits = limits
         self._policy = policy
@@ -57,6 +59,7 @@ class Admission:
         self._aliases = aliases
         self._hosts = hosts
         self._volatile_prompts = volatile_prompts
+        self._tenant_limits = tenant_limits
 
     def select_program(self, program: Program, request: Submit) -> Program:
         """Return the live program that `request` continues by its alias, or else `program`."""
@@ -134,7 +137,8 @@ class Admission:
         rejection: tuple[str, float] | None
         if self._enrolment.expects_service(now):
             is_retry = self._statistics.was_rejected(program)
-            rejection = self._policy.check_admission(program.tenant, is_retry, now)
+            rejection = self._tenant_limits.check_new_program(program.tenant, now)
+            rejection = rejection or self._policy.check_admission(program.tenant, is_retry, now)
         else:
             rejection = ("no_engines", NO_ENGINES_RETRY_AFTER_S * self._statistics.time_scale)
         if rejection is not None:

@@ -33,6 +33,7 @@ from plas.scheduler.core.state import (
 )
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import find_prompt_overflow
+from plas.scheduler.core.tenant_limits import TenantLimits
 from plas.scheduler.core.usage import UsageTotals
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.log.records import CallSummary
@@ -53,6 +54,7 @@ class Lifecycle:
         statistics: Statistics,
         hosts: HostLinks,
         usage: UsageTotals,
+        tenant_limits: TenantLimits,
         aliases: Aliases,
         abandoned: AbandonedCalls,
     ) -> None:
@@ -70,12 +72,15 @@ class Lifecycle:
         self._statistics = statistics
         self._hosts = hosts
         self._usage = usage
+        self._tenant_limits = tenant_limits
         self._aliases = aliases
         self._abandoned = abandoned
 
     def open_call(self, call: OpenCall) -> None:
         """Add a call to its program and link it to its dependencies, which must be admitted."""
         program, record = call.program, call.record
+        if not program.open_calls:
+            self._tenant_limits.add_active_program(program)
         program.open_calls[record.call_id] = call
         program.pending_bytes += record.measure_parameters()
         if record.digest:
@@ -147,11 +152,12 @@ class Lifecycle:
             program.deleted_id_hashes = b"".join(map(hash_id, call_ids))
         self._waiters.end_program(program)
         for call in program.open_calls.values():
-            self._usage.add_call(program.tenant, describe_open_call(call, now))
+            self._record_usage(program, describe_open_call(call, now), now)
             self._abandoned.discard(program.tenant, program.program_id, call.record.call_id)
             self._withdraw(call, now)
         self._counters.calls_cancelled += len(program.open_calls)
         program.open_calls.clear()
+        self._tenant_limits.discard_active_program(program)
         program.pending_bytes = 0
         for attempt in list(program.attempts.values()):
             self._close_attempt(attempt, attempt.record.ceiling_us, None, now)
@@ -169,6 +175,7 @@ class Lifecycle:
             self._withdraw(call, now)
         for attempt in list(program.attempts.values()):
             self._close_attempt(attempt, attempt.record.ceiling_us, None, now)
+        self._tenant_limits.discard_active_program(program)
         self._programs.unload(program, now)
         return True
 
@@ -222,6 +229,11 @@ class Lifecycle:
         self, attempt: Attempt, charge_us: int, report: Finished | None, now: float
     ) -> None:
         self._attempts.settle(attempt, charge_us)
+        if attempt.call is None and (aborted := attempt.scheduled_call) is not None:
+            # The engine reports the rest of a cancelled call's output only after the abort.
+            output_tokens = attempt.record.resumed_tokens + attempt.record.decode_tokens
+            late_tokens = max(output_tokens - aborted.record.output_tokens, 0)
+            self._tenant_limits.add_tokens(attempt.program.tenant, late_tokens, now)
         attempt.program.scheduled_count -= 1
         if attempt.scheduled_call is not None:
             self._policy.release_call(attempt.scheduled_call, attempt.engine, report, now)
@@ -339,11 +351,13 @@ class Lifecycle:
         )
         call.phase = CallPhase.FINAL
         del program.open_calls[record.call_id]
+        if not program.open_calls:
+            self._tenant_limits.discard_active_program(program)
         program.pending_bytes -= record.measure_parameters()
         self._commits.add_result(program, summary, result)
         self._programs.mark_active(program, now)
         self._count_result(result)
-        self._usage.add_call(program.tenant, result)
+        self._record_usage(program, result, now)
         if record.retry_key and not call.waiters:
             self._abandoned.record_result(call, summary)
         self._waiters.send_result(call, result)
@@ -355,6 +369,10 @@ class Lifecycle:
                 dependent.runnable_at = dependent.wait_started_at = now
                 unblocked.append(dependent)
         return unblocked
+
+    def _record_usage(self, program: Program, result: Call, now: float) -> None:
+        self._usage.add_call(program.tenant, result)
+        self._tenant_limits.add_call(program.tenant, result, now)
 
     def _count_result(self, result: Call) -> None:
         counters = self._counters

@@ -1,6 +1,7 @@
 """One shard under one epoch: a sans-I/O state machine over its programs and engines."""
 
 import math
+from collections.abc import Mapping
 from copy import copy
 from typing import cast
 
@@ -28,7 +29,7 @@ from plas.protocol.moves import (
     PurgeStalePrograms,
     ResizeRequest,
 )
-from plas.protocol.settings import Limits, PolicySettings
+from plas.protocol.settings import Limits, PolicySettings, TenantSettings
 from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.admission import Admission
 from plas.scheduler.core.aliases import Aliases
@@ -46,6 +47,7 @@ from plas.scheduler.core.reports import ReportHandler
 from plas.scheduler.core.requests import RequestHandler
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.takeover import ProgramTakeover
+from plas.scheduler.core.tenant_limits import TenantLimits
 from plas.scheduler.core.token_counts import TokenCounts
 from plas.scheduler.core.usage import UsageTotals
 from plas.scheduler.core.volatile_prompts import VolatilePrompts
@@ -113,6 +115,7 @@ class Shard:
         """The driver sets this. The log keeps it for an owner that has never seen those hosts."""
         self._logged_lost_hosts = self.lost_hosts
         self._usage = usage = UsageTotals(usage_origin, replay.usage, commits)
+        self.tenant_limits = TenantLimits(usage, now)
         self._log: LogWriter | None = None
         has_store = acquisition is not None
         if acquisition is not None:
@@ -167,6 +170,7 @@ class Shard:
             statistics=statistics,
             hosts=hosts,
             usage=usage,
+            tenant_limits=self.tenant_limits,
             aliases=aliases,
             abandoned=abandoned,
         )
@@ -190,6 +194,7 @@ class Shard:
             aliases=aliases,
             hosts=hosts,
             volatile_prompts=prompts,
+            tenant_limits=self.tenant_limits,
         )
         requests = RequestHandler(
             admission=admission,
@@ -244,6 +249,12 @@ class Shard:
         """Update the shard's own copy of the limits, which its parts and its policy share."""
         for name, value in msgspec.structs.asdict(limits).items():
             msgspec.structs.force_setattr(self.limits, name, value)
+
+    def set_tenants(
+        self, tenants: Mapping[str, TenantSettings], shard_share: float, now: float
+    ) -> None:
+        self.tenant_limits.replace_settings(tenants, shard_share, now)
+        self.policy.set_tenants(tenants)
 
     def apply_model_table(self, table: ModelTable, cell: int, now: float) -> None:
         self._enrolment.apply_model_table(table, cell, now)

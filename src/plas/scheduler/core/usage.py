@@ -41,6 +41,13 @@ class UsageTotals:
         if service_us:
             self._mark_changed((self.origin, tenant)).usage.service_us += service_us
 
+    def find_record(self, tenant: str) -> UsageRecord | None:
+        return self.records.get((self.origin, tenant))
+
+    def set_bucket(self, tenant: str, token_count: float, now: float) -> None:
+        record = self._mark_changed((self.origin, tenant))
+        record.bucket_tokens, record.bucket_updated_at = token_count, now
+
     def merge(self, records: list[UsageRecord]) -> None:
         """Keep the totals of other shards. Repeating a merge changes nothing."""
         for record in records:

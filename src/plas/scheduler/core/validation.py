@@ -17,6 +17,8 @@ def validate_state(shard: Shard) -> None:
         _validate_program(shard, program)
         waiter_count += sum(map(len, (program.result_waiters or {}).values()))
         waiter_count += sum(len(call.waiters) for call in program.open_calls.values())
+    active_programs = {program for program in programs.by_key.values() if program.open_calls}
+    assert active_programs == set().union(*shard.tenant_limits.active_programs.values())
     assert waiter_count == shard.waiters.count
     for link in shard.hosts.by_incarnation.values():
         for attempt_id, attempt in link.attempts.items():

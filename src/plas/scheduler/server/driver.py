@@ -156,7 +156,7 @@ class SchedulerServer:
                 shard_share = slot_counts[self._cell, index] / slot_map.count_model_slots()
                 shard.apply_model_table(slot_map.model_table, self._cell, self.read_clock())
                 shard.set_limits(self._config.limits)
-                shard.policy.set_tenants(self._config.tenants, shard_share)
+                shard.set_tenants(self._config.tenants, shard_share, self.read_clock())
 
     @contextmanager
     def _stop_on_error(self) -> Iterator[None]:

@@ -1,0 +1,78 @@
+"""A shard's share of each tenant's limits on new programs, which hold under every policy."""
+
+import math
+from collections.abc import Mapping
+
+from plas.policy.interface import Rejection
+from plas.policy.slots import RETRY_AFTER_S
+from plas.protocol.calls import Call
+from plas.protocol.settings import TenantSettings
+from plas.scheduler.core.state import Program
+from plas.scheduler.core.usage import UsageTotals
+
+TOKEN_WINDOW_S = 60.0
+
+
+class TenantLimits:
+    """`tokens_per_minute` is a leaky bucket, whose level is logged with the tenant's usage."""
+
+    def __init__(self, usage: UsageTotals, now: float) -> None:
+        self.active_programs: dict[str, set[Program]] = {}
+        """By tenant, the programs with an open call."""
+        self._usage = usage
+        self._program_limits: dict[str, float] = {}
+        self._tokens_per_s: dict[str, float] = {}
+        for record in usage.records.values():  # An earlier owner's clock can be ahead.
+            record.bucket_updated_at = min(record.bucket_updated_at, now)
+
+    def replace_settings(
+        self, tenants: Mapping[str, TenantSettings], shard_share: float, now: float
+    ) -> None:
+        """The shard gets `shard_share` of its model's programs."""
+        self._program_limits = {
+            tenant: settings.concurrent_programs * shard_share
+            for tenant, settings in tenants.items()
+            if settings.concurrent_programs
+        }
+        tokens_per_s = {
+            tenant: settings.tokens_per_minute * shard_share / TOKEN_WINDOW_S
+            for tenant, settings in tenants.items()
+            if settings.tokens_per_minute and shard_share
+        }
+        for tenant, rate in self._tokens_per_s.items():
+            if tokens_per_s.get(tenant) != rate and self._usage.find_record(tenant):
+                self.add_tokens(tenant, 0, now)  # The old rate applies until `now`.
+        self._tokens_per_s = tokens_per_s
+
+    def add_active_program(self, program: Program) -> None:
+        self.active_programs.setdefault(program.tenant, set()).add(program)
+
+    def discard_active_program(self, program: Program) -> None:
+        programs = self.active_programs.get(program.tenant, set())
+        programs.discard(program)
+        if not programs:
+            self.active_programs.pop(program.tenant, None)
+
+    def add_call(self, tenant: str, result: Call, now: float) -> None:
+        """Count a call that has ended, unless no engine can have worked on it."""
+        was_aborted = result.attempt_count and result.status != "failed"
+        if result.status == "completed" or result.output_tokens or was_aborted:
+            self.add_tokens(tenant, result.prompt_tokens + result.output_tokens, now)
+
+    def add_tokens(self, tenant: str, token_count: int, now: float) -> None:
+        if tenant in self._tokens_per_s:
+            self._usage.set_bucket(tenant, self._compute_level(tenant, now) + token_count, now)
+
+    def check_new_program(self, tenant: str, now: float) -> Rejection | None:
+        if len(self.active_programs.get(tenant, ())) >= self._program_limits.get(tenant, math.inf):
+            return Rejection("tenant_program_limit", RETRY_AFTER_S)
+        rate = self._tokens_per_s.get(tenant)
+        if rate and (excess_s := self._compute_level(tenant, now) / rate - TOKEN_WINDOW_S) > 0:
+            return Rejection("tenant_token_limit", excess_s)
+        return None
+
+    def _compute_level(self, tenant: str, now: float) -> float:
+        if (record := self._usage.find_record(tenant)) is None:
+            return 0.0
+        leaked_tokens = self._tokens_per_s[tenant] * (now - record.bucket_updated_at)
+        return max(record.bucket_tokens - leaked_tokens, 0.0)
