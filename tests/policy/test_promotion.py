@@ -52,7 +52,7 @@ def cancel_call(fleet, call):
 @pytest.mark.parametrize("engine_count", [1, 2, 50])
 @pytest.mark.parametrize("threshold_s", [90, 120, PolicySettings().promotion_threshold_s])
 def test_default_bounds(preset, engine_count, threshold_s):
-    costs = PromotionCosts([EngineSpec(0, "", ENGINE_PRESETS[preset])] * engine_count, 262_144)
+    costs = PromotionCosts([EngineSpec(0, "", ENGINE_PRESETS[preset])] * engine_count, 262_144, {})
     slots = ActiveSlots(Limits())
     slots.engine_count = engine_count
     settings = PolicySettings(promotion_threshold_s=threshold_s)
@@ -63,7 +63,8 @@ def test_default_bounds(preset, engine_count, threshold_s):
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_no_call_costs_more_than_its_slots(seed):
+@pytest.mark.parametrize("token_budget", [128, 1000, 8192])
+def test_no_call_costs_more_than_its_slots(seed, token_budget):
     rng = random.Random(seed)
     specs = [
         EngineSpec(
@@ -77,7 +78,7 @@ def test_no_call_costs_more_than_its_slots(seed):
         )
         for index in range(rng.randint(1, 3))
     ]
-    costs = PromotionCosts(specs, 262_144)
+    costs = PromotionCosts(specs, 262_144, {"token_budget": token_budget})
     for tokens in range(1, 262_144, 499):
         assert costs.compute_cost_s(tokens) <= count_slots(tokens) * costs.slot_cost_s
 

@@ -14,7 +14,7 @@ from plas.bench.checker.evidence import load_evidence
 from plas.bench.checker.reread import reread_history
 from plas.bench.checker.verdict import check_evidence, publish_verdict
 from plas.cli.options import parse_non_negative_float, parse_output_path, parse_speeds, parse_url
-from plas.protocol.settings import Limits, Settings
+from plas.protocol.settings import Limits, PolicySettings, Settings
 from plas.runtime.config import ConfigError, load_settings
 
 
@@ -22,6 +22,7 @@ class LimitsFile(Settings, frozen=True, forbid_unknown_fields=False):
     """The part that the configuration files of `plas up` and of the nodes have in common."""
 
     limits: Limits = Limits()
+    policy: PolicySettings = PolicySettings()
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -72,7 +73,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--config",
         type=Path,
         metavar="FILE",
-        help="the cluster's configuration, whose [limits] set the progress bound (default: the "
+        help="the cluster's configuration, which sets the progress bound (default: the "
         "default limits)",
     )
     add(
@@ -98,7 +99,9 @@ def run(arguments: argparse.Namespace) -> int:
             uvloop.run(reread_history(paths, arguments.url, reread_path, arguments.timeout_s))
             paths.append(reread_path)
         evidence = load_evidence(paths, arguments.ledger, arguments.max_clock_skew_s)
-    evidence.configured_bound = ConfiguredBound(settings.limits, arguments.engine_speeds)
+    evidence.configured_bound = ConfiguredBound(
+        settings.limits, arguments.engine_speeds, settings.policy.parameters
+    )
     verdict = check_evidence(evidence, arguments.progress_target)
     publish_verdict(verdict, arguments.report)
     return int(bool(verdict.violations))

@@ -9,11 +9,11 @@ The simulated engine and the adapter both call these functions.
 
 import math
 from collections.abc import Sequence
-from typing import Generic, TypeVar
+from typing import Annotated, Generic, TypeVar
 
 import msgspec
 
-from plas.protocol.cost_model import PS_PER_S, CostModel
+from plas.protocol.cost_model import MAX_NUM_SEQS, MAX_STEP_TOKENS, PS_PER_S, CostModel
 from plas.protocol.priority import Priority
 
 PROMOTED_LEVEL = -1
@@ -37,7 +37,17 @@ MIN_ATTEMPT_S = 8.0
 RESERVED_CACHE_SHARE = 0.28
 """Background requests leave this share of the cache to the contexts of programs between calls."""
 
+SequenceLimit = Annotated[int, msgspec.Meta(ge=1, le=MAX_NUM_SEQS)]
+TokenBudget = Annotated[int, msgspec.Meta(ge=MAX_NUM_SEQS, le=MAX_STEP_TOKENS)]
 HandleT = TypeVar("HandleT")
+
+
+class BatchParameters(msgspec.Struct, frozen=True):
+    """The limits per step of a simulated engine."""
+
+    max_num_seqs: SequenceLimit = MAX_NUM_SEQS
+    token_budget: TokenBudget = MAX_STEP_TOKENS
+    """Prefill and decode tokens of one step."""
 
 
 class Request(msgspec.Struct, Generic[HandleT], gc=False, eq=False):

@@ -63,6 +63,9 @@ class Policy(Protocol):
     def set_tenants(self, tenants: Mapping[str, TenantSettings]) -> None:
         """Replace all tenants' weights. The shard itself enforces their limits."""
 
+    def apply_limits(self) -> None:
+        """A reload has set the fields of the `Limits` with which the policy was created."""
+
     def add_program(self, program: Program, now: float) -> None:
         """The program became live: it was admitted, taken over, or has returned from idle."""
 

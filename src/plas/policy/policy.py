@@ -91,6 +91,9 @@ class PlasPolicy:
     def set_tenants(self, tenants: Mapping[str, TenantSettings]) -> None:
         self._tenants.replace_settings(tenants)
 
+    def apply_limits(self) -> None:
+        self._promotions.costs = self._build_costs()
+
     def check_admission(self, tenant: str, is_retry: bool, now: float) -> Rejection | None:
         state = self._tenants.ensure_tenant(tenant)
         rejection = self._slots.check_new_program(tenant)
@@ -237,7 +240,7 @@ class PlasPolicy:
 
     def _build_costs(self) -> PromotionCosts:
         specs = [load.spec for load in self._pool.loads] or [ASSUMED_SPEC]
-        return PromotionCosts(specs, self._limits.context_tokens)
+        return PromotionCosts(specs, self._limits.context_tokens, self._settings.parameters)
 
     def _handle_engine_change(self, now: float) -> None:
         # Real servers cannot transfer contexts.

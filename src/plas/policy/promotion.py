@@ -4,9 +4,11 @@ docs/scheduling.md has the proof. Costs are seconds on an engine of speed 1.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
-from plas.policy.batching import MIN_ATTEMPT_S, PROMOTION_QUANTUM_TOKENS
+import msgspec
+
+from plas.policy.batching import MIN_ATTEMPT_S, PROMOTION_QUANTUM_TOKENS, BatchParameters
 from plas.policy.contexts import get_program_state
 from plas.policy.engines import EngineLoad, get_context_limit
 from plas.policy.heap import KeyedHeap
@@ -56,15 +58,29 @@ def estimate_overflow_us(load: EngineLoad) -> float:
     return load.call_count * (1 - 1 / occupancy) * call_us
 
 
+def _get_batch_limits(spec: EngineSpec, parameters: BatchParameters) -> tuple[int, int]:
+    """Return the most sequences and the most tokens in one step of the engine."""
+    if spec.is_server:
+        return spec.max_num_seqs, MAX_STEP_TOKENS
+    return min(spec.max_num_seqs, parameters.max_num_seqs), parameters.token_budget
+
+
 class PromotionCosts:
     """The worst-case costs and waits of promoted calls on the engines with `specs`."""
 
-    def __init__(self, specs: Sequence[EngineSpec], context_tokens: int) -> None:
+    def __init__(
+        self,
+        specs: Sequence[EngineSpec],
+        context_tokens: int,
+        parameters: Mapping[str, float | str],
+    ) -> None:
+        """`parameters` are those of the `PolicySettings`."""
+        batch_parameters = msgspec.convert(parameters, BatchParameters, strict=False)
         self._shapes = {
             (
                 s.cost_model,
                 s.cache_tokens,
-                s.max_num_seqs,
+                *_get_batch_limits(s, batch_parameters),
                 min(context_tokens, get_context_limit(s)),
             )
             for s in specs
@@ -83,7 +99,7 @@ class PromotionCosts:
     def compute_cost_s(self, prompt_tokens: int) -> float:
         """Return the most engine time that a cold prefill and one quantum of output can take."""
         cost_s = 0.0
-        for cost_model, cache_tokens, slot_count, max_tokens in self._shapes:
+        for cost_model, cache_tokens, slot_count, token_budget, max_tokens in self._shapes:
             tokens = min(prompt_tokens, max_tokens)
             work_ps = cost_model.compute_prefill_ps(0, tokens)
             work_ps += cost_model.compute_decode_ps(tokens, PROMOTION_QUANTUM_TOKENS)
@@ -91,8 +107,10 @@ class PromotionCosts:
             # The cache is full except for the next call. That call is at most `max_tokens`, and it
             # waits for at most one quantum, so it can also pay its share twice instead.
             held_tokens = tokens + 2 * PROMOTION_QUANTUM_TOKENS
-            share = 1 / slot_count + held_tokens / max(cache_tokens - max_tokens, cache_tokens / 2)
-            step_count = math.ceil(tokens / max(MAX_STEP_TOKENS - slot_count, 1))
+            # A step that spends its token budget has a full batch, or prefills with the rest.
+            batch_size = min(slot_count, token_budget // 2)
+            share = 1 / batch_size + held_tokens / max(cache_tokens - max_tokens, cache_tokens / 2)
+            step_count = math.ceil(tokens / (token_budget - batch_size))
             step_count += math.ceil(share * PROMOTION_QUANTUM_TOKENS)
             cost_s = max(cost_s, work_ps / PS_PER_S + step_count * cost_model.step_overhead_s)
         return cost_s
@@ -124,7 +142,7 @@ class PromotionCosts:
         """Return the longest time of one quantum of a full batch, and of two steps in progress."""
         residual_s = 0.0
         step_count = PROMOTION_QUANTUM_TOKENS + 2
-        for cost_model, _, slot_count, tokens in self._shapes:
+        for cost_model, _, slot_count, _, tokens in self._shapes:
             work_ps = step_count * slot_count * cost_model.compute_decode_ps(tokens, 1)
             work_ps += 2 * cost_model.compute_prefill_ps(tokens, MAX_STEP_TOKENS)
             overhead_s = step_count * cost_model.step_overhead_s

@@ -100,6 +100,10 @@ class BaselinePolicy(ABC):
         """No baseline distinguishes between tenants."""
         return
 
+    def apply_limits(self) -> None:
+        """No baseline derives a value from the limits."""
+        return
+
     def get_desired_engine_count(self) -> float:
         """No baseline measures its demand, so the present count stands."""
         return len(self._loads)

@@ -17,6 +17,7 @@ class ConfiguredBound(msgspec.Struct, frozen=True):
 
     limits: Limits = Limits()
     engine_speeds: tuple[float, ...] = (1.0,)
+    parameters: dict[str, float | str] = {}
 
     def compute_bound_s(self, bounds: Bounds, prompt_tokens: float, excess_ratio: float) -> float:
         """Return the bound of a shard with one engine of the lowest speed, which is the highest.
@@ -25,7 +26,9 @@ class ConfiguredBound(msgspec.Struct, frozen=True):
         """
         cache_tokens, speed = min(ENGINE_PRESETS.values()), min(self.engine_speeds)
         costs = PromotionCosts(
-            [EngineSpec(0, "", cache_tokens, speed=speed)], self.limits.context_tokens
+            [EngineSpec(0, "", cache_tokens, speed=speed)],
+            self.limits.context_tokens,
+            self.parameters,
         )
         slot_count = math.ceil(excess_ratio * self.limits.active_programs_per_engine)
         slots = ActiveSlots(Limits(active_programs_per_engine=slot_count))

@@ -249,6 +249,7 @@ class Shard:
         """Update the shard's own copy of the limits, which its parts and its policy share."""
         for name, value in msgspec.structs.asdict(limits).items():
             msgspec.structs.force_setattr(self.limits, name, value)
+        self.policy.apply_limits()
 
     def set_tenants(
         self, tenants: Mapping[str, TenantSettings], shard_share: float, now: float

@@ -7,13 +7,11 @@ from typing import Literal
 
 from plas.engine.simulated.policies.fcfs import (
     PROMOTION_QUANTUM_TOKENS,
-    BatchParameters,
     FcfsPolicy,
-    SequenceLimit,
-    TokenBudget,
     read_parameters,
 )
 from plas.engine.simulated.sequence import Sequence
+from plas.policy.batching import BatchParameters, SequenceLimit, TokenBudget
 from plas.protocol.cost_model import PS_PER_S, PS_PER_US
 from plas.protocol.engines import EngineSpec
 from plas.protocol.settings import PolicySettings, PositiveFloat, PositiveInt

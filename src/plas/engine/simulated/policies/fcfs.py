@@ -2,33 +2,25 @@
 
 import math
 import sys
-from typing import Annotated, TypeVar
+from typing import TypeVar
 
 import msgspec
 
 from plas.engine.simulated.batch import Batch
 from plas.engine.simulated.sequence import Sequence
-from plas.protocol.cost_model import MAX_NUM_SEQS, MAX_STEP_TOKENS
+from plas.policy.batching import BatchParameters
 from plas.protocol.engines import EngineSpec
 from plas.protocol.settings import PolicySettings
 
 PROMOTION_QUANTUM_TOKENS = 256
 """Output tokens for which a promoted call keeps top priority."""
 
-SequenceLimit = Annotated[int, msgspec.Meta(ge=1, le=MAX_NUM_SEQS)]
-TokenBudget = Annotated[int, msgspec.Meta(ge=MAX_NUM_SEQS, le=MAX_STEP_TOKENS)]
 ParametersT = TypeVar("ParametersT", bound=msgspec.Struct)
 
 
 def read_parameters(settings: PolicySettings, parameters_type: type[ParametersT]) -> ParametersT:
     """Return the entries of `settings.parameters` that `parameters_type` declares."""
     return msgspec.convert(settings.parameters, parameters_type, strict=False)
-
-
-class BatchParameters(msgspec.Struct, frozen=True):
-    max_num_seqs: SequenceLimit = MAX_NUM_SEQS
-    token_budget: TokenBudget = MAX_STEP_TOKENS
-    """Prefill and decode tokens of one step."""
 
 
 class FcfsPolicy:
