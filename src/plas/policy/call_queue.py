@@ -1,10 +1,11 @@
 """The shard's queue of calls that are not bound to an engine yet."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
 import msgspec
 
 from plas.policy.contexts import get_program_state
+from plas.policy.engines import Restriction
 from plas.policy.heap import KeyedHeap
 from plas.policy.promotion import DISPATCH_WINDOW_S, PromotionQueue
 from plas.policy.tenants import Tenant
@@ -18,6 +19,8 @@ class QueueEntry(msgspec.Struct, gc=False):
     priority_class: PriorityClass
     cost_us: int
     """What it would cost to promote the call once."""
+    restriction: Restriction = ()
+    """Its restriction when it last found no engine."""
 
 
 def _get_entry(call: OpenCall) -> QueueEntry:
@@ -26,11 +29,15 @@ def _get_entry(call: OpenCall) -> QueueEntry:
 
 
 class CallQueue:
+    """Has a heap per class and restriction, so that a call delays none that has other engines."""
+
     def __init__(self, promotions: PromotionQueue) -> None:
         self.call_count = 0
         self._promotions = promotions
-        self._foreground: KeyedHeap[OpenCall] = KeyedHeap()
-        self._background: KeyedHeap[OpenCall] = KeyedHeap()
+        self._heaps: dict[PriorityClass, dict[Restriction, KeyedHeap[OpenCall]]] = {
+            FOREGROUND: {},
+            BACKGROUND: {},
+        }
         self._not_promoted: KeyedHeap[OpenCall] = KeyedHeap()
 
     def add_call(
@@ -42,19 +49,34 @@ class CallQueue:
         call.policy_state = QueueEntry(priority_class, cost_us)
         self._not_promoted.push(call, call.wait_started_at)
         if priority_class is FOREGROUND:
-            self._foreground.push(call, key)
+            self._push_call(call, key)
         else:
             self.demote_call(call)
 
     def demote_call(self, call: OpenCall) -> None:
+        self.require_promotion(call)
         _get_entry(call).priority_class = BACKGROUND
-        self._foreground.discard(call)
-        self._background.push(call, call.program.attained_service_us)
+        self._push_call(call, call.program.attained_service_us)
+
+    def update_restriction(self, call: OpenCall, restriction: Restriction) -> bool:
+        """Move `call` to the heap of `restriction`, and return whether it was in another."""
+        entry = _get_entry(call)
+        if restriction == entry.restriction:
+            return False
+        key = self._heaps[entry.priority_class][entry.restriction].get_key(call)
+        self.require_promotion(call)
+        entry.restriction = restriction
+        self._push_call(call, key)
+        return True
 
     def require_promotion(self, call: OpenCall) -> None:
         """Let the queued `call` leave the queue by promotion only."""
-        self._foreground.discard(call)
-        self._background.discard(call)
+        entry = _get_entry(call)
+        heaps = self._heaps[entry.priority_class]
+        if (heap := heaps.get(entry.restriction)) is not None:
+            heap.discard(call)
+            if not heap:
+                del heaps[entry.restriction]
 
     def remove_call(self, call: OpenCall) -> QueueEntry:
         entry = _get_entry(call)
@@ -66,8 +88,22 @@ class CallQueue:
         self._promotions.remove_call(call)
         return entry
 
-    def get_first(self, priority_class: PriorityClass) -> OpenCall | None:
-        return (self._foreground if priority_class is FOREGROUND else self._background).peek()
+    def has_calls(self, priority_class: PriorityClass) -> bool:
+        return bool(self._heaps[priority_class])
+
+    def has_only_restricted_calls(self, priority_class: PriorityClass) -> bool:
+        return self.has_calls(priority_class) and () not in self._heaps[priority_class]
+
+    def get_first(
+        self, priority_class: PriorityClass, skipped: Container[Restriction]
+    ) -> OpenCall | None:
+        """Return the call with the lowest key among those whose restriction is not `skipped`."""
+        keys = {
+            call: heap.get_key(call)
+            for restriction, heap in self._heaps[priority_class].items()
+            if restriction not in skipped and (call := heap.peek()) is not None
+        }
+        return min(keys, key=keys.__getitem__, default=None)
 
     def promote_calls(
         self, threshold_s: float, delays_others: Callable[[Tenant], bool], now: float
@@ -87,3 +123,7 @@ class CallQueue:
             state.next_promotion_at = min(max(state.next_promotion_at, now - threshold_s), now)
             state.next_promotion_at += share * threshold_s
             self._promotions.add_call(call)
+
+    def _push_call(self, call: OpenCall, key: float) -> None:
+        entry = _get_entry(call)
+        self._heaps[entry.priority_class].setdefault(entry.restriction, KeyedHeap()).push(call, key)

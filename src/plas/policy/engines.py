@@ -13,6 +13,9 @@ from plas.protocol.priority import BACKGROUND, FOREGROUND, PriorityClass
 CANDIDATE_COUNT = 16
 """A placement compares this many engines, so its cost does not grow with the shard."""
 
+Restriction = tuple[str, ...]
+"""The names of the engines that may take a call. It is empty if all of them may."""
+
 StepTerms = tuple[float, ...]
 """The seconds of a decode step: its overhead, and those per sequence and per context token."""
 
@@ -156,6 +159,10 @@ class EnginePool:
         tokens = max(call.prompt_tokens, call.min_context_tokens)
         loads = [load for load in self.loads if tokens < get_context_limit(load.spec)] or self.loads
         return [load for load in loads if load.spec.name not in call.avoided_engines] or loads
+
+    def get_restriction(self, call: OpenCall) -> Restriction:
+        loads = self.list_eligible(call)
+        return () if len(loads) == len(self.loads) else tuple(load.spec.name for load in loads)
 
     def sample_candidates(self, call: OpenCall) -> list[EngineLoad]:
         """Return the next eligible engines in rotation, and the least loaded one."""

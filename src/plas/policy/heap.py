@@ -29,6 +29,9 @@ class KeyedHeap(Generic[ItemT]):
         self._entries[item] = entry = (key, self._push_count, item)
         heapq.heappush(self._heap, entry)
 
+    def get_key(self, item: ItemT) -> float:
+        return self._entries[item][0]
+
     def discard(self, item: ItemT) -> None:
         self._entries.pop(item, None)
 

@@ -13,7 +13,7 @@ import msgspec
 from plas.policy.batching import SHORT_PREFILL_TOKENS
 from plas.policy.call_queue import CallQueue
 from plas.policy.contexts import ContextTracker, ProgramState, get_binding, get_program_state
-from plas.policy.engines import EngineLoad, EnginePool
+from plas.policy.engines import EngineLoad, EnginePool, Restriction
 from plas.policy.interface import Dispatcher, Rejection
 from plas.policy.load_monitor import LoadMonitor
 from plas.policy.migration import plan_returns
@@ -143,8 +143,10 @@ class PlasPolicy:
             load = self._timed_out_call = None
         elif cached is None or not self._placement.can_return(call, cached, priority_class):
             load = None
-            if is_short or self._queue.get_first(priority_class) is None:
+            if is_short or not self._queue.has_calls(priority_class):
                 load = self._placement.select_engine(call, cached, priority, now)
+            elif self._queue.has_only_restricted_calls(priority_class):
+                self._next_schedule_at = now  # An engine that they cannot use can be idle.
         if load is not None:
             self._bind_call(call, load, cached, priority, now)
             return
@@ -355,14 +357,21 @@ class PlasPolicy:
             self._bind_call(call, load, None, priority, now)
 
     def _serve_queue(self, priority_class: PriorityClass, now: float) -> None:
-        while (call := self._queue.get_first(priority_class)) is not None:
+        blocked: set[Restriction] = set()
+        while (
+            () not in blocked
+            and (call := self._queue.get_first(priority_class, blocked)) is not None
+        ):
             priority = self._update_priority(call, priority_class, now)
             if priority.get_class() is not priority_class:
                 self._queue.demote_call(call)  # Its siblings have added service.
                 continue
             cached = self._contexts.find_cached_engine(call)
             if (load := self._placement.select_engine(call, cached, priority, now)) is None:
-                return
+                restriction = self._pool.get_restriction(call)
+                if not self._queue.update_restriction(call, restriction):
+                    blocked.add(restriction)
+                continue
             self._queue.remove_call(call)
             self._bind_call(call, load, cached, priority, now)
 
