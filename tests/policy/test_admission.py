@@ -191,3 +191,14 @@ def test_heaviest_tenant_is_rejected_while_a_lighter_one_is():
     assert (get_reason(fleet, "light"), get_reason(fleet, "heavy")) == (None, "tenant_share")
     fleet.run_pass(125)
     assert get_reason(fleet, "heavy") is None
+
+
+def test_overestimated_programs_do_not_delay_retries_on_an_idle_fleet():
+    fleet = PlasFleet(2)
+    fleet.serve_program("long", "t", 10 * LONG_PROGRAM_US)
+    fleet.run_pass(300)
+    for index in range(5):
+        assert get_reason(fleet, "t") is None
+        fleet.serve_program(f"short{index}", "t", 1000)
+    fleet.run_pass(305)
+    assert get_reason(fleet, "t", is_retry=True) is None

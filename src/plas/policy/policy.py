@@ -202,6 +202,9 @@ class PlasPolicy:
         else:
             for engine, command in plan_returns(self._pool, self._parameters.restore_watermark):
                 self._dispatcher.send_command(engine, command)
+        if self._pool.call_count < len(self._pool.loads):
+            # An engine is idle, so what remains of the new programs' estimates delays no retry.
+            self._tenants.clear_pending_service()
         if now >= self._monitor.next_measure_at:
             self._measure_load(now)
 

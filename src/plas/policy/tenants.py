@@ -134,6 +134,12 @@ class Tenants:
         if tenant is self._heaviest:
             self.heaviest_load.pending_us += service_us
 
+    def clear_pending_service(self) -> None:
+        if self.total.pending_us:
+            self.total.pending_us = self.heaviest_load.pending_us = 0.0
+            for tenant in self.by_name.values():
+                tenant.load.pending_us = 0.0
+
     def record_rejection(self, tenant: Tenant) -> None:
         tenant.load.rejected_us += self._estimate_program_us(tenant)
 

@@ -1,0 +1,16 @@
+# A rejected program's retries got 429 on an idle fleet
+
+**Found by** a model, testing the code for 0.4.0.
+
+**Symptoms.** After a few long programs, a tenant started a tiny one every 3 s on two idle engines. A program that had been rejected
+once got 429 for 200 s, while every first request was admitted.
+
+**Cause.** Retries are paced by the expected service of recently admitted programs, less the service given. The expectation is the
+tenant's mean, and nothing removed the rest when a program turned out to be short.
+
+**Fix.** A scheduling pass that finds fewer calls than engines resets that difference.
+
+**Cost.** Retries enter faster while an engine is idle. On a fleet with a call for every engine, an overestimate still delays them
+until the tenant's mean has adapted.
+
+**Test.** `test_overestimated_programs_do_not_delay_retries_on_an_idle_fleet` in `tests/policy/test_admission.py`.
