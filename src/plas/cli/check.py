@@ -74,7 +74,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=Path,
         metavar="FILE",
         help="the cluster's configuration, which sets the progress bound (default: the "
-        "default limits)",
+        "default settings)",
     )
     add(
         "--engine-speeds",

@@ -1,0 +1,51 @@
+"""Open bugs in which admitted work is refused or ended, although it should only be delayed."""
+
+import pytest
+
+from plas.protocol import calls
+from plas.protocol.models import ModelEntry, ModelTable
+from plas.protocol.settings import Limits
+from plas.scheduler.core.retries import MAX_SERVER_ERRORS
+from plas.scheduler.core.volatile_prompts import SUPPLY_TIMEOUT_S
+from tests.scheduler.test_volatile_prompts import submit
+
+
+def mark_open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@mark_open_bug("the progress bound needs a limit on the programs with an open call")
+def test_next_call_of_an_admitted_program_is_queued_at_the_active_limit(build_harness):
+    harness = build_harness(Limits(active_programs_per_engine=2))
+    for harness.program_id in "abc":
+        harness.submit("c0")
+        harness.host.complete_next()
+    replies = [harness.submit("c1")[0] for harness.program_id in "abc"]
+    assert [type(reply) for reply in replies] == [calls.CallState] * 3
+
+
+@mark_open_bug("only gateways have the prompt of a call without an ID")
+def test_call_survives_a_long_absence_of_its_gateway(build_harness):
+    harness = build_harness(spec_fields={"is_server": True})
+    submit(harness, "c0")
+    harness.restart()
+    harness.send(calls.GetCall, "c0", calls.Wait.FINAL)
+    harness.send(calls.GetPrompt, "c0")
+    harness.advance(SUPPLY_TIMEOUT_S + 1, harness.host)
+    assert harness.get_call("c0").status != "cancelled"
+
+
+@mark_open_bug("retiring a model cancels its open calls")
+def test_running_call_survives_the_retirement_of_its_model(harness):
+    harness.submit("c0")
+    table = ModelTable(1, (ModelEntry(harness.host.spec.model, is_retired=True),))
+    harness.shard.apply_model_table(table, 0, harness.now)
+    assert harness.get_call("c0").status != "cancelled"
+
+
+@mark_open_bug("transient server errors cannot be told from those that the request causes")
+def test_call_survives_a_burst_of_server_errors(harness):
+    harness.submit("c0")
+    for _ in range(MAX_SERVER_ERRORS):
+        harness.host.complete_next(outcome="errored", error_status=500)
+    assert harness.get_call("c0").status != "failed"
