@@ -55,7 +55,7 @@ async def test_lookup_on_a_deposed_primary_finds_nothing_absent(postgres, has_eq
         assert await new_owner.are_keys_absent(Lookup(0, 1, ["other"]))
 
         postgres.execute(
-            "TRUNCATE plas_cell_0.programs, plas_cell_0.shards",
+            "TRUNCATE plas_cell_0.programs, plas_cell_0.stored_keys, plas_cell_0.shards",
             "INSERT INTO plas_cell_0.shards TABLE plas_cell_0.deposed_shards",
         )
         assert not await new_owner.are_keys_absent(Lookup(0, 1, ["p"]))

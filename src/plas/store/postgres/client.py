@@ -61,6 +61,11 @@ SELECT EXISTS (SELECT FROM shards WHERE shard = $1 AND commit_number >= $2 AND a
         SELECT FROM programs WHERE shard = $1 AND key = item COLLATE "C" OFFSET 0) AS found)
     AND NOT EXISTS (SELECT FROM unnest($4::bytea[]) AS item, LATERAL (
         SELECT FROM call_index WHERE shard = $1 AND call_key = item OFFSET 0) AS found)
+    AND NOT EXISTS (SELECT FROM (
+        SELECT 'p'::"char", convert_to(unnest($3::text[]), 'UTF8')
+        UNION ALL SELECT 'c', unnest($4::bytea[])) AS item (item_kind, item_key), LATERAL (
+        SELECT FROM stored_keys WHERE shard = $1 AND kind = item_kind AND key = item_key OFFSET 0
+    ) AS found)
 """
 
 logger = logging.getLogger(__name__)

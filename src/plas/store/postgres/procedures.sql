@@ -142,6 +142,8 @@ BEGIN
         INSERT INTO results
         SELECT (item -> 2)::bigint, batch_shard, get_group(batch_shard), get_slice(data, item)
         FROM jsonb_array_elements(batch['results']) AS item;
+        INSERT INTO stored_keys SELECT batch_shard, 'r', int8send((item -> 2)::bigint)
+        FROM jsonb_array_elements(batch['results']) AS item;
     END IF;
     IF batch['programs'] <> '[]' THEN
         INSERT INTO programs
@@ -150,23 +152,35 @@ BEGIN
         FROM jsonb_array_elements(batch['programs']) AS item
         ON CONFLICT (shard, key) DO UPDATE SET
             updated_at = excluded.updated_at, status = excluded.status, state = excluded.state;
+        INSERT INTO stored_keys SELECT batch_shard, 'p', convert_to(item ->> 2, 'UTF8')
+        FROM jsonb_array_elements(batch['programs']) AS item ON CONFLICT DO NOTHING;
     END IF;
     IF batch['dropped_results'] <> '[]' THEN
         DELETE FROM results WHERE shard_group = get_group(batch_shard) AND shard = batch_shard
         AND id = ANY (ARRAY(SELECT jsonb_array_elements(batch['dropped_results'])::bigint));
+        DELETE FROM stored_keys WHERE shard = batch_shard AND kind = 'r' AND key = ANY (
+            ARRAY(SELECT int8send(jsonb_array_elements(batch['dropped_results'])::bigint)));
     END IF;
     IF batch['dropped_programs'] <> '[]' THEN
         DELETE FROM programs WHERE shard = batch_shard
         AND key = ANY (ARRAY(SELECT jsonb_array_elements_text(batch['dropped_programs'])));
-        DELETE FROM call_index WHERE shard = batch_shard
-        AND key = ANY (ARRAY(SELECT jsonb_array_elements_text(batch['dropped_programs'])));
+        DELETE FROM stored_keys WHERE shard = batch_shard AND kind = 'p' AND key = ANY (
+            ARRAY(SELECT convert_to(jsonb_array_elements_text(batch['dropped_programs']), 'UTF8')));
+        WITH dropped AS (
+            DELETE FROM call_index WHERE shard = batch_shard
+            AND key = ANY (ARRAY(SELECT jsonb_array_elements_text(batch['dropped_programs'])))
+            RETURNING call_key)
+        DELETE FROM stored_keys WHERE shard = batch_shard AND kind = 'c'
+        AND key = ANY (ARRAY(TABLE dropped));
     END IF;
     IF batch['call_keys'] <> '[]' THEN
-        INSERT INTO call_index
-        SELECT batch_shard, substr(data, start, 16), item ->> 2
-        FROM jsonb_array_elements(batch['call_keys']) AS item, generate_series(
-            item[0]::integer, item[0]::integer + item[1]::integer - 1, 16) AS start
-        ON CONFLICT DO NOTHING;
+        WITH added AS (
+            INSERT INTO call_index
+            SELECT batch_shard, substr(data, start, 16), item ->> 2
+            FROM jsonb_array_elements(batch['call_keys']) AS item, generate_series(
+                item[0]::integer, item[0]::integer + item[1]::integer - 1, 16) AS start
+            ON CONFLICT DO NOTHING RETURNING call_key)
+        INSERT INTO stored_keys SELECT batch_shard, 'c', call_key FROM added ON CONFLICT DO NOTHING;
     END IF;
 END $$;
 
@@ -340,6 +354,30 @@ BEGIN
     END LOOP;
 END $$;
 
+-- Fails if `stored_keys` has a key whose row is missing. One statement reads both, because another
+-- commit can add or drop them in between. A stale index entry can lead to the row of another key.
+CREATE FUNCTION check_row(row_shard integer, row_kind "char", row_key bytea) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM FROM stored_keys WHERE shard = row_shard AND kind = row_kind AND key = row_key
+    AND row_key IS DISTINCT FROM CASE row_kind
+        WHEN 'p' THEN (
+            SELECT convert_to(key, 'UTF8') FROM programs WHERE shard = row_shard
+            AND key = CASE row_kind WHEN 'p' THEN convert_from(row_key, 'UTF8') END COLLATE "C")
+        WHEN 'c' THEN (
+            SELECT call_key FROM call_index WHERE shard = row_shard AND call_key = row_key)
+        ELSE (
+            SELECT int8send(id) FROM results WHERE shard_group = get_group(row_shard)
+            AND shard = row_shard AND id = ('x' || encode(row_key, 'hex'))::bit(64)::bigint)
+    END;
+    IF FOUND THEN
+        RAISE data_corrupted USING MESSAGE = format(
+            'table %s has lost a row of shard %s',
+            CASE row_kind WHEN 'p' THEN 'programs' WHEN 'c' THEN 'call_index' ELSE 'results' END,
+            row_shard);
+    END IF;
+END $$;
+
 -- `read` is the JSON form of a `Read`: its tag, then its fields.
 CREATE FUNCTION perform_read(read_shard integer, read jsonb)
 RETURNS TABLE (key text, status smallint, value bytea) LANGUAGE plpgsql AS $$
@@ -348,7 +386,9 @@ DECLARE
     item jsonb;
 BEGIN
     IF read ->> 0 = 'program' THEN
+        PERFORM check_row(read_shard, 'p', convert_to(read ->> 1, 'UTF8'));
         FOR item IN SELECT jsonb_array_elements(read[2]) LOOP
+            PERFORM check_row(read_shard, 'c', decode(item ->> 0, 'base64'));
             value := (
                 SELECT call_key || convert_to(key, 'UTF8') FROM call_index
                 WHERE shard = read_shard AND call_key = decode(item ->> 0, 'base64'));
@@ -361,6 +401,9 @@ BEGIN
         RETURN QUERY SELECT NULL::text, NULL::smallint, call_key FROM call_index
             WHERE shard = read_shard AND key = read ->> 1;
     ELSIF read ->> 0 = 'keys' THEN
+        PERFORM check_row(read_shard, 'p', key) FROM (
+            SELECT key FROM stored_keys WHERE shard = read_shard AND kind = 'p'
+            AND key > convert_to(read ->> 1, 'UTF8') ORDER BY key LIMIT read[2]::bigint) AS page;
         RETURN QUERY SELECT key, status, ''::bytea FROM programs
             WHERE shard = read_shard AND key > read ->> 1 ORDER BY key LIMIT read[2]::bigint;
     ELSIF read ->> 0 = 'expired' THEN
@@ -370,6 +413,7 @@ BEGIN
     ELSE
         FOR item IN SELECT jsonb_array_elements(read[1]) LOOP
             IF read ->> 0 = 'results' THEN
+                PERFORM check_row(read_shard, 'r', int8send(item::bigint));
                 value := (
                     SELECT body FROM results WHERE shard_group = get_group(read_shard)
                     AND shard = read_shard AND id = item::bigint);
@@ -561,7 +605,8 @@ BEGIN
         RAISE object_not_in_prerequisite_state
             USING MESSAGE = format('epoch %s of shard %s has ended', read_epoch, read_shard);
     ELSIF cardinality(records) = 0 THEN
-        RAISE 'the log of shard % lacks commit % at epoch %', read_shard, first_number, read_epoch;
+        RAISE data_corrupted USING MESSAGE = format(
+            'the log of shard %s lacks commit %s at epoch %s', read_shard, first_number, read_epoch);
     END IF;
     COMMIT;
 END $$;
