@@ -10,7 +10,9 @@ Found by a model, testing 0.3.0.
 there but has no row raises `data_corrupted`, as does a gap in the log. The replicated store then replaces its primary, and
 with an external PostgreSQL the scheduler stops.
 
-The index cannot serve as that copy: an index scan marks such an entry as dead, like that of a deleted row.
+The index cannot serve as that copy: an index scan marks such an entry as dead, like that of a deleted row. That mark
+even reaches the standbys in a full-page image, so the first version of this fix replaced one primary after another. A scan of
+the table now tells a lost row from a lost index entry, and a scheduler of the replicated store rebuilds the index for the latter.
 
 **Cost.** One more small row per result, program and indexed call, and two more probes per read key.
 

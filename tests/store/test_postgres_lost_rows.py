@@ -1,5 +1,7 @@
 """A row that PostgreSQL has lost, as with a zeroed page, is damage and not an absent key."""
 
+from functools import partial
+
 import pytest
 
 from plas.store.interface import (
@@ -11,8 +13,9 @@ from plas.store.interface import (
     ReadResults,
     StorePermanentError,
 )
+from plas.store.postgres.replicated import ReplicatedStore
 from tests.store.test_postgres_proofs import connect_store
-from tests.store.writer import build_batch, open_and_acquire
+from tests.store.writer import build_batch, open_and_acquire, retry_until_available
 
 pytestmark = pytest.mark.anyio
 
@@ -38,8 +41,26 @@ async def test_read_of_a_lost_row_fails(postgres, table, read):
         postgres.execute(f"DELETE FROM plas_cell_0.{table}")
         assert not await store.are_keys_absent(Lookup(0, 1, [KEY]))
         assert not await store.are_keys_absent(Lookup(0, 1, [], [CALL_KEY]))
-        with pytest.raises(StorePermanentError, match=f"table {table} has lost a row"):
+        with pytest.raises(StorePermanentError, match=f"table {table}(_0)? has lost a row"):
             await store.commit([build_batch(2, reads=[read])])
+
+
+async def test_row_that_only_its_index_has_lost_needs_a_new_index(postgres):
+    """As on a standby whose primary had a zeroed page. An index that is not ready gets no entry."""
+    statement = (
+        "UPDATE pg_index SET indisready = {} WHERE indrelid = 'plas_cell_0.results_0'::regclass"
+    )
+    batch = build_batch(2, reads=[ReadResults([7])])
+    async with connect_store(postgres) as store:
+        await open_and_acquire(store)
+        postgres.execute(statement.format("false"))
+        await store.commit([build_batch(1, **ROWS)])
+        postgres.execute(statement.format("true"))
+        with pytest.raises(StorePermanentError, match=r"REINDEX TABLE plas_cell_0\.results_0"):
+            await store.commit([batch])
+        store._pool.report_damage = partial(ReplicatedStore._report_damage, store)
+        [outcome] = await retry_until_available(lambda: store.commit([batch]))
+        assert outcome.reads == [ReadResult(values=[b"body"])]
 
 
 async def test_dropped_rows_are_absent(postgres):

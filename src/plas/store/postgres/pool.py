@@ -107,8 +107,8 @@ class PrimaryPool:
             "search_path": schema,
             "plas.host_count": str(len(self.host_urls)),
         }
-        self.report_damage: Callable[[], Awaitable[None]] | None = None
-        """If set, it has the primary replaced, so damaged data is not a permanent error."""
+        self.report_damage: Callable[[Exception], Awaitable[None]] | None = None
+        """If set, it has the damage repaired, so damaged data is not a permanent error."""
         self._has_connected = False
         self._timelines: dict[int, int] = {}
         """By the index of each reachable primary."""
@@ -146,7 +146,7 @@ class PrimaryPool:
             self._discard_connection(connection)
             if self.report_damage and isinstance(error, _DAMAGE_ERRORS):
                 logger.error("the PostgreSQL primary has damaged data: %s", error.args[0])
-                await self.report_damage()
+                await self.report_damage(error)
                 raise StoreUnavailableError(f"PostgreSQL failed: {error.args[0]}") from error
             if isinstance(error, _PERMANENT_ERRORS):
                 raise StorePermanentError(f"PostgreSQL failed: {error.args[0]}") from error

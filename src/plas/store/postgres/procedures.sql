@@ -354,6 +354,29 @@ BEGIN
     END LOOP;
 END $$;
 
+-- A scan marks the index entry of a lost row as dead, and that mark reaches the standbys. A promoted
+-- one therefore has the row, but needs a new index.
+CREATE FUNCTION report_lost_row(row_shard integer, row_kind "char", row_key bytea) RETURNS void
+LANGUAGE plpgsql SET enable_seqscan = on SET enable_indexscan = off SET enable_indexonlyscan = off
+AS $$
+DECLARE
+    table_name text := CASE row_kind WHEN 'p' THEN 'programs' WHEN 'c' THEN 'call_index'
+        ELSE 'results_' || get_group(row_shard) END;
+    has_row boolean;
+BEGIN
+    EXECUTE format(
+        'SELECT EXISTS (SELECT FROM %I WHERE shard = $1 AND %s = $2)', table_name,
+        CASE row_kind WHEN 'p' THEN 'convert_to(key, ''UTF8'')' WHEN 'c' THEN 'call_key'
+            ELSE 'int8send(id)' END)
+    INTO has_row USING row_shard, row_key;
+    IF has_row THEN
+        RAISE index_corrupted USING TABLE = table_name, MESSAGE = format(
+            'an index has lost a row; run REINDEX TABLE %s.%s', current_schema(), table_name);
+    END IF;
+    RAISE data_corrupted USING MESSAGE = format(
+        'table %s has lost a row of shard %s', table_name, row_shard);
+END $$;
+
 -- Fails if `stored_keys` has a key whose row is missing. One statement reads both, because another
 -- commit can add or drop them in between. A stale index entry can lead to the row of another key.
 CREATE FUNCTION check_row(row_shard integer, row_kind "char", row_key bytea) RETURNS void
@@ -371,10 +394,7 @@ BEGIN
             AND shard = row_shard AND id = ('x' || encode(row_key, 'hex'))::bit(64)::bigint)
     END;
     IF FOUND THEN
-        RAISE data_corrupted USING MESSAGE = format(
-            'table %s has lost a row of shard %s',
-            CASE row_kind WHEN 'p' THEN 'programs' WHEN 'c' THEN 'call_index' ELSE 'results' END,
-            row_shard);
+        PERFORM report_lost_row(row_shard, row_kind, row_key);
     END IF;
 END $$;
 

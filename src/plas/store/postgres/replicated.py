@@ -4,6 +4,7 @@ import asyncio
 from contextlib import closing
 from typing import TypeVar
 
+import asyncpg
 import msgspec
 
 from plas.protocol import rpc
@@ -41,7 +42,13 @@ class ReplicatedStore(PostgresStore):
         self._credentials = build_credentials(config, cell)
         self._pool.report_damage = self._report_damage
 
-    async def _report_damage(self) -> None:
+    async def _report_damage(self, error: Exception) -> None:
+        if isinstance(error, asyncpg.IndexCorruptedError) and (
+            table_name := error.as_dict().get("table_name")
+        ):
+            async with self._pool.use_connection(timeout_s=None) as connection:
+                await connection.execute(f'REINDEX TABLE "{table_name}"')
+            return
         async with self._pool.use_connection() as connection:
             await connection.execute(
                 f"SET LOCAL application_name = {DAMAGE_REPORT_NAME}; SELECT pg_sleep(0.5)"
