@@ -14,7 +14,7 @@ from enum import Enum
 import msgspec
 
 from plas.protocol.calls import Submit
-from plas.scheduler.core.state import OpenCall
+from plas.scheduler.core.state import OpenCall, Program
 from plas.scheduler.log.records import CallSummary
 
 RETRY_WINDOW_S = 60.0
@@ -49,6 +49,12 @@ class AbandonedCalls:
         self._by_call: OrderedDict[tuple[str, str, str], AbandonedCall] = OrderedDict()
         """By tenant, program ID and call ID, in order of abandonment."""
         self._by_retry_key: dict[tuple[str, bytes], OrderedDict[AbandonedCall, None]] = {}
+        self._sent_results: dict[tuple[str, str, str], AbandonedCall] = {}
+        """Final calls whose only request can still leave before the result reaches its gateway."""
+        self._recipients: OrderedDict[tuple[int, int], tuple[int, tuple[str, str, str]]]
+        self._recipients = OrderedDict()
+        """By peer and request ID, the commit that sends a result and its key in `_sent_results`."""
+        self._released_number = 0
         self._open_calls: dict[Abandonment, OrderedDict[AbandonedCall, OpenCall]] = {
             cause: OrderedDict() for cause in Abandonment
         }
@@ -59,17 +65,53 @@ class AbandonedCalls:
         key = (program.tenant, program.program_id, record.call_id)
         if record.retry_key and key not in self._by_call:
             needs_marked_retry = cause is not Abandonment.CLIENT_LEFT or _was_previewed(call)
-            entry = self._by_call[key] = AbandonedCall(
-                *key, record.retry_key, call, cause, now, needs_marked_retry
-            )
-            retry_key = (program.tenant, record.retry_key)
-            self._by_retry_key.setdefault(retry_key, OrderedDict())[entry] = None
+            entry = AbandonedCall(*key, record.retry_key, call, cause, now, needs_marked_retry)
+            self._insert(entry)
             self._open_calls[cause][entry] = call
 
     def discard(self, tenant: str, program_id: str, call_id: str) -> None:
         """Forget the call, because a request receives its result or it will have none."""
+        self._sent_results.pop((tenant, program_id, call_id), None)
         if self._by_call and (entry := self._by_call.get((tenant, program_id, call_id))):
             self._remove(entry)
+
+    def discard_program(self, program: Program) -> None:
+        """Forget the calls of a program that leaves the shard together with its results."""
+        for call_id in (*program.history, *program.open_calls):
+            self.discard(program.tenant, program.program_id, call_id)
+
+    def record_sent_result(self, call: OpenCall, summary: CallSummary, commit_number: int) -> None:
+        """Remember that commit `commit_number` sends the result to the only waiter of `call`."""
+        if len(call.waiters) == 1 and not call.polls and summary.status != "cancelled":
+            [waiter], program = call.waiters, call.program
+            key = (program.tenant, program.program_id, summary.call_id)
+            self._recipients[waiter.peer, waiter.request_id] = (commit_number, key)
+            cause, was_previewed = Abandonment.CLIENT_LEFT, _was_previewed(call)
+            self._sent_results[key] = AbandonedCall(
+                *key, call.record.retry_key, summary, cause, 0.0, was_previewed
+            )
+
+    def abandon_result(self, peer: int, request_id: int, cause: Abandonment, now: float) -> None:
+        """Keep the result that was sent to the request, if any, for a retry."""
+        recipient = self._recipients.pop((peer, request_id), None)
+        if recipient and (entry := self._sent_results.pop(recipient[1], None)):
+            entry.cause, entry.abandoned_at = cause, now
+            entry.needs_marked_retry |= cause is not Abandonment.CLIENT_LEFT
+            self._insert(entry)
+
+    def abandon_uncommitted_results(self, peer: int, completed_number: int, now: float) -> None:
+        """Keep the results that cannot have left for the closed connection `peer`."""
+        for (result_peer, request_id), (commit_number, _) in list(self._recipients.items()):
+            if result_peer == peer and commit_number > completed_number:
+                self.abandon_result(peer, request_id, Abandonment.GATEWAY_LOST, now)
+
+    def expire_sent_results(self, completed_number: int) -> None:
+        """Forget the results that had already left at the previous call of this method."""
+        recipients = self._recipients
+        while recipients and next(iter(recipients.values()))[0] <= self._released_number:
+            _, (_, key) = recipients.popitem(last=False)
+            self._sent_results.pop(key, None)
+        self._released_number = completed_number
 
     def get_abandonment_time(self, call: OpenCall) -> float:
         """Return infinity if `call` is not abandoned."""
@@ -117,6 +159,12 @@ class AbandonedCalls:
 
     def _get_age_s(self, entry: AbandonedCall, now: float) -> float:
         return (now - entry.abandoned_at) / self._time_scale
+
+    def _insert(self, entry: AbandonedCall) -> None:
+        key = (entry.tenant, entry.program_id, entry.call_id)
+        if self._by_call.setdefault(key, entry) is entry:
+            retry_key = (entry.tenant, entry.retry_key)
+            self._by_retry_key.setdefault(retry_key, OrderedDict())[entry] = None
 
     def _remove(self, entry: AbandonedCall) -> None:
         del self._by_call[entry.tenant, entry.program_id, entry.call_id]

@@ -151,9 +151,9 @@ class Lifecycle:
             call_ids = (*program.history, *program.open_calls)
             program.deleted_id_hashes = b"".join(map(hash_id, call_ids))
         self._waiters.end_program(program)
+        self._abandoned.discard_program(program)
         for call in program.open_calls.values():
             self._record_usage(program, describe_open_call(call, now), now)
-            self._abandoned.discard(program.tenant, program.program_id, call.record.call_id)
             self._withdraw(call, now)
         self._counters.calls_cancelled += len(program.open_calls)
         program.open_calls.clear()
@@ -170,8 +170,8 @@ class Lifecycle:
         if not self._programs.prepare_export(program):
             return False
         self._waiters.answer_all(program, build_redirect)
+        self._abandoned.discard_program(program)
         for call in program.open_calls.values():
-            self._abandoned.discard(program.tenant, program.program_id, call.record.call_id)
             self._withdraw(call, now)
         for attempt in list(program.attempts.values()):
             self._close_attempt(attempt, attempt.record.ceiling_us, None, now)
@@ -360,6 +360,8 @@ class Lifecycle:
         self._record_usage(program, result, now)
         if record.retry_key and not call.waiters:
             self._abandoned.record_result(call, summary)
+        elif record.retry_key:
+            self._abandoned.record_sent_result(call, summary, self._commits.transaction.number)
         self._waiters.send_result(call, result)
         unblocked = []
         for dependent in call.dependents or ():

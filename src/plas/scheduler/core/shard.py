@@ -317,6 +317,7 @@ class Shard:
         self._reports.release_drained_engines()
         self.waiters.tick(now)
         self._counts.tick(now)
+        self._abandoned.expire_sent_results(self._commits.completed_number)
         for call in self._abandoned.take_expired(now):
             self.lifecycle.cancel_call(call, "the client left and did not retry", now)
         for call in self.volatile_prompts.take_expired(now):
