@@ -58,3 +58,11 @@ def test_merged_totals_count_once_and_are_durable(build_harness):
     harness.restart()
     assert sum_usage(harness.get_usage_records() + latest) == {"t": TenantUsage(6, 150, 5, 6, 1500)}
     assert latest[0] in harness.get_usage_records()
+
+
+def test_cancelled_call_counts_the_prompt_tokens_without_prefill_as_cached(harness):
+    harness.submit("c0", token_count=100)
+    [dispatch] = harness.host.take_commands(Dispatch)
+    harness.host.report(Progress(0, dispatch.attempt_id, 10, 2, 2, 0, "abcdefgh"))
+    assert harness.send(calls.CancelCall, "c0")[0].call.cached_tokens == 98
+    assert sum_usage(harness.get_usage_records())["t"].cached_tokens == 98

@@ -15,12 +15,14 @@ def describe_open_call(call: OpenCall, now: float) -> Call:
         timing.engine = attempt.engine.spec.name if attempt.engine else attempt.record.host
     elif call.queued_at is not None:
         timing.shard_queue_s += now - call.queued_at
+    # Output follows the whole prefill, so the rest of the prompt came from the cache.
+    has_prefill = record.output_tokens and record.prefill_tokens
     return Call(
         record.call_id,
         "waiting" if attempt is None else "running",
         sequence=0,
         prompt_tokens=call.prompt_tokens,
-        cached_tokens=0,
+        cached_tokens=max(0, call.prompt_tokens - record.prefill_tokens) if has_prefill else 0,
         output_tokens=record.output_tokens,
         prefill_tokens=record.prefill_tokens,
         attempt_count=record.attempt_count,
