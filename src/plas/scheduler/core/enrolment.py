@@ -60,7 +60,7 @@ class Enrolment:
         if self.model_table is None and not hosts.model:
             self._set_model(spec.model)
         if spec.model == hosts.model:
-            engine.is_enrolled = True
+            engine.is_enrolled, hosts.had_servers = True, spec.is_server
             self._policy.add_engine(engine, now)
         elif hosts.model:
             logger.error(
@@ -90,7 +90,7 @@ class Enrolment:
             self.add_engine(engine, now)
 
     def _set_model(self, name: str) -> None:
-        self._hosts.model = name
+        self._hosts.model, self._hosts.had_servers = name, None
         self._usage.set_model(name)
 
     def _cancel_open_calls(self, reason: str, now: float) -> None:

@@ -38,6 +38,8 @@ class HostLinks:
         self.by_incarnation: dict[int, HostLink] = {}
         self.model = ""
         """The model of the enrolled engines. It remains after the last of them has left."""
+        self.had_servers: bool | None = None
+        """Whether the last enrolled engine was a real server, or None if that is unknown."""
         self.renews_leases = True
         """The driver clears this while the shard can have a successor, which retries the calls."""
         self._by_generation: dict[int, HostLink] = {}
@@ -63,7 +65,8 @@ class HostLinks:
     def has_servers(self) -> bool:
         """Return whether the engines are real servers, for which token counts are estimates."""
         engine = next(self.iterate_usable_engines(), None)
-        return engine.spec.is_server if engine else self.model not in ("", SIMULATED_MODEL)
+        is_server = engine.spec.is_server if engine else self.had_servers
+        return self.model not in ("", SIMULATED_MODEL) if is_server is None else is_server
 
     def find_max_context_tokens(self, limit_tokens: int) -> int:
         """Return the longest context of a usable engine, or `limit_tokens` if that is less."""

@@ -18,6 +18,7 @@ from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.attempts import Attempts
 from plas.scheduler.core.call_views import describe_completed_call, describe_open_call
+from plas.scheduler.core.capacity import Capacity
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import build_parent_context, decode_summary, measure_result
 from plas.scheduler.core.hosts import HostLinks
@@ -57,11 +58,14 @@ class Lifecycle:
         tenant_limits: TenantLimits,
         aliases: Aliases,
         abandoned: AbandonedCalls,
+        capacity: Capacity,
     ) -> None:
         self.held_calls: dict[OpenCall, None] | None = None
         """Runnable calls that the policy gets once the hosts have attached after a takeover."""
         self.isolated_calls: dict[OpenCall, None] = {}
         """The calls with `ISOLATION_LOSS_COUNT` losses. Only the first one is scheduled."""
+        self.suspended_calls: dict[OpenCall, None] = {}
+        self._capacity = capacity
         self._limits = limits
         self._policy = policy
         self._commits = commits
@@ -132,6 +136,13 @@ class Lifecycle:
         call = next(iter(self.isolated_calls), None)
         if call is not None and call.phase is CallPhase.ISOLATED:
             self._enqueue(call, now)
+
+    def resume_suspended_calls(self, now: float) -> None:
+        """Queue the calls whose larger engine has returned, or has been absent for too long."""
+        for call in list(self.suspended_calls):
+            if not self._capacity.is_context_absent(call.min_context_tokens):
+                del self.suspended_calls[call]
+                self._enqueue(call, now)
 
     def cancel_call(self, call: OpenCall, reason: str, now: float) -> None:
         if call.phase is CallPhase.FINAL:  # The cancellation of a dependency has ended it.
@@ -223,6 +234,8 @@ class Lifecycle:
             return False
         limit_tokens = self._limits.context_tokens
         call.min_context_tokens = engine.spec.context_tokens or limit_tokens
+        if self._capacity.is_context_absent(call.min_context_tokens):
+            return True
         return self._hosts.find_max_context_tokens(limit_tokens) > call.min_context_tokens
 
     def _close_attempt(
@@ -242,6 +255,11 @@ class Lifecycle:
         program = call.program
         if call.queued_at is None:
             call.queued_at = now
+        if call.min_context_tokens and self._capacity.is_context_absent(call.min_context_tokens):
+            call.phase, call.prompt = CallPhase.SUSPENDED, b""
+            self.isolated_calls.pop(call, None)
+            self.suspended_calls[call] = None
+            return
         if is_isolated := call.loss_count >= ISOLATION_LOSS_COUNT:
             self.isolated_calls[call] = None
         if self.held_calls is not None:
@@ -275,6 +293,7 @@ class Lifecycle:
         """Remove the call from the queue or engine that its phase names."""
         program, attempt = call.program, call.attempt
         self.isolated_calls.pop(call, None)
+        self.suspended_calls.pop(call, None)
         if attempt is not None:
             attempt.call = call.attempt = None
             abort = Abort(attempt.record.engine, attempt.record.attempt_id)

@@ -35,6 +35,7 @@ from plas.scheduler.core.admission import Admission
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.attempts import Attempts
 from plas.scheduler.core.call_index import CallIndex
+from plas.scheduler.core.capacity import Capacity
 from plas.scheduler.core.commits import CommitQueue, Ready, Transaction
 from plas.scheduler.core.enrolment import Enrolment
 from plas.scheduler.core.hosts import EPOCH_SHIFT, HostLinks
@@ -111,6 +112,7 @@ class Shard:
         replay = Replay(acquisition.records if acquisition else ())
         if replay.shard is not None:
             usage_origin, hosts.model = replay.shard.usage_origin, replay.shard.model
+            hosts.had_servers = replay.shard.had_servers
         self.lost_hosts: tuple[LostHost, ...] = replay.shard.lost_hosts if replay.shard else ()
         """The driver sets this. The log keeps it for an owner that has never seen those hosts."""
         self._logged_lost_hosts = self.lost_hosts
@@ -159,6 +161,7 @@ class Shard:
             call_index,
             prompts,
         )
+        self._capacity = Capacity(hosts, limits, time_scale)
         self.lifecycle = lifecycle = Lifecycle(
             limits=limits,
             policy=policy,
@@ -173,6 +176,7 @@ class Shard:
             tenant_limits=self.tenant_limits,
             aliases=aliases,
             abandoned=abandoned,
+            capacity=self._capacity,
         )
         self._enrolment = Enrolment(
             policy, hosts, programs, lifecycle, usage, time_scale, now, is_takeover=self.epoch > 1
@@ -241,6 +245,9 @@ class Shard:
             if not (replay.shard and replay.shard.has_call_index):
                 id_hashes = map(hash_id, (*program.history, *program.open_calls))
                 commits.add_call_keys(key, build_migrated_keys(key, id_hashes))
+        # The previous owner had enough engines for these programs.
+        engine_count = math.ceil(len(programs.live) / limits.live_programs_per_engine)
+        self._capacity.engine_count.record_value(engine_count, now)
         if guard is not None:
             self._stale = StalePrograms(guard, commits, programs, lifecycle, self._exporter)
             self._stale.unload_programs(now)
@@ -312,6 +319,8 @@ class Shard:
         elapsed_wall_s = (now - self._ticked_at) / self._time_scale
         self._ticked_at = now
         self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)
+        self._capacity.record_engines(now)
+        self.lifecycle.resume_suspended_calls(now)
         self.lifecycle.start_isolated_call(now)
         self._reports.drain_rebalanced_engines(now)
         self._reports.release_drained_engines()
@@ -328,7 +337,7 @@ class Shard:
             self._stale.unload_programs(now)
         self.programs.retire_deferred(now)
         # While hosts are still attaching, the engine count understates the shard's capacity.
-        engine_count = sum(1 for _ in self.hosts.iterate_usable_engines())
+        engine_count = self._capacity.engine_count.get_maximum()
         max_live_count = self.limits.live_programs_per_engine * max(engine_count, 1)
         is_attaching = self._enrolment.is_attaching(now)
         self.programs.evict_idle(math.inf if is_attaching else max_live_count, now)
@@ -386,7 +395,11 @@ class Shard:
         self._commits.in_flight.append(transaction)
         self.statistics.commit_started_at = self._commits.in_flight[0].started_at
         shard_record = ShardRecord(
-            self._usage.origin, self.hosts.model, has_call_index=True, lost_hosts=self.lost_hosts
+            self._usage.origin,
+            self.hosts.model,
+            has_call_index=True,
+            lost_hosts=self.lost_hosts,
+            had_servers=self.hosts.had_servers,
         )
         return log.build_batch(transaction, self.programs.live, shard_record, wall_time)
 

@@ -46,6 +46,7 @@ def _validate_call(shard: Shard, call: OpenCall) -> None:
     assert (phase is CallPhase.BLOCKED) == (call.blocker_count > 0)
     assert (phase is CallPhase.HELD) == (call in (shard.lifecycle.held_calls or ()))
     assert phase is not CallPhase.ISOLATED or call in shard.lifecycle.isolated_calls
+    assert (phase is CallPhase.SUSPENDED) == (call in shard.lifecycle.suspended_calls)
     assert (phase is CallPhase.BOUND) == (call.attempt is not None)
     assert (phase in (CallPhase.BLOCKED, CallPhase.BOUND)) == (call.queued_at is None)
     assert call.attempt is None or call.attempt.call is call

@@ -191,6 +191,8 @@ class ShardRecord(Record):
     has_call_index: bool = False
     """False until the live programs of store schema 6 to 9 have their index rows."""
     lost_hosts: tuple[LostHost, ...] = ()
+    had_servers: bool | None = None
+    """That of `HostLinks`."""
 
 
 class CommitRecord(Record, Generic[State]):

@@ -1,0 +1,17 @@
+# A call failed as a context overflow while the larger server restarted
+
+**Found by:** a model, testing 0.3.0.
+
+**Symptom:** The only server that could hold a prompt crashed. The retry went to a smaller one, and
+failed for good.
+
+**Cause:** The shard decided by the engines that were usable at that instant.
+
+**Fix:** The shard remembers its largest context of the last 5 minutes. A call that only an absent
+engine can hold is suspended until that engine returns or the time has passed. A larger server of
+another shard is still not used, and a new owner does not know of one that left before the takeover.
+
+**Cost:** For 5 minutes after the largest server is removed, an oversized prompt waits before it
+fails.
+
+**Test:** `tests/scheduler/test_engine_absence.py`.

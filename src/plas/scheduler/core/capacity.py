@@ -1,0 +1,42 @@
+"""A shard's recent capacity, so that the restart of an engine causes no irreversible decision."""
+
+from plas.protocol.settings import Limits
+from plas.scheduler.core.hosts import HostLinks
+
+RESTART_TIMEOUT_S = 300.0
+"""Wall seconds for which an engine that has left still counts."""
+
+
+class RecentMaximum:
+    """The maximum of the values that were recorded in the last `window_s`."""
+
+    def __init__(self, window_s: float) -> None:
+        self._window_s = window_s
+        self._samples: list[tuple[int, float]] = []
+        """Values in descending order, each with the last time at which it was recorded."""
+
+    def record_value(self, value: int, now: float) -> None:
+        samples = [s for s in self._samples if s[0] > value and now - s[1] < self._window_s]
+        self._samples = [*samples, (value, now)]
+
+    def get_maximum(self) -> int:
+        return self._samples[0][0] if self._samples else 0
+
+
+class Capacity:
+    def __init__(self, hosts: HostLinks, limits: Limits, time_scale: float) -> None:
+        self._hosts = hosts
+        self._limits = limits
+        self.engine_count = RecentMaximum(RESTART_TIMEOUT_S * time_scale)
+        self.context_tokens = RecentMaximum(RESTART_TIMEOUT_S * time_scale)
+
+    def record_engines(self, now: float) -> None:
+        count = sum(1 for _ in self._hosts.iterate_usable_engines())
+        tokens = self._hosts.find_max_context_tokens(self._limits.context_tokens) if count else 0
+        self.engine_count.record_value(count, now)
+        self.context_tokens.record_value(tokens, now)
+
+    def is_context_absent(self, min_context_tokens: int) -> bool:
+        """Return whether only an engine that has recently left exceeds `min_context_tokens`."""
+        usable_tokens = self._hosts.find_max_context_tokens(self._limits.context_tokens)
+        return usable_tokens <= min_context_tokens < self.context_tokens.get_maximum()
