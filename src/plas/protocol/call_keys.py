@@ -10,7 +10,7 @@ from hashlib import blake2b
 
 from xxhash import xxh3_64_digest
 
-from plas.protocol.routing import SUCCESSOR_SEPARATOR
+from plas.protocol.routing import SUCCESSOR_SEPARATOR, TENANT_SEPARATOR, split_program_key
 
 DIGEST_BYTES = 8
 CALL_KEY_BYTES = 2 * DIGEST_BYTES
@@ -20,7 +20,8 @@ ANY_CALL = b""
 
 def get_root(program_key: str) -> str:
     """Return the part of a program's key or ID that it shares with its successors."""
-    return program_key.partition(SUCCESSOR_SEPARATOR)[0]
+    id_start = program_key.find(TENANT_SEPARATOR) + 1
+    return program_key[:id_start] + program_key[id_start:].partition(SUCCESSOR_SEPARATOR)[0]
 
 
 def hash_id(text: str) -> bytes:
@@ -35,6 +36,12 @@ def compute_call_digest(call_id: str, prompt_cache_key: str | None = None) -> by
 def build_call_keys(program_key: str, digests: Iterable[bytes]) -> list[bytes]:
     root_hash = hash_id(get_root(program_key))
     return [root_hash + digest for digest in digests]
+
+
+def build_shared_keys(program_key: str, digests: Iterable[bytes]) -> list[bytes]:
+    """Return the keys of store schema 11 if they differ: it cut a tenant's name like an ID."""
+    prefix, separator, _ = split_program_key(program_key)[0].partition(SUCCESSOR_SEPARATOR)
+    return [hash_id(prefix) + digest for digest in digests] if separator else []
 
 
 def compute_migrated_digest(program_key: str, id_hash: bytes) -> bytes:
@@ -54,7 +61,7 @@ def build_migrated_keys(program_key: str, id_hashes: Iterable[bytes]) -> list[by
 def list_first_digests(program_key: str) -> list[bytes]:
     """Return the digest of the call that started the program, if the program's ID contains it."""
     try:
-        digest = bytes.fromhex(program_key.partition(SUCCESSOR_SEPARATOR)[2])
+        digest = bytes.fromhex(program_key[len(get_root(program_key) + SUCCESSOR_SEPARATOR) :])
     except ValueError:
         return []
     return [digest] if len(digest) == DIGEST_BYTES else []

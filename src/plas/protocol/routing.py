@@ -3,6 +3,7 @@
 from xxhash import xxh3_64_intdigest
 
 ENGINES_PER_SHARD = 50
+TENANT_SEPARATOR = "\x1f"
 SUCCESSOR_SEPARATOR = "~plas-"
 """A program ID is hashed only up to this text, so a successor shares its predecessor's slot."""
 
@@ -14,11 +15,11 @@ def choose_shard_count(engine_count: int) -> int:
 
 def build_program_key(tenant: str, program_id: str) -> str:
     """Join the two IDs. Neither can contain a control character, so the key is unambiguous."""
-    return f"{tenant}\x1f{program_id}"
+    return f"{tenant}{TENANT_SEPARATOR}{program_id}"
 
 
 def split_program_key(key: str) -> tuple[str, str]:
-    tenant, _, program_id = key.partition("\x1f")
+    tenant, _, program_id = key.partition(TENANT_SEPARATOR)
     return tenant, program_id
 
 

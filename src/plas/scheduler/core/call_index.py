@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from plas.protocol import call_keys
 from plas.protocol.call_keys import ANY_CALL, CALL_KEY_BYTES, build_call_keys
 from plas.protocol.calls import ProgramRequest, Submit
+from plas.protocol.routing import split_program_key
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.state import Program
 from plas.store.interface import ReadResult
@@ -33,12 +34,15 @@ def list_call_keys(program_key: str, request: ProgramRequest) -> tuple[bytes, ..
             for id_hash in (call_keys.hash_id(request.call_id), ANY_CALL)
             for key in dict.fromkeys((program_key, call_keys.get_root(program_key)))
         )
-    return tuple(build_call_keys(program_key, digests))
+    shared_keys = call_keys.build_shared_keys(program_key, digests)
+    return (*build_call_keys(program_key, digests), *shared_keys)
 
 
-def decode_entries(result: ReadResult) -> dict[bytes, str]:
-    """Return the program keys that a `ReadProgram` has found, by call key."""
-    return {value[:CALL_KEY_BYTES]: value[CALL_KEY_BYTES:].decode() for value in result.values}
+def decode_entries(result: ReadResult, program_key: str) -> dict[bytes, str]:
+    """Return the programs of the tenant of `program_key` that a read has found, by call key."""
+    tenant, _ = split_program_key(program_key)
+    entries = ((value[:CALL_KEY_BYTES], value[CALL_KEY_BYTES:].decode()) for value in result.values)
+    return {call_key: key for call_key, key in entries if split_program_key(key)[0] == tenant}
 
 
 class CallIndex:

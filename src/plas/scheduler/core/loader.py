@@ -130,7 +130,7 @@ class ProgramLoader:
         now: float,
     ) -> None:
         """`result` has the current row of `key`, and the index entries for `read_keys`."""
-        program, entries = self._programs.find(key), decode_entries(result)
+        program, entries = self._programs.find(key), decode_entries(result, key)
         stored = next((row for row in result.programs if row.status in _LOADABLE_STATUSES), None)
         is_present = program is not None or stored is not None
         for position, (peer, request, call_keys) in enumerate(requests):

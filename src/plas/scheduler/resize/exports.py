@@ -85,7 +85,8 @@ class Exporter:
         move = request.move
 
         def follow_index(result: ReadResult, now: float) -> None:
-            if key := self._call_index.find_program(move.call_keys, decode_entries(result)):
+            entries = decode_entries(result, move.key)
+            if key := self._call_index.find_program(move.call_keys, entries):
                 outcome = MoveOutcome(request.request_id, "other_program", key=key)
                 self._commits.add_reply(peer, outcome)
             else:
