@@ -43,7 +43,7 @@ class Credentials(msgspec.Struct, frozen=True):
 
 
 class Connection(asyncio.Protocol):
-    """Messages that are sent in one iteration of the event loop share a frame."""
+    """Messages that are sent in one iteration of the event loop share a frame, unless large."""
 
     def __init__(
         self,
@@ -109,7 +109,7 @@ class Connection(asyncio.Protocol):
     def flush(self) -> None:
         messages, self._outbox = self._outbox, []
         if messages and not self._transport.is_closing():
-            self._write_frame(_encoder.encode(messages))
+            self._write_messages(messages)
 
     def get_peer_host(self) -> str:
         return str((self._transport.get_extra_info("peername") or ("unknown",))[0])
@@ -133,6 +133,16 @@ class Connection(asyncio.Protocol):
                 self._continue_handshake(bytes(data[start + 4 : end]))
             start = end
         return start
+
+    def _write_messages(self, messages: list[Any]) -> None:
+        payload = _encoder.encode(messages)
+        # Large frames delay the first message, and the peer must buffer and decode them whole.
+        if len(messages) == 1 or len(payload) <= MAX_FRAME_BYTES // 16:
+            self._write_frame(payload)
+            return
+        del payload
+        for message in messages:
+            self._write_frame(_encoder.encode([message]))
 
     def _write_frame(self, payload: bytes) -> None:
         self._transport.write(len(payload).to_bytes(4) + payload)

@@ -4,7 +4,14 @@ from collections.abc import Container, Iterator
 
 import msgspec
 
-from plas.protocol.engines import SIMULATED_MODEL, CommandFrame, Hello, HostCommand, ReportFrame
+from plas.protocol.engines import (
+    SIMULATED_MODEL,
+    CommandFrame,
+    Dispatch,
+    Hello,
+    HostCommand,
+    ReportFrame,
+)
 from plas.protocol.settings import DISCONNECTED_HOST_TIMEOUT_S, HEARTBEAT_INTERVAL_S, HOST_TIMEOUT_S
 from plas.scheduler.core.commits import CommitQueue, Transaction
 from plas.scheduler.core.state import Attempt, EngineHandle
@@ -12,6 +19,7 @@ from plas.scheduler.core.state import Attempt, EngineHandle
 # Generations and attempt IDs hold the epoch above this many bits, so they rise across takeovers.
 EPOCH_SHIFT = 40
 RESPONSIVE_HEARTBEAT_AGE_S = 1.0
+MAX_FRAME_PROMPT_BYTES = 16 << 20
 
 
 class HostLink(msgspec.Struct, eq=False):
@@ -122,8 +130,11 @@ class HostLinks:
         for generation, link_commands in committed.commands.items():
             link = self._by_generation.get(generation)
             if link is not None:
+                *first_batches, last_batch = _split_commands(link_commands)
+                for batch in first_batches:
+                    self._send_frame(link, batch, committed.number)
                 link.is_reconciled = True
-                self._send_frame(link, link_commands, committed.number)
+                self._send_frame(link, last_batch, committed.number)
 
     def tick(self, elapsed_wall_s: float) -> list[HostLink]:
         """Send heartbeats, and remove and return the links whose hosts are lost."""
@@ -166,6 +177,21 @@ class HostLinks:
             )
             link.sent_count += 1
             self._commits.add_frame(link.peer, frame, commit_number)
+
+
+def _split_commands(commands: list[HostCommand]) -> list[list[HostCommand]]:
+    """Return at least one batch. Only a batch of one prompt exceeds `MAX_FRAME_PROMPT_BYTES`."""
+    batches: list[list[HostCommand]] = [[]]
+    batch_bytes = 0
+    for command in commands:
+        if type(command) is Dispatch:
+            size_bytes = len(command.prompt) + len(command.prompt_parts)
+            if batch_bytes and batch_bytes + size_bytes > MAX_FRAME_PROMPT_BYTES:
+                batches.append([])
+                batch_bytes = 0
+            batch_bytes += size_bytes
+        batches[-1].append(command)
+    return batches
 
 
 def is_responsive(link: HostLink) -> bool:

@@ -20,7 +20,7 @@ from plas.scheduler.core.attempts import Attempts
 from plas.scheduler.core.call_views import describe_completed_call, describe_open_call
 from plas.scheduler.core.capacity import Capacity
 from plas.scheduler.core.commits import CommitQueue
-from plas.scheduler.core.history import build_parent_context, decode_summary, measure_result
+from plas.scheduler.core.history import ParentContexts, decode_summary, measure_result
 from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.retries import ISOLATION_LOSS_COUNT, MAX_LOSS_COUNT, record_failure
@@ -65,6 +65,7 @@ class Lifecycle:
         self.isolated_calls: dict[OpenCall, None] = {}
         """The calls with `ISOLATION_LOSS_COUNT` losses. Only the first one is scheduled."""
         self.suspended_calls: dict[OpenCall, None] = {}
+        self._parent_contexts = ParentContexts()
         self._capacity = capacity
         self._limits = limits
         self._policy = policy
@@ -101,7 +102,8 @@ class Lifecycle:
                 _inherit_failure(call, dependency_id, status)
 
     def resolve_prompt(self, call: OpenCall) -> None:
-        context, call.parent_tokens = build_parent_context(call.program, call.record)
+        parent_context = self._parent_contexts.build_context(call.program, call.record)
+        context, call.parent_tokens, call.parent_text_bytes = parent_context
         call.prompt = context + call.record.segments
         call.prompt_tokens = call.parent_tokens + count_tokens(call.record.segments)
         max_tokens = self._limits.context_tokens - 1
@@ -319,6 +321,7 @@ class Lifecycle:
             call.prompt_tokens,
             output_segment,
             record.is_volatile,
+            call.parent_text_bytes + record.prompt_location[-1],
         )
         cost_model = engine.spec.cost_model if engine else DEFAULT_COST_MODEL
         alone_s = report.service_us / 1e6 + cost_model.step_overhead_s * report.decode_tokens

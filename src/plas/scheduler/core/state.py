@@ -59,6 +59,8 @@ class CompletedCall(msgspec.Struct, gc=False):
     prompt_tokens: int
     output_segment: bytes
     is_volatile: bool
+    text_bytes: int
+    """The size of the stored input of the call and its ancestors."""
 
 
 class Program(msgspec.Struct, gc=False, eq=False):
@@ -134,6 +136,8 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     prompt_tokens: int = 0
     parent_tokens: int = 0
     """How many of `prompt_tokens` come from an earlier call of the program."""
+    parent_text_bytes: int = 0
+    """The size of the stored input of its ancestors."""
     runnable_at: float = 0.0
     wait_started_at: float = 0.0
     """When the call became runnable or was last known to make progress."""

@@ -20,6 +20,8 @@ MAX_PENDING_BYTES = 4 << 20
 MAX_HISTORY_BYTES = 8 << 20
 # An empty message has no tokens, so the context limit alone does not bound the size of a prompt.
 MAX_PROMPT_MESSAGES = 1 << 16
+# Nor does it bound the bytes of images, and a whole prompt is one read and one message.
+MAX_CONVERSATION_BYTES = 256 << 20
 MAC_KEY_ID_BYTES = 4
 
 
@@ -102,6 +104,12 @@ def find_prompt_overflow(call: OpenCall, limits: Limits) -> str | None:
     """Return an error message if the resolved prompt of `call` is too long."""
     if (message_count := len(call.prompt) // SEGMENT_BYTES) > MAX_PROMPT_MESSAGES:
         return f"the prompt has {message_count} messages, and the limit is {MAX_PROMPT_MESSAGES}"
+    # A call with a `base_key` had its whole prompt in one body, which has its own limit.
+    if call.record.includes_parent_output and call.parent_text_bytes > MAX_CONVERSATION_BYTES:
+        return (
+            f"the conversation that the call continues has {call.parent_text_bytes} bytes, "
+            f"and the limit is {MAX_CONVERSATION_BYTES}"
+        )
     return find_context_overflow(call.prompt_tokens, limits.context_tokens)
 
 
