@@ -51,8 +51,11 @@ def test_single_program_takes_its_time_alone(tmp_path, speed):
     settings = SimulationSettings(
         engine_count=1, engine_speeds=(speed,), policy=PolicySettings(name="fcfs")
     )
-    [outcome] = simulate_fleet(write_chains(tmp_path / "w.jsonl", [100.0]), settings).outcomes
-    assert outcome.finish_s - 102 == pytest.approx((outcome.alone_s - 2) / speed)
+    path = write_chains(tmp_path / "w.jsonl", [100.0])
+    [outcome] = simulate_fleet(path, settings).outcomes
+    [at_speed_1] = simulate_fleet(path, SimulationSettings(engine_count=1)).outcomes
+    assert outcome.finish_s - 102 == pytest.approx((at_speed_1.alone_s - 2) / speed)
+    assert outcome.finish_s - 100 == pytest.approx(outcome.alone_s)
     assert outcome.prefill_tokens == outcome.minimum_prefill_tokens == 600
 
 
