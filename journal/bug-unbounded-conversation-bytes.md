@@ -8,7 +8,7 @@ commit was repeated for ever.
 **Cause:** An image counts 1,024 tokens whatever its size, so no limit bounded the bytes of a chain
 of calls.
 
-**Fix:** A call whose ancestors have over 256 MiB of stored input is rejected as a context overflow.
+**Fix:** A call whose ancestors have over 128 MiB of stored input is rejected as a context overflow.
 A longer conversation that an earlier release has stored can still be read whole by a request that
 copies it.
 

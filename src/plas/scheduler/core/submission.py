@@ -21,7 +21,7 @@ MAX_HISTORY_BYTES = 8 << 20
 # An empty message has no tokens, so the context limit alone does not bound the size of a prompt.
 MAX_PROMPT_MESSAGES = 1 << 16
 # Nor does it bound the bytes of images, and a whole prompt is one read and one message.
-MAX_CONVERSATION_BYTES = 256 << 20
+MAX_CONVERSATION_BYTES = 128 << 20
 MAC_KEY_ID_BYTES = 4
 
 
