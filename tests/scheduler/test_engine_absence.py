@@ -76,3 +76,12 @@ def test_engine_type_is_known_before_a_host_attaches(build_harness, model, is_se
     harness.fail_over()
     [reply] = harness.submit("c1", token_count=6000)
     assert getattr(reply, "code", None) == (None if is_server else "context_limit_exceeded")
+
+
+@pytest.mark.xfail(strict=True, reason="the log does not store the shard's largest context")
+def test_overflowing_call_still_waits_after_a_takeover(absent_host):
+    harness = absent_host.harness
+    harness.restart()
+    harness.advance(1, harness.host)
+    harness.host.complete_next(**OVERFLOW)
+    assert harness.get_call("c0").status == "waiting"

@@ -60,3 +60,22 @@ def test_request_does_not_join_a_call_of_a_deleted_program(harness):
     [reply] = submit(harness, "second")
     assert isinstance(reply, calls.Admitted)
     assert reply.call_id == "second"
+
+
+@pytest.mark.xfail(strict=True, reason="only the owner's memory has a final call's retry key")
+def test_retry_after_a_takeover_joins_an_abandoned_call_that_had_ended(harness):
+    harness.unsubscribe(submit(harness, "first"))
+    harness.host.complete_next()
+    harness.restart()
+    harness.advance(5, harness.host)
+    assert get_call_id(submit(harness, "retry", is_retry=True)[0]) == "first"
+
+
+@pytest.mark.xfail(strict=True, reason="gateways do not confirm the delivery of a result")
+def test_retry_joins_a_call_that_ended_while_its_gateway_was_paused(harness):
+    submit(harness, "first")
+    harness.advance(3, harness.host)
+    harness.host.complete_next()
+    harness.advance(1, harness.host)
+    harness.shard.handle_disconnect(GATEWAY_PEER)
+    assert get_call_id(submit(harness, "retry", is_retry=True)[0]) == "first"
