@@ -60,7 +60,7 @@ def test_resubmission_finds_a_program_that_a_running_call_keeps_in_its_shard(sta
 
 def test_expired_calls_get_410(start_cluster, tmp_path):
     (settings_path := tmp_path / "settings.toml").write_text("policy.idle_timeout_s = 60")
-    arguments = ("--time-scale", 20, "--retention-s", 1, "--config", settings_path)
+    arguments = ("--time-scale", 20, "--retention-s", 4, "--config", settings_path)
     with connect(start_cluster("--engines", 1, *arguments)) as client:
         calls = run_conversations(client, ["expired"])
         urls = {f"/v1/programs/{call['program_id']}" for call in calls}

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Mapping
 from copy import copy
+from itertools import islice
 from typing import cast
 
 import msgspec
@@ -343,7 +344,9 @@ class Shard:
         self.programs.evict_idle(math.inf if is_attaching else max_live_count, now)
 
     def expire_programs(self, updated_before_unix_s: int) -> None:
-        """Delete some of the dormant programs that were last changed before the given time."""
+        """Delete some of the idle and dormant programs last changed before the given time."""
+        if not (self._guard and self._guard.is_resizing()):
+            self._expire_idle_programs(updated_before_unix_s * self._time_scale)
         read = ReadExpired(updated_before_unix_s, EXPIRY_BATCH_SIZE)
 
         def delete_programs(result: ReadResult, now: float) -> None:
@@ -360,6 +363,14 @@ class Shard:
                 self._commits.reads.add(PendingRead("", "", read, delete_programs))
 
         self._commits.reads.add(PendingRead("", "", read, delete_programs))
+
+    def _expire_idle_programs(self, active_before: float) -> None:
+        for program in list(islice(self.programs.idle.values(), EXPIRY_BATCH_SIZE)):
+            # A finished program is about to get a row, which has the time of its end.
+            is_due = program.last_active_at < active_before and program.expects_calls()
+            is_due &= program.key not in self._loader.loading
+            if is_due and self._commits.reserve_snapshot(program):
+                self.lifecycle.delete_program(program, self._ticked_at)
 
     def has_uncommitted_change(self, key: str) -> bool:
         return self._commits.has_uncommitted_change(key)

@@ -1,0 +1,16 @@
+# An idle program outlived `retention_s` by 1,000 s
+
+**Found by:** a model, testing 0.3.0.
+
+**Symptom:** With `--retention-s 5`, an unfinished program still returned its result after a minute.
+
+**Cause:** Expiry read only stored rows, and an idle program gets its row after
+`policy.idle_timeout_s`.
+
+**Fix:** Expiry also deletes idle programs in memory. Still open: a program that is evicted first
+counts its retention from the eviction, and a takeover restarts the time of an idle one. Both only
+delay a deletion.
+
+**Cost:** With `retention_s`, up to 200 idle programs are checked per expiry round.
+
+**Test:** `tests/scheduler/test_retention.py`, whose expected failure shows the open part.

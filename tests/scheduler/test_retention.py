@@ -1,0 +1,32 @@
+"""Retention counts from a program's last activity."""
+
+import pytest
+
+from plas.protocol import calls
+
+RETENTION_S = 20
+
+
+def advance_with_retention(harness, duration_s):
+    for _ in range(duration_s):
+        harness.advance(1, harness.host)
+        harness.shard.expire_programs(int(harness.now - RETENTION_S))
+        harness.commit()
+
+
+LATE_ROW = pytest.mark.xfail(strict=True, reason="an evicted row has the time of its eviction")
+
+
+@pytest.mark.parametrize("idle_timeout_s", [1000, pytest.param(10, marks=LATE_ROW)])
+def test_idle_program_is_deleted_after_its_retention(build_harness, idle_timeout_s):
+    harness = build_harness(idle_timeout_s=idle_timeout_s)
+    harness.submit("c0")
+    advance_with_retention(harness, 2 * RETENTION_S)  # An open call keeps its program.
+    harness.host.complete_next()
+    advance_with_retention(harness, RETENTION_S - 1)
+    assert harness.get_call("c0").status == "completed"
+    advance_with_retention(harness, 3)
+    for _ in range(2):
+        [reply] = harness.send(calls.GetCall, "c0")
+        assert getattr(reply, "code", None) == "program_deleted"
+        harness.restart()
