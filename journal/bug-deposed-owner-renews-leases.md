@@ -14,6 +14,8 @@ lacks a connection to another scheduler, which can be the successor. In a mere s
 
 The owner keeps its shards, so a store outage still causes no takeover.
 
+**Limit.** Behind a firewall that rejects connections, the successor takes over after 1 s, and a second model measured up to 1.2 s of overlap.
+
 **Cost.** In a store outage of more than 6.5 s, simulated engines pause, and real servers get no new request. Most had
 already stopped, because each grant and dispatch needs a commit.
 

@@ -10,6 +10,9 @@ Found by a model, testing 0.3.0.
 | A forked child waited for ever | It has no thread that runs the loop | It starts its own loop and connections |
 | Threads waited for ever after `close()` | They scheduled work on a loop that was stopping | A lock orders each request before the drain, or makes it raise |
 
+A second model found two faults in these fixes. The doubled time was not reset for a client with little traffic, and a backlog of
+small frames produced no notice. Both have tests.
+
 **Cost.** The channel scans its pending requests four times a second.
 
 **Tests.** tests/client/test_outages.py, and `test_slow_upload_is_reported_to_a_client_that_takes_notices` in

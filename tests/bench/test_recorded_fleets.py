@@ -210,3 +210,9 @@ def test_replay_reports_what_simulate_reports(start_cluster, tmp_path):
         has_probe = json.loads((tmp_path / "r").read_text())["probe"] is not None
         results.append(([program["alone_s"] for program in programs], has_probe))
     assert results[0] == results[1]
+
+
+def test_smaller_fleet_has_the_recorded_mix_of_speeds():
+    engines = [EngineSpec(0, "e", 1000, speed=speed) for speed in [1.5] * 4 + [0.5] * 4]
+    speeds = describe_fleet(engines, [build_call(0, 10)]).engine_speeds
+    assert [sum(speeds[:count]) for count in (2, 4, 6, 8)] == [2, 4, 6, 8]

@@ -259,3 +259,20 @@ def test_request_that_races_with_close_raises(monkeypatch):
         return outcomes
 
     assert len(run_beside_gateway(close_during_request)) == 1
+
+
+def test_failover_time_does_not_grow_with_separate_faults():
+    async def run_test():
+        async with (
+            start_gateway() as first,
+            start_gateway() as second,
+            AsyncClient([first.url, second.url]) as client,
+        ):
+            await client.run_call("p", "c", CALL_REQUEST)
+            for paused in (first, second, first):
+                first.is_paused, second.is_paused = paused is first, paused is second
+                await client.run_call("p", "c", CALL_REQUEST)
+            [channel] = client._router._channels.values()
+            assert channel._replacement_count == 0
+
+    run_with_timeout(run_test)

@@ -179,3 +179,35 @@ def test_requests_carry_the_id_of_their_connection(scripted):
             assert request.connection_id == ConnectionId(7, 3)
             scripted.owner.send_error(request, "connection_replaced")
             assert [response.status for response in read_frame(channel)] == [503]
+
+
+def test_later_owner_gets_a_request_only_from_a_client_that_still_waits(scripted):
+    with socket.create_connection(("127.0.0.1", scripted.port), TIMEOUT_S) as client:
+        channel = client.makefile("rwb")
+    with channel:
+        send_bytes(channel, UPGRADE[:-2] + b"Plas-Multiplex-Connection: 7 0\r\n\r\n")
+        list(iter(channel.readline, b"\r\n"))
+        requests = [
+            Request(1, "DELETE", "/v1/programs/p", "", b""),
+            Request(2, "GET", CALL, "", b""),
+        ]
+        send_bytes(channel, encode_frame(requests))
+        scripted.owner.receive(calls.DeleteProgram)
+        scripted.owner.receive(calls.GetCall)
+        scripted.fail_over()
+        scripted.owner.receive(calls.GetCall)
+        assert [(item.request_id, item.status) for item in read_frame(channel)] == [(1, 503)]
+
+
+def test_backlog_of_small_frames_is_reported_as_an_upload(scripted):
+    with socket.create_connection(("127.0.0.1", scripted.port), TIMEOUT_S) as client:
+        channel = client.makefile("rwb")
+    with channel:
+        send_bytes(channel, UPGRADE[:-2] + b"Plas-Multiplex-Notices: 1\r\n\r\n")
+        list(iter(channel.readline, b"\r\n"))
+        frame = encode_frame([Request(1, "GET", CALL, "", b"")])
+        send_bytes(channel, frame[:10])
+        wait_until(lambda: scripted.gateway.server.buffered_bytes == 10)
+        time.sleep(0.3)
+        send_bytes(channel, frame[10:] + frame[:10])
+        assert read_frame(channel) == [UPLOAD_NOTICE]

@@ -91,10 +91,20 @@ class Recorder:
         )
 
 
+def _interleave_speeds(speeds: list[float]) -> tuple[float, ...]:
+    """Keep the mean of every start near that of all, because a smaller fleet gets only a start."""
+    mean, excess, remaining, ordered = statistics.fmean(speeds), 0.0, sorted(speeds), []
+    while remaining:
+        distances = [abs(excess + speed - mean) for speed in remaining]
+        ordered.append(remaining.pop(distances.index(min(distances))))
+        excess += ordered[-1] - mean
+    return tuple(ordered)
+
+
 def describe_fleet(engines: list[EngineSpec], calls: list[RecordedCall]) -> WorkloadMetadata:
     """Return metadata with the median of each property that the engines have reported."""
     coefficients = zip(*(msgspec.structs.astuple(spec.cost_model) for spec in engines), strict=True)
-    speeds = tuple(spec.speed for spec in engines)
+    speeds = _interleave_speeds([spec.speed for spec in engines])
     [(host_tier, _)] = Counter(spec.host_tier for spec in engines).most_common(1)
     presets = (name for name, tier in HOST_TIER_PRESETS.items() if tier == host_tier)
     context_tokens = max(call.prompt_tokens + max(1, call.output_tokens) for call in calls)

@@ -44,6 +44,8 @@ RETURN_TOLERANCE_S = 0.1
 EXPIRY_INTERVAL_S = 0.25
 SETTLING_S = 1.0
 """A gateway that still answers this long after a send, and after any upload, holds the request."""
+MAX_RESEND_S = 60.0
+"""Later uploads on a connection are taken to be new requests."""
 
 
 class PendingRequest(msgspec.Struct, gc=False):
@@ -155,6 +157,8 @@ class Channel:
                 self._uploaded_at = self._clock_s
             elif response == DEGRADED_NOTICE and self._connection is not None:
                 self._dialer.dial_next(replaced=self._connection)
+        if not self._pending:
+            self._replacement_count = 0
 
     def _fail_request(self, pending: PendingRequest, error: PlasError) -> None:
         del self._pending[pending.request.request_id]
@@ -192,7 +196,10 @@ class Channel:
         """Fail each request whose own outage has lasted for `retry_timeout_s`."""
         now, timeout_s = self._clock_s, self._retry_timeout_s
         settled_before = self._answered_at - SETTLING_S
-        if max(self._adopted_at, self._uploaded_at) < settled_before:
+        if (
+            min(max(self._adopted_at, self._uploaded_at), self._adopted_at + MAX_RESEND_S)
+            < settled_before
+        ):
             self._replacement_count = 0
         for pending in list(self._pending.values()):
             received_at = max(pending.sent_at or 0.0, self._uploaded_at)

@@ -89,7 +89,7 @@ class Channel(asyncio.Protocol):
         self._sends_notices = NOTICES_HEADER.encode() in headers
         self._next_notice_at = 0.0 if self._sends_notices else math.inf
         self._next_upload_notice_at = math.inf
-        """Set while a frame is incomplete."""
+        """Set while each read ends inside a frame."""
         self._hangup_poller = select.poll()
         self._connection = connection
         self._router = router
@@ -130,7 +130,8 @@ class Channel(asyncio.Protocol):
                 elif self._sends_notices:
                     self._report_upload()
                 return
-            self._next_upload_notice_at = math.inf
+            if len(buffer) == end:
+                self._next_upload_notice_at = math.inf
             try:
                 requests = _decoder.decode(memoryview(buffer)[4:end])
             except (msgspec.DecodeError, UnicodeError) as error:

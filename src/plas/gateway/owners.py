@@ -103,6 +103,7 @@ class Owners:
         operation.buffered_bytes = buffered_bytes
         operation.resubmit = resubmit
         operation.queue = queue = link.get_queue(request.shard)
+        operation.owner_epoch = queue.owner.epoch
         queue.operations[operation] = None
         operation.unconfirmed_since = now = self._loop.time()
         operation.wait_deadline = now + wait_s
@@ -176,7 +177,13 @@ class Owners:
         self._send(operation)
 
     def _resend_all(self, queue: ShardQueue) -> None:
-        for operation in queue.operations:
+        for operation in list(queue.operations):
+            if operation not in queue.operations:  # It has ended with another of its request.
+                continue
+            if operation.owner_epoch != queue.owner.epoch and _needs_fence(operation.request):
+                message = "the shard has a new owner; resubmit the same request"
+                self.fail(operation, HttpError(503, "owner_changed", message, REDIRECT_DELAY_S))
+                continue
             was_sent = operation.request.request_id > 0
             self.resend_count += was_sent and queue.owner.connection is not None
             # The previous message can still be in the outbox of a connection.
@@ -193,6 +200,7 @@ class Owners:
         cell, request.shard = address
         del previous_queue.operations[operation]
         operation.queue = self.cells.use_link(cell).get_queue(request.shard)
+        operation.owner_epoch = operation.queue.owner.epoch
         operation.queue.operations[operation] = None
         for usage, sign in ((previous_queue.cell_usage, -1), (operation.queue.cell_usage, 1)):
             usage.request_count += sign
@@ -337,6 +345,15 @@ class Owners:
             submit()
         else:
             self.fail(operation, convert_error(error, self._config.time_scale))
+
+
+def _needs_fence(request: Request | ShardRequest) -> bool:
+    """Return whether only the former owner can know that the client has resent `request`.
+
+    See `ConnectionId`. A long poll changes nothing, but a cancellation can begin with a read.
+    """
+    is_long_poll = type(request) is not Submit and getattr(request, "wait", False)
+    return getattr(request, "connection_id", None) is not None and not is_long_poll
 
 
 def _build_unavailable_error(code: str, message: str) -> HttpError:

@@ -23,6 +23,7 @@ class Operation(ABC):
     __slots__ = (
         "buffered_bytes",
         "connection",
+        "owner_epoch",
         "queue",
         "request",
         "resubmit",
@@ -38,6 +39,8 @@ class Operation(ABC):
     """The size of what is kept only for a resend."""
     resubmit: Resubmitter | None
     queue: "ShardQueue"
+    owner_epoch: int
+    """That of the shard when the request joined `queue`."""
     tenant_usage: "Usage | None"
     """None without API keys, since a client can then name any tenant."""
     connection: Connection | None

@@ -47,6 +47,8 @@ class Ping(Message):
     exceeds this by one round trip when the ping arrives."""
     positions: list[ShardPosition] = []
     """The last one that each shard's owner has announced."""
+    node_id: int = 0
+    """Equal on the connections of one node, which can know a scheduler under two addresses."""
 
 
 class Announcement(Message):

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import secrets
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
@@ -97,6 +98,7 @@ class Directory:
         self._has_unconfirmed_requests = has_unconfirmed_requests
         self._map_request = map_request or MapRequest()
         self._checks_until_ping = 0
+        self._node_id = secrets.randbits(63)
 
     @property
     def owners(self) -> list[Owner]:
@@ -177,6 +179,7 @@ class Directory:
         ping = Ping(self.role, version, self._host_summary, tick_count * HEARTBEAT_INTERVAL_S)
         if (offset_s := self._clock_offsets_s.get(connection)) is not None:
             ping.echoed_at = time.monotonic() + offset_s
+        ping.node_id = self._node_id
         ping.positions = [
             ShardPosition(shard, owner.restored_at_ms, owner.epoch, owner.commit_number)
             for shard, owner in self._owners.items()

@@ -99,6 +99,8 @@ class SchedulerServer:
         """The last ping of each peer."""
         self._round_trips: PeerRoundTrips[int] = PeerRoundTrips()
         self._slow_peers: set[int] = set()
+        self._leaseless_hosts: set[int] = set()
+        """Their engines cannot work, so shards do not hear them, and retry their calls."""
         self._unflushed_connections: set[rpc.Connection] = set()
         self._announced_change: tuple[int, int] | None = None
         self.slot_maps = StoredSlotMap(store, cell, config, self._apply_slot_map)
@@ -204,10 +206,12 @@ class SchedulerServer:
                 shard.handle_disconnect(peer)
 
     def count_responsive_peers(self, role: PeerRole) -> int:
-        return sum(
-            ping.role == role and connection.silent_ticks <= RESPONSIVE_SILENT_TICKS
+        node_ids = {
+            ping.node_id
             for connection, ping in self._pings.items()
-        )
+            if ping.role == role and connection.silent_ticks <= RESPONSIVE_SILENT_TICKS
+        }
+        return len(node_ids)
 
     def close_connections(self) -> None:
         for connection in list(self._peers):
@@ -243,6 +247,8 @@ class SchedulerServer:
                 if not isinstance(message, (ReportFrame, Hello, *FOLLOW_UP_TYPES)):
                     text = f"scheduler {self._name} does not own shard {message.shard}"
                     connection.send(Error(message.request_id, "not_owner", text))
+            elif peer in self._leaseless_hosts and isinstance(message, (ReportFrame, Hello)):
+                continue
             elif isinstance(message, ReportFrame):
                 shard.handle_frame(message, now)
             elif isinstance(message, Request):
@@ -288,6 +294,7 @@ class SchedulerServer:
         return connection.silent_ticks * HEARTBEAT_INTERVAL_S > timeout_s
 
     def _update_slow_peers(self) -> None:
+        self._leaseless_hosts = self._round_trips.find_leaseless_hosts()
         previous_peers, self._slow_peers = self._slow_peers, self._round_trips.find_slow_peers()
         for peer in (previous_peers ^ self._slow_peers) & self._connections.keys():
             connection = self._connections[peer]
@@ -317,7 +324,9 @@ class SchedulerServer:
                 shard.purge_stale_programs()
             self._send_output(shard)
             if expires_programs and retention_s is not None:
-                shard.expire_programs(int(now / self._config.time_scale - retention_s))
+                # The store stamps its rows with a wall clock, which can have stepped back.
+                unix_s = min(now / self._config.time_scale, time.time())
+                shard.expire_programs(int(unix_s - retention_s))
 
     async def poll_store_status(self) -> None:
         while True:

@@ -4,6 +4,7 @@ from collections import defaultdict, deque
 from collections.abc import Hashable, Mapping
 from typing import Generic, TypeVar
 
+from plas.protocol.settings import HEARTBEAT_INTERVAL_S, HOST_LEASE_S
 from plas.protocol.wire import PeerRole
 
 SLOW_ROUND_TRIP_S = 0.1
@@ -40,10 +41,15 @@ class PeerRoundTrips(Generic[KeyT]):
             samples_by_peer.pop(peer, None)
 
     def find_slow_peers(self) -> set[KeyT]:
-        slow_peers: set[KeyT] = set()
-        for role in ("gateway", "engine_host"):
-            samples = self._samples_by_role[role].items()
-            slow_peers |= find_slow_nodes(
-                {peer: min(values) for peer, values in samples if len(values) == SAMPLE_COUNT}
-            )
-        return slow_peers
+        slow_gateways = find_slow_nodes(self._get_round_trips_s("gateway"))
+        return slow_gateways | find_slow_nodes(self._get_round_trips_s("engine_host"))
+
+    def find_leaseless_hosts(self) -> set[KeyT]:
+        """Return the engine hosts whose lease is all but over when it arrives."""
+        round_trips_s = self._get_round_trips_s("engine_host").items()
+        limit_s = HOST_LEASE_S - HEARTBEAT_INTERVAL_S
+        return {peer for peer, round_trip_s in round_trips_s if round_trip_s > limit_s}
+
+    def _get_round_trips_s(self, role: PeerRole) -> dict[KeyT, float]:
+        samples = self._samples_by_role[role].items()
+        return {peer: min(values) for peer, values in samples if len(values) == SAMPLE_COUNT}
