@@ -1,5 +1,6 @@
 """Fixtures that all test packages share."""
 
+import gc
 import itertools
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
@@ -8,6 +9,12 @@ from pathlib import Path
 import pytest
 
 from plas.deploy.local import LocalCluster
+
+
+def pytest_collection_finish() -> None:
+    """A scan of all imported modules would stall the mock servers, whose speed plas measures."""
+    gc.collect()
+    gc.freeze()
 
 
 @pytest.fixture

@@ -14,6 +14,8 @@ from plas.bench.chaos.faults import plan_faults, select_faults
 from plas.bench.chaos.nodes import wait_until
 from plas.bench.workload import WorkloadCall, WorkloadProgram, write_workload
 from plas.cli.main import main
+from plas.deploy.local import LocalCluster
+from plas.runtime.config import ConfigError
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces require root")
 
@@ -117,9 +119,11 @@ def test_check_catches_a_store_that_lost_acknowledged_results(start_cluster, tmp
     cluster.stop()
     shutil.rmtree(store_dir)
     shutil.copytree(tmp_path / "old-store", store_dir)
-    cluster.start()
+    with pytest.raises(ConfigError, match="has lost acknowledged commit"):
+        cluster.start()
 
-    assert main([*check, "--url", cluster.url]) == 1
+    with LocalCluster(cluster.data_dir, "--engines", 2, "--clear-rollback") as cluster:
+        assert main([*check, "--url", cluster.url]) == 1
     assert capsys.readouterr().out.endswith("3 violations (P1: 2, P3: 1)\n")
 
 

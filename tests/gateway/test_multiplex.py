@@ -194,8 +194,8 @@ def test_later_owner_gets_a_request_only_from_a_client_that_still_waits(scripted
         send_bytes(channel, encode_frame(requests))
         scripted.owner.receive(calls.DeleteProgram)
         scripted.owner.receive(calls.GetCall)
-        scripted.fail_over()
-        scripted.owner.receive(calls.GetCall)
+        scripted.standby.acquire_shard(2)
+        scripted.standby.receive(calls.GetCall)
         assert [(item.request_id, item.status) for item in read_frame(channel)] == [(1, 503)]
 
 

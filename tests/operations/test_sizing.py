@@ -29,7 +29,7 @@ def test_up_takes_its_defaults_from_the_call_rate(tmp_path, options, expected_co
     up.add_arguments(parser := argparse.ArgumentParser())
     arguments = parser.parse_args(options.split())
     arguments.log_level = "info"
-    identity = up.resolve_identity(arguments, tmp_path)
+    identity = up.resolve_identity(arguments, tmp_path, None)
     config = up.build_config(arguments, up.LocalSettings(), identity)
     topology = up.build_topology(arguments, tmp_path, identity, config)
     process_counts = topology.scheduler_count, topology.gateway_count, topology.engine_host_count
