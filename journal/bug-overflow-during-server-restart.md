@@ -7,9 +7,9 @@ failed for good.
 
 **Cause:** The shard decided by the engines that were usable at that instant.
 
-**Fix:** The shard remembers its largest context of the last 5 minutes. A call that only an absent
-engine can hold is suspended until that engine returns or the time has passed. A larger server of
-another shard is still not used, and a new owner does not know of one that left before the takeover.
+**Fix:** The shard remembers its largest context of the last 5 minutes, also in its log. A call that
+only an absent engine can hold is suspended until that engine returns or the time has passed. Still
+open: a larger server of another shard is not used.
 
 **Cost:** For 5 minutes after the largest server is removed, an oversized prompt waits before it
 fails.

@@ -78,7 +78,6 @@ def test_engine_type_is_known_before_a_host_attaches(build_harness, model, is_se
     assert getattr(reply, "code", None) == (None if is_server else "context_limit_exceeded")
 
 
-@pytest.mark.xfail(strict=True, reason="the log does not store the shard's largest context")
 def test_overflowing_call_still_waits_after_a_takeover(absent_host):
     harness = absent_host.harness
     harness.restart()

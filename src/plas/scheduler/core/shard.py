@@ -163,6 +163,8 @@ class Shard:
             prompts,
         )
         self._capacity = Capacity(hosts, limits, time_scale)
+        if replay.shard is not None:
+            self._capacity.context_tokens.record_value(replay.shard.context_tokens, now)
         self.lifecycle = lifecycle = Lifecycle(
             limits=limits,
             policy=policy,
@@ -411,6 +413,7 @@ class Shard:
             has_call_index=True,
             lost_hosts=self.lost_hosts,
             had_servers=self.hosts.had_servers,
+            context_tokens=self._capacity.context_tokens.get_maximum(),
         )
         return log.build_batch(transaction, self.programs.live, shard_record, wall_time)
 

@@ -193,6 +193,8 @@ class ShardRecord(Record):
     lost_hosts: tuple[LostHost, ...] = ()
     had_servers: bool | None = None
     """That of `HostLinks`."""
+    context_tokens: int = 0
+    """The longest context among the shard's recent engines."""
 
 
 class CommitRecord(Record, Generic[State]):
