@@ -124,7 +124,6 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     reload_on_hangup(
         config, lambda: load_node_config(arguments.config, arguments.cell), server.apply_config
     )
-    store.get_latest_map = server.slot_maps.encode_latest_map
     check = StoreCheck(config, arguments.cell, store, server.slot_maps)
     ownership = Ownership(
         server, store, check, name, address, len(config.cells[arguments.cell].schedulers)
@@ -135,7 +134,9 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
         await _open_store(config, arguments, store, server)
         file_jobs = []
         if arguments.position_file:
-            position_file = PositionFile(arguments.position_file, store, server.slot_maps)
+            position_file = PositionFile(
+                arguments.position_file, store, server.slot_maps, (config.fleet_id, arguments.cell)
+            )
             position_file.report_positions()
             file_jobs.append(position_file.run_updates)
         # Not earlier: a refused connection tells peers that the previous process has ended.

@@ -25,12 +25,17 @@ logger = logging.getLogger(__name__)
 class PositionRecord(msgspec.Struct):
     positions: list[ShardPosition]
     slot_map: SlotMap
+    owner: tuple[str, int]
+    """The `fleet_id` and the cell."""
 
 
 class PositionFile:
     """The file never runs ahead of the store, so an old or missing one causes no stop."""
 
-    def __init__(self, path: Path, store: RollbackDetector, slot_maps: StoredSlotMap) -> None:
+    def __init__(
+        self, path: Path, store: RollbackDetector, slot_maps: StoredSlotMap, owner: tuple[str, int]
+    ) -> None:
+        self._owner = owner
         self._path = path
         self._store = store
         self._slot_maps = slot_maps
@@ -45,6 +50,11 @@ class PositionFile:
             raise ConfigError(
                 f"cannot read {self._path}: {error}; delete it to start without its check"
             ) from error
+        if record.owner != self._owner:
+            logger.warning(
+                "replacing %s, which is of cell %d or another fleet", self._path, record.owner[1]
+            )
+            return
         for position in record.positions:
             self._store.report_position(position)
         self._slot_maps.offer(record.slot_map)
@@ -53,7 +63,9 @@ class PositionFile:
         written, written_at, has_failed = None, -math.inf, False
         while True:
             await asyncio.sleep(HEARTBEAT_INTERVAL_S / 5)
-            record = PositionRecord(self._store.list_positions(), self._slot_maps.current)
+            record = PositionRecord(
+                self._store.list_positions(), self._slot_maps.current, self._owner
+            )
             is_due = time.monotonic() - written_at >= COMMIT_INTERVAL_S
             if not (record.positions and self._slot_maps.stores_offers) or record == written:
                 continue

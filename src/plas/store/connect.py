@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable
 from plas.protocol.rpc import split_address
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.security import build_credentials
-from plas.store.interface import Store, StoreUnavailableError
+from plas.store.interface import Layout, Store, StoreUnavailableError
 from plas.store.postgres.client import PostgresStore
 from plas.store.postgres.replicated import ReplicatedStore
 from plas.store.postgres.replication import REPLICATED_STORE, derive_credential
@@ -52,8 +52,15 @@ def create_back_end(config: ClusterConfig, cell: int) -> Store:
 
 async def clear_rollback(config: ClusterConfig, cell: int) -> None:
     """End the stop that `RollbackDetector` has recorded. The cell's store can still be starting."""
-    store = create_store(config, cell)
-    await _run_operation(store, cell, lambda: store.set_stop_reason(None))
+    store = create_back_end(config, cell)
+
+    async def clear_stop() -> None:
+        if isinstance(store, PostgresStore):  # A dump can be older than the cell.
+            layout = Layout(cell, config.get_initial_cell_count(), config.shard_count)
+            await store.create_missing_schema(layout)
+        await store.set_stop_reason(None)
+
+    await _run_operation(store, cell, clear_stop)
 
 
 async def adopt_store(config: ClusterConfig, cell: int) -> None:

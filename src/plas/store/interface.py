@@ -272,7 +272,8 @@ class Store(Protocol):
         """Make every other write raise `StorePermanentError(reason)`, until `reason` is None.
 
         In the same transaction, a stop stores `slot_map` if that is later, and raises every epoch,
-        to at least `min_epoch`. None counts as a restore that has been accepted.
+        to at least `min_epoch`. None counts as a restore. It is pending, unless one was pending
+        in a store that had not stopped.
         """
 
     async def accept_restore(self, min_epoch: int = 0) -> None:

@@ -1,7 +1,6 @@
 """Detects that a store has lost what it acknowledged, and stops the cell."""
 
 import asyncio
-from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn
 
@@ -38,8 +37,6 @@ class RollbackDetector:
     def __init__(self, store: Store) -> None:
         self.restored_at_ms = 0
         """That of the last `Membership`."""
-        self.get_latest_map: Callable[[], SlotMapRow] = SlotMapRow
-        """A stop stores that map, so that having missed it causes no second stop."""
         self._store = store
         self._positions: dict[int, Position] = {}
         self._reported_positions: dict[tuple[int, int], Position] = {}
@@ -120,15 +117,20 @@ class RollbackDetector:
             self._acquisitions[shard] = acquisition.epoch, acquisition.commit_number
         return acquisition
 
-    async def stop_cell(self, problem: str, min_epoch: int = 0) -> NoReturn:
-        """Record `problem` in the store, which stops every scheduler, and raise it."""
+    async def stop_cell(
+        self, problem: str, min_epoch: int = 0, missed_map: SlotMapRow | None = None
+    ) -> NoReturn:
+        """Record `problem` in the store, which stops every scheduler, and raise it.
+
+        The store takes `missed_map`, so that it causes no second stop.
+        """
         reason = (
             f"{problem}, or accept the loss with `--clear-rollback` of `plas store` or `plas up`, "
             "after which acknowledged calls can run again"
         )
         while True:
             with suppress(StoreUnavailableError):
-                await self._store.set_stop_reason(reason, min_epoch, self.get_latest_map())
+                await self._store.set_stop_reason(reason, min_epoch, missed_map)
                 raise StorePermanentError(reason)
             await asyncio.sleep(RETRY_INTERVAL_S)
 

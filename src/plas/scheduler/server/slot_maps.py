@@ -120,9 +120,10 @@ class StoredSlotMap(SlotMapCache):
 
     async def stop_cell(self, later_map: SlotMap, missed_change: str) -> NoReturn:
         self.offer(later_map)
-        await self._store.stop_cell(f"the store of cell {self._cell} is older than {missed_change}")
+        problem = f"the store of cell {self._cell} is older than {missed_change}"
+        await self._store.stop_cell(problem, missed_map=self._encode_latest_map())
 
-    def encode_latest_map(self) -> SlotMapRow:
+    def _encode_latest_map(self) -> SlotMapRow:
         slot_map = max(self.current, self.offered, key=lambda item: item.version)
         body = msgspec.msgpack.encode(slot_map)
         return SlotMapRow(slot_map.version, body, slot_map.get_shard_count(self._cell))

@@ -114,6 +114,11 @@ class PostgresStore:
                 raise StorePermanentError(f"cannot use this PostgreSQL server: {risk}")
             await connection.execute("SELECT check_writable()")
 
+    async def create_missing_schema(self, layout: Layout) -> None:
+        async with self._pool.use_connection() as connection:
+            if await connection.fetchval("SELECT to_regclass('layout')") is None:
+                await migrate_schema(connection, self._schema, layout)
+
     async def adopt_schema(self) -> None:
         """Give the schema to this client's fleet. The schedulers of its former fleet then stop."""
         async with self._pool.use_connection() as connection:

@@ -506,7 +506,7 @@ END $$;
 CREATE FUNCTION get_restored_at_ms() RETURNS bigint STABLE LANGUAGE plpgsql AS $$
 BEGIN
     RETURN greatest(
-        (SELECT restored_at_ms FROM layout),
+        (SELECT greatest(restored_at_ms, cleared_at_ms) FROM layout),
         nullif(current_setting('plas.restored_at_ms', true), '')::bigint);
 END $$;
 
@@ -559,11 +559,15 @@ CREATE PROCEDURE set_stop_reason(
     reason text, min_epoch bigint,
     new_version bigint DEFAULT 0, new_body bytea DEFAULT '', new_shard_count integer DEFAULT 0
 ) LANGUAGE plpgsql AS $$
+DECLARE
+    is_waiting boolean;
 BEGIN
     PERFORM check_fleet();
+    is_waiting := (SELECT stop_reason IS NULL AND get_restored_at_ms() > restored_at_ms FROM layout);
     UPDATE layout SET stop_reason = reason;
-    UPDATE layout SET restored_at_ms = greatest(
+    UPDATE layout SET cleared_at_ms = greatest(
         get_restored_at_ms() + 1, (1000 * date_part('epoch', now()))::bigint) WHERE reason IS NULL;
+    UPDATE layout SET restored_at_ms = cleared_at_ms WHERE reason IS NULL AND is_waiting;
     PERFORM store_slot_map(new_version, new_body, new_shard_count);
     PERFORM FROM shards ORDER BY shard FOR UPDATE;
     UPDATE shards SET epoch = greatest(epoch + 1, min_epoch) WHERE reason IS NOT NULL;

@@ -117,9 +117,11 @@ class SqliteDatabase:
         self, reason: str | None, min_epoch: int = 0, slot_map: SlotMapRow | None = None
     ) -> None:
         with self.transaction():
+            [(previous_reason,)] = self._execute("SELECT stop_reason FROM layout")
             self._execute("UPDATE layout SET stop_reason = ?", (reason,))
             if reason is None:
-                record_restore(self._connection, round(1000 * self._clock()), is_pending=False)
+                is_waiting = previous_reason is None and read_restore(self._connection)[1]
+                record_restore(self._connection, round(1000 * self._clock()), not is_waiting)
             else:
                 self._store_slot_map(slot_map or SlotMapRow())
                 self._execute("UPDATE shards SET epoch = max(epoch + 1, ?)", (min_epoch,))

@@ -16,3 +16,6 @@ INSERT INTO stored_keys
     UNION ALL SELECT shard, 'c', call_key FROM call_index
     UNION ALL SELECT shard, 'r', int8send(id) FROM results;
 ALTER TABLE stored_keys ADD PRIMARY KEY (shard, kind, key);
+
+-- The last `--clear-rollback`, which counts as a restore.
+ALTER TABLE layout ADD cleared_at_ms bigint NOT NULL DEFAULT 0;
