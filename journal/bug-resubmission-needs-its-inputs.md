@@ -13,6 +13,10 @@ hash.
 bytes of a reference. After a 422, a follow-up is looked up with the other reading of its tools,
 which matches only a call of another secret.
 
+**Regression, found by a second model:** A long follow-up with a reference hashed the placeholder of
+its cut history, so it could get the answer to a request with another first item. It now hashes the
+restored items.
+
 **Cost:** The repeat under a new secret has another response ID, and does not notice changed tools.
 A follow-up that 0.3.0 has stored still needs its references, because its hash covers their text.
 

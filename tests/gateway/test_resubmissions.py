@@ -48,3 +48,20 @@ def test_follow_up_is_compared_as_under_the_secret_of_its_parents_id(scripted):
     assert not stored.body_mac.startswith(lookup.body_mac)
     scripted.owner.send_call(lookup)
     assert request.read_json()[0] == 200
+
+
+def test_follow_ups_with_a_reference_differ_by_their_first_item(http):
+    parent = create_response(http, "first-item-0", [USER]).raise_for_status().json()
+    examples = [{"role": "assistant", "content": "example"}, USER] * 6
+
+    def send_follow_up(word):
+        items = [
+            USER | {"content": word * 3000},
+            *examples,
+            {"id": parent["output"][0]["id"]},
+            USER,
+        ]
+        return create_response(http, "first-item-1", items, previous_response_id=parent["id"])
+
+    statuses = [send_follow_up(word).status_code for word in ("apples", "lemons", "apples")]
+    assert statuses == [200, 422, 200]

@@ -1,5 +1,6 @@
 """`POST /v1/responses`."""
 
+from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -22,6 +23,7 @@ from plas.gateway.compatible.responses_request import (
 from plas.gateway.compatible.submission import submit_request
 from plas.gateway.compatible.turns import Conversation
 from plas.gateway.context import Gateway
+from plas.gateway.hashing import EncodedMessage
 from plas.gateway.http.exchange import Exchange
 from plas.gateway.prompts import PromptEncoder, encode_messages
 
@@ -47,15 +49,16 @@ def _decode_request(
     translation_version: int = TRANSLATION_VERSION,
 ) -> CompletionRequest:
     body, extensions = _request_decoder.decode(data, translation_version)
-    items = (
+    items: Sequence[EncodedMessage] = (
         [msgspec.json.encode({"content": body.input})]
         if isinstance(body.input, str)
         else body.input
     )
+    items = restore_history(items, history)
     conversation = Conversation(
         EARLIER_INPUT_FORMATS.get(translation_version)
         or replace(ITEM_FORMAT, append_item=references.append_item),
-        restore_history(items, history),
+        items,
         detect_separator(data),
     )
     tools = collect_tools(body, translation_version)
