@@ -1,7 +1,7 @@
 """Submits the call of a request of a compatible API, in the form that its shard can accept."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from hashlib import sha256
 from math import inf
@@ -41,7 +41,7 @@ from plas.gateway.compatible.requests import (
 from plas.gateway.compatible.volatility import can_keep_body
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error, convert_error
-from plas.gateway.hashing import KEY_BYTES, KEY_ID_BYTES
+from plas.gateway.hashing import KEY_BYTES, KEY_ID_BYTES, EncodedMessage
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import (
     CALL_ID_HEADERS,
@@ -259,25 +259,26 @@ class _Submission(msgspec.Struct):
         self._mark_inferred(request.call)
         output = request.call.last_output
         tag = find_program_tag(output) if output and not self.ignores_tag else ""
+        is_quoted = bool(tag and output and not output.tool_calls)
         if session or tag:
             submit.program_id = decode_program_tag(tag, session.root if session else None)
             # A tag has no checksum, so prose can look like one. A session's root is a checksum.
-            submit.requires_program = not (session or (output and output.tool_calls))
+            submit.requires_program = is_quoted and not session
         else:
-            messages = (
-                request.translate_outline()
-                if request.translate_outline
-                else expose_opening(request.call.messages)
-            )
-            root = find_bound_root(self.call_id) or derive_root(self.tenant, messages)
-            stop = request.call.parameters.stop
-            submit.program_id = build_successor_id(root, self.call_digest)
+            messages, stop = _extract_outline(request), request.call.parameters.stop
+            submit.program_id = build_successor_id(self._select_root(messages), self.call_digest)
             submit.alias = build_reply_alias(messages, stop) if submit.base_key else b""
-        if self.has_generated_id or tag:
+        if self.has_generated_id or (tag and not is_quoted):
             self._send_submit()
             return
         roots = {*request.other_roots, *self._list_earlier_roots(request.prompt_cache_key)}
+        if submit.requires_program:  # An earlier attempt can have ignored the tag.
+            roots.add(self._select_root(_extract_outline(request)))
         self._look_up_roots(sorted(roots - {"", get_root(submit.program_id)}), submit)
+
+    def _select_root(self, messages: Sequence[EncodedMessage]) -> str:
+        """Return the root of a call that has neither a session nor a program tag."""
+        return find_bound_root(self.call_id) or derive_root(self.tenant, messages)
 
     def _list_earlier_roots(self, prompt_cache_key: str | None) -> list[str]:
         """An earlier release can have the call under these roots, which other shards can own."""
@@ -465,6 +466,12 @@ class _Submission(msgspec.Struct):
 
     def _send_with_fields(self, submit: Submit, whole: Submit, fields: tuple[str, ...]) -> None:
         self._send_instead(submit, **{name: getattr(whole, name) for name in fields})
+
+
+def _extract_outline(request: CompletionRequest) -> Sequence[EncodedMessage]:
+    if request.translate_outline:
+        return request.translate_outline()
+    return expose_opening(request.call.messages)
 
 
 def _encode_whole_prompt(prompts: PromptEncoder, decode: RequestDecoder, body: bytes) -> bytes:
