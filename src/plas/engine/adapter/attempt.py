@@ -13,7 +13,7 @@ from plas.protocol.engines import Dispatch, Finished, Outcome, Progress, Work
 WorkExtent = Literal[
     "complete",  # The response is complete.
     "none",  # The server did not receive the request, or did not accept it.
-    "rejected",  # Status 400, which is also vLLM's answer if its parser fails on the output.
+    "rejected",  # Status 4xx. vLLM also answers 400 if its parser fails on the output.
     "elapsed",  # The server failed the request, so it has stopped working on it.
     "unknown",  # The connection ended, and the server can go on to the end of the output.
 ]

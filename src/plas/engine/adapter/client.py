@@ -18,11 +18,14 @@ INVALID_REQUEST_STATUSES = (400, 413, 422)
 TRUNCATING_FINISH_REASONS = ("abort", "error")
 # The wording of vLLM, SGLang and llama.cpp.
 CONTEXT_OVERFLOW_PATTERN = re.compile(
-    r"context (length|size)|maximum (model|allowed) length|max_model_len"
+    r"(max|maximum|model's|available|exceeds the) context (length|size)"
+    r"|maximum (model|allowed) length|max_model_len"
     r"|max_tokens must be at least 1, got 0"  # vLLM, if the prompt exactly fills the context.
 )
 CACHE_EXHAUSTED_MESSAGE = "Context size has been exceeded"
 """llama.cpp fails all open requests with this if their slots share a cache that is full."""
+UNQUOTED_PREFIX_PATTERN = re.compile(r"""(?:[^'"\[{\n]|(?<=\w)'(?=\w)|'max_\w*tokens')*+""")
+"""Ends at the first quotation: a server's parser can quote the model's output in its error."""
 MAX_BUFFER_BYTES = 1 << 24
 MAX_ERROR_CHARACTERS = 500
 
@@ -36,17 +39,19 @@ class ServerError(Exception):
         super().__init__(message[:MAX_ERROR_CHARACTERS])
         self.status = status
         self._is_event = is_event
+        prefix = UNQUOTED_PREFIX_PATTERN.match(str(self))
+        self._statement = prefix[0] if prefix else ""
 
     def is_invalid_request(self) -> bool:
         """Return whether the server rejects this request, and would reject it again."""
         return self.status in INVALID_REQUEST_STATUSES
 
     def is_context_overflow(self) -> bool:
-        return self.is_invalid_request() and CONTEXT_OVERFLOW_PATTERN.search(str(self)) is not None
+        return self.is_invalid_request() and bool(CONTEXT_OVERFLOW_PATTERN.search(self._statement))
 
     def is_overload(self) -> bool:
         """Return whether the server states that it has too many requests."""
-        return self.status in OVERLOAD_STATUSES or CACHE_EXHAUSTED_MESSAGE in str(self)
+        return self.status in OVERLOAD_STATUSES or CACHE_EXHAUSTED_MESSAGE in self._statement
 
     def is_unreachable(self) -> bool:
         return isinstance(self.__cause__, ConnectError)
@@ -54,12 +59,13 @@ class ServerError(Exception):
     def get_work_extent(self) -> WorkExtent:
         if self.status is None:
             return "none" if self.is_unreachable() else "unknown"
-        if self.status == 400 and not self.is_context_overflow():
+        if self.status in OVERLOAD_STATUSES:
+            # A proxy can answer with these after its server has worked on the request.
+            return "none" if self._is_event else "elapsed"
+        if self.status < 500:
             return "rejected"
-        if self.status < 500 or (self.status == 503 and self._is_event):
-            return "none"
-        # A proxy answers 503 if it loses its server. After its 502 or 504, that can be working.
-        return "elapsed" if self.status in (500, 503) else "unknown"
+        # After a proxy's 502 or 504, its server can still be working.
+        return "elapsed" if self.status == 500 else "unknown"
 
 
 class _StreamEndedError(Exception):
@@ -186,7 +192,7 @@ def _build_status_error(status: int, body: bytearray) -> ServerError:
 
 
 def _get_error_message(error: Any) -> str:
-    for key in ("error", "message"):
+    for key in ("error", "detail", "message"):
         if isinstance(error, dict):
             error = error.get(key, error)
     return str(error)

@@ -198,8 +198,17 @@ class Enrolment:
             extent = error.get_work_extent()
             if error.status == 503 and self._info.kind == "sglang":
                 extent = "elapsed"  # It also aborts running requests with this status.
+            attempt = self.engine.requests.by_attempt[attempt_id].attempt
             self.engine.fail_request(attempt_id, extent, self._host.clock.get_time())
-            await self._handle_error(attempt_id, error)
+            try:
+                is_relaxed = await self._relax_request(dispatch, request, error)
+            except ServerError as overflow:
+                is_relaxed, error = False, overflow
+            if is_relaxed:
+                attempt.max_tokens = request.max_tokens
+                self._end_operation(attempt_id, partial(self.engine.retry_request, attempt_id))
+            else:
+                await self._handle_error(attempt_id, error)
         else:
             attempt = self.engine.requests.by_attempt[attempt_id].attempt
             await self._breaker.check_completion(attempt.output.completion)
@@ -221,20 +230,15 @@ class Enrolment:
 
         salt = self._get_tenant_salt(dispatch.tenant)
         headers = {"X-Request-Id": sampling.request_id, "traceparent": sampling.traceparent}
-        while True:
-            body = encode_request(request, self._info, salt)
-            try:
-                return await self._client.stream_completion(body, deliver_chunk, headers)
-            except ServerError as error:
-                if not await self._relax_request(dispatch, request, error):
-                    raise
+        body = encode_request(request, self._info, salt)
+        await self._client.stream_completion(body, deliver_chunk, headers)
 
     async def _relax_request(
         self, dispatch: Dispatch, request: Request, error: ServerError
     ) -> bool:
-        """Change a limit that the server rejects before any work, and that could not be reached.
+        """Change a limit that the server rejects, and that could not be reached.
 
-        Return whether `request` has changed. Its grant covers the changed request.
+        Return whether `request` has changed.
         """
         if not error.is_invalid_request():
             return False
@@ -283,7 +287,7 @@ class Enrolment:
         logger.info("a request to %s failed, with status %s", self.engine.spec.name, error.status)
         requests, now = self.engine.requests, self._host.clock.get_time()
         is_rejection = error.status in OVERLOAD_STATUSES
-        has_run = not is_rejection and error.get_work_extent() != "none"
+        has_run = not is_rejection and error.get_work_extent() in ("elapsed", "unknown")
         if is_full := error.is_overload() and requests.had_concurrency(now):
             delay_s = REJECTED_DELAY_S if is_rejection else QUEUED_DELAY_S
             requests.slots.decrease(len(requests.by_attempt), delay_s, now)
