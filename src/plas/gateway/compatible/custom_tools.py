@@ -6,6 +6,7 @@ import re
 import msgspec
 
 from plas.gateway.sampling import Function
+from plas.protocol.chat import is_json
 
 _PARAMETERS = {"type": "object", "properties": {"input": {"type": "string"}}, "required": ["input"]}
 _match_opening = re.compile(r'\s*\{\s*"input"\s*:\s*"').match
@@ -41,6 +42,21 @@ class InputReader:
         self._index = characters.end()
         return str(json.loads(f'"{characters[0]}"', strict=False))
 
+    def read_remaining_input(self, arguments: str) -> str:
+        """Return the rest of the input, once `arguments` are final.
+
+        What is not a valid `input` string is passed on verbatim, so the tool can report the error.
+        """
+        text = self.read_new_input(arguments)
+        if not self._index:
+            try:
+                return msgspec.json.decode(arguments, type=_Arguments).input
+            except (msgspec.DecodeError, RecursionError):
+                return arguments
+        remainder = arguments[self._index :]
+        is_closed = remainder.rstrip() == '"' or is_json('{"input":"' + remainder)
+        return text if is_closed and remainder.startswith('"') else text + remainder
+
 
 def build_custom_function(
     name: str, description: str | None, input_format: CustomFormat | None
@@ -59,8 +75,4 @@ def encode_custom_input(text: str) -> str:
 
 
 def decode_custom_input(arguments: str) -> str:
-    """If the model wrote no `input` string, the tool gets `arguments` and can report the error."""
-    try:
-        return msgspec.json.decode(arguments, type=_Arguments).input
-    except (msgspec.DecodeError, RecursionError):
-        return arguments
+    return InputReader().read_remaining_input(arguments)

@@ -189,7 +189,10 @@ class ResponseRenderer(Renderer):
         if isinstance(item, ToolCallItem):
             _complete_tool_item(item, status, text)
             if isinstance(item, CustomToolCallItem):
-                events = render("custom_tool_call_input.done", input=item.input)
+                reader = self._input_readers.get(self._channel, InputReader())
+                remainder = reader.read_remaining_input(text)
+                events = self._render_delta_event(index, remainder) if remainder else b""
+                events += render("custom_tool_call_input.done", input=item.input)
             else:
                 events = render("function_call_arguments.done", name=item.name, arguments=text)
         else:
