@@ -17,11 +17,11 @@ from plas.gateway.compatible.messages_request import (
 from plas.gateway.compatible.rendering import Renderer
 from plas.gateway.compatible.requests import TRANSLATION_VERSION, CompletionRequest
 from plas.gateway.compatible.submission import submit_request
+from plas.gateway.compatible.token_counts import fetch_token_count
 from plas.gateway.compatible.turns import Conversation
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange, HttpError
-from plas.gateway.identifiers import generate_call_id
 from plas.gateway.prompts import PromptEncoder
 from plas.gateway.sampling import JsonObject
 from plas.protocol.calls import Admitted, Call, CountTokens, TokenCount
@@ -175,9 +175,9 @@ async def count_message_tokens(gateway: Gateway, exchange: Exchange) -> None:
     owners, tenant = gateway.owners, gateway.authenticator.get_tenant(exchange)
     request = _decode_request(gateway.prompts, exchange.body, None, is_whole=True)
     submit = gateway.prompts.build_submit(tenant, "", "", request.call, is_incremental=False)
-    query = CountTokens(0, 0, tenant, generate_call_id(), submit.content, submit.sampling.options)
-    cell = owners.locate(query, owners.model_routes.select_model_index(request.model))
-    reply = await owners.fetch(cell, query, owners.settings.outcome_timeout_s, len(exchange.body))
+    query = CountTokens(0, 0, tenant, "", submit.content, submit.sampling.options)
+    model_index = owners.model_routes.select_model_index(request.model)
+    reply = await fetch_token_count(owners, query, model_index, len(exchange.body))
     assert isinstance(reply, TokenCount)
     if reply.error:
         raise build_request_error(reply.error)

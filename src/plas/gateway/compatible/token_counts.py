@@ -1,0 +1,54 @@
+"""Sends a token count, which belongs to no program, to whichever cell answers."""
+
+import asyncio
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from plas.gateway.identifiers import generate_call_id
+from plas.gateway.owners import Owners
+from plas.protocol.calls import AnyReply, CountTokens
+
+HEDGE_DELAY_S = 2.0
+"""The next cell also gets a query that has had no reply for this long."""
+MAX_CELL_COUNT = 4
+MAX_SAMPLE_COUNT = 64
+
+
+async def fetch_token_count(
+    owners: Owners, query: CountTokens, model_index: int, buffered_bytes: int
+) -> AnyReply:
+    """Return the first reply of a cell of the model. Raises `HttpError` if there is none."""
+    timeout_s = owners.settings.outcome_timeout_s
+    hedge_delay_s = min(HEDGE_DELAY_S, timeout_s / MAX_CELL_COUNT)
+    queries = _iterate_cell_queries(owners, query, model_index)
+    tasks: set[asyncio.Task[AnyReply]] = set()
+    errors: list[BaseException] = []
+    try:
+        while (target := next(queries, None)) or tasks:
+            if target:
+                tasks.add(asyncio.create_task(owners.fetch(*target, timeout_s, buffered_bytes)))
+            done, tasks = await asyncio.wait(
+                tasks, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED
+            )
+            errors += [error for task in done if (error := task.exception())]
+            for task in done:
+                if task.exception() is None:
+                    return task.result()
+        raise errors[0]
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+def _iterate_cell_queries(
+    owners: Owners, query: CountTokens, model_index: int
+) -> Iterator[tuple[int, CountTokens]]:
+    """Yield copies of `query` with random program IDs that select distinct cells."""
+    cells: set[int] = set()
+    for _ in range(MAX_SAMPLE_COUNT):
+        cell_query = replace(query, program_id=generate_call_id())
+        cell = owners.locate(cell_query, model_index)
+        if cell not in cells and len(cells) < MAX_CELL_COUNT:
+            cells.add(cell)
+            yield cell, cell_query
