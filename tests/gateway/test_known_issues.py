@@ -6,7 +6,12 @@ from contextlib import suppress
 import msgspec
 import pytest
 
+from plas.gateway.identifiers import DERIVED_ID_PREFIX
+from plas.gateway.tool_call_ids import find_program_tag, tag_tool_call_id
 from plas.protocol import calls
+from plas.protocol.chat import ChatMessage, FunctionCall, ToolCall
+from plas.protocol.routing import SUCCESSOR_SEPARATOR
+from plas.protocol.settings import Limits
 from plas.scheduler.core.state import Program
 from plas.scheduler.core.submission import RequestError, find_submitted_call
 from plas.scheduler.log.records import CallSummary
@@ -65,11 +70,18 @@ def test_call_of_an_earlier_release_does_not_match_another_thinking_budget(scrip
         find_submitted_call(program, second)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="limits precede the call's lookup")
-def test_repeat_survives_a_lower_limit_on_dependencies(scripted):
-    limit = scripted.gateway.config.limits.dependencies_per_call
-    body = {"messages": [USER], "depends_on": [f"c{index}" for index in range(limit + 1)]}
-    request = scripted.send("PUT", "/v1/programs/p/calls/c", body)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the limit precedes the lookup")
+def test_repeat_survives_a_lower_limit_on_the_body(start_scripted):
+    scripted = start_scripted(limits=Limits(body_bytes=10_000))
+    request = scripted.send("PUT", "/v1/programs/p/calls/c", {"messages": [USER] * 400})
     with suppress(queue.Empty):  # The call stands for one that a higher limit has admitted.
         scripted.owner.send_call(scripted.owner.receive(calls.Submit))
     assert request.read_json()[0] == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tag exceeds 40 characters")
+def test_long_tool_call_id_carries_its_inferred_program():
+    program_id = f"{DERIVED_ID_PREFIX}{'a' * 16}{SUCCESSOR_SEPARATOR}{'b' * 16}"
+    tool_call_id = tag_tool_call_id(program_id, "Zq" * 16)  # The length of llama.cpp's IDs.
+    message = ChatMessage("assistant", tool_calls=[ToolCall(tool_call_id, FunctionCall("run"))])
+    assert find_program_tag(message)

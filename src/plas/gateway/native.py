@@ -14,6 +14,7 @@ from plas.gateway.http.exchange import Exchange, HttpError, send_error
 from plas.gateway.http.router import Router
 from plas.gateway.identifiers import check_id
 from plas.gateway.large_bodies import LargeBodyPacer
+from plas.gateway.message_fields import find_unknown_field
 from plas.gateway.model_routes import ROUTE_ERROR_CODES
 from plas.gateway.multiplex import MultiplexedExchange
 from plas.gateway.native_bodies import (
@@ -94,7 +95,19 @@ class NativeApi:
         submit, model = self._build_submit(exchange, exchange.body, tenant, program_id, call_id)
         submit.wait = Wait.ADMISSION_AND_FINAL if wait_s else Wait.NONE
         submit.route_step = self._owners.model_routes.select_first_step(model)
-        self._send_submit(exchange, submit, model, wait_s or math.inf, exchange.body)
+        if rejection := self._find_rejection(submit, exchange.body):
+            # A higher limit or an earlier release can have admitted the call.
+            submit.is_lookup, submit.depends_on = True, ()
+        self._send_submit(exchange, submit, model, wait_s or math.inf, exchange.body, rejection)
+
+    def _find_rejection(self, submit: calls.Submit, data: bytes) -> HttpError | None:
+        """Return the error for `submit` if it is a new call."""
+        if len(submit.depends_on) > (limit := self._gateway.config.limits.dependencies_per_call):
+            message = f"`depends_on` has {len(submit.depends_on)} entries; the limit is {limit}"
+            return HttpError(413, "too_many_dependencies", message)
+        if path := find_unknown_field(data):
+            return build_request_error(f"invalid request body: unknown field `{path}`")
+        return None
 
     def _build_submit(
         self, exchange: Exchange, data: bytes, tenant: str, program_id: str, call_id: str
@@ -102,9 +115,6 @@ class NativeApi:
         """Return the call of the body `data`, and its requested model."""
         body = decode_json(_request_decoder, data, "request body")
         depends_on = body.depends_on or ()
-        if len(depends_on) > (limit := self._gateway.config.limits.dependencies_per_call):
-            message = f"`depends_on` has {len(depends_on)} entries; the limit is {limit}"
-            raise HttpError(413, "too_many_dependencies", message)
         tools = NO_TOOLS_MESSAGE if body.parent and body.tools == [] else encode_tools(body.tools)
         call = CallInput(encode_messages(body.messages), tools, body, body.parent, depends_on)
         call.decoded_messages, call.retains_prompt = body.messages, True
@@ -121,26 +131,39 @@ class NativeApi:
         return submit, body.model or default_model
 
     def _send_submit(
-        self, exchange: Exchange, submit: calls.Submit, model: str, wait_s: float, data: bytes
+        self,
+        exchange: Exchange,
+        submit: calls.Submit,
+        model: str,
+        wait_s: float,
+        data: bytes,
+        rejection: HttpError | None = None,
     ) -> None:
+        """With a `rejection`, `submit` is a lookup, and an unknown call gets that error."""
         owners, step = self._owners, submit.route_step
 
         def choose_fallback(error: calls.Error) -> Callable[[], None] | None:
-            is_first_mismatch = error.code == "call_id_reused" and not submit.is_lookup
+            is_unknown = rejection and error.code in ("call_not_found", "program_not_found")
+            if rejection and is_unknown and owners.model_routes.is_last_step(model, step):
+                return partial(send_error, exchange, rejection)
+            is_first_mismatch = error.code == "call_id_reused" and (
+                rejection or not submit.is_lookup
+            )
             if is_first_mismatch and (earlier := find_earlier_body(CALL_PATH, data, 2)):
                 ids = (submit.tenant, submit.program_id, submit.call_id)
                 lookup, _ = self._build_submit(exchange, earlier.data, *ids)
                 lookup.body_mac = restrict_body_mac(lookup.body_mac, earlier.translation_version)
                 lookup.is_lookup, lookup.wait, lookup.route_step = True, submit.wait, step
+                lookup.depends_on = submit.depends_on
                 return partial(self._send_submit, exchange, lookup, model, wait_s, data)
-            if error.code not in ROUTE_ERROR_CODES:
+            if error.code not in ROUTE_ERROR_CODES and not is_unknown:
                 return None
             next_step = owners.model_routes.select_next_step(
                 model, step, error.code, error.obstacle
             )
             # The previous message can still be in the outbox of a connection.
             next_submit = msgspec.structs.replace(submit, request_id=0, route_step=next_step)
-            return partial(self._send_submit, exchange, next_submit, model, wait_s, data)
+            return partial(self._send_submit, exchange, next_submit, model, wait_s, data, rejection)
 
         operation = NativeOperation(exchange, submit.program_id)
         cell = owners.locate(submit, step.model_index if step else 0)
