@@ -1,9 +1,12 @@
 """Checks that reject a new native call, but not the resubmission of an admitted one."""
 
+import httpx
 import pytest
 
+from plas.deploy.local import LocalCluster
 from plas.protocol import calls
 from plas.protocol.settings import Limits
+from tests.http.background import TIMEOUT_S
 
 USER = {"role": "user", "content": "a"}
 FUNCTION = {"name": "run", "arguments": "{}"}
@@ -55,3 +58,19 @@ def test_messages_that_sdks_echo_are_accepted(http):
         "provider_specific_fields": {"refusal": None},
     }
     assert http.put("/v1/programs/echo/calls/c", json={"messages": [USER, message]}).is_success
+
+
+def test_new_call_is_rejected_after_a_lookup_in_every_model(tmp_path):
+    config_path = tmp_path / "config.toml"
+    config_path.write_text("[models.large]\n[models.small]\n")
+    with (
+        LocalCluster(tmp_path / "data", "--config", config_path, "--engines", 2) as cluster,
+        httpx.Client(base_url=cluster.url, timeout=TIMEOUT_S, trust_env=False) as http,
+    ):
+        for model in ("large", "small"):
+            body = {"messages": [USER], "model": model}
+            assert http.put(f"/v1/programs/p/calls/{model}", json=body).is_success
+        for body, status, _ in INVALID_BODIES:
+            for model in (None, "large", "small"):
+                response = http.put("/v1/programs/p/calls/c", json=body | {"model": model})
+                assert response.status_code == status, response.text
