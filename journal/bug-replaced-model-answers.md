@@ -15,3 +15,8 @@ is checked against its `/v1/models`. A server that fails either check leaves, an
 can still answer with another model until the next probe, 0.5 s later.
 
 **Tests.** tests/engine/test_wrong_servers.py.
+
+**Regression**, found by a second model. An unstreamed response ends its call's promotion, so a waiting promoted call
+could preempt it at its own arrival. In 0.3.0 that discarded the whole response. With the model check, which looks up
+the request, it crashed the host. A response with a finish reason is now never moved and starts no preemption
+(`test_whole_response_is_not_preempted`, tests/engine/test_server_progress.py).

@@ -2,6 +2,7 @@
 
 import pytest
 
+from plas.engine.adapter.chunks import Choice, Chunk, Delta, Usage
 from plas.engine.adapter.gauges import QueueDetector, ServerLoad
 from plas.engine.adapter.moves import PREEMPTION_DELAY_S
 from plas.engine.adapter.open_requests import TIMEOUT_GROWTH_RATIO, TOKEN_TIMEOUT_S
@@ -51,6 +52,23 @@ def test_request_that_waits_inside_the_server_returns_for_promotion(fields):
     harness.advance_time(2)
     assert list(harness.open_requests) == [0, 1, 2, 3]
     assert harness.get_result(4).finish_reason == WAIT_TIMEOUT_CAUSE
+
+
+@pytest.mark.parametrize("is_advanced", [False, True])
+def test_whole_response_is_not_preempted(is_advanced):
+    harness = Harness()
+    harness.dispatch_call(0, is_streaming=False, priority=PROMOTED)
+    harness.dispatch_call(1, is_streaming=False, priority=PROMOTED, attempt=5)
+    harness.now = PREEMPTION_DELAY_S
+    response = Chunk([Choice(message=Delta("answer"), finish_reason="stop")], Usage(10, 100))
+    needs_advance = harness.engine.accept_chunk(0, response, harness.now)
+    if is_advanced:
+        harness.engine.advance(harness.now)
+    else:
+        assert not needs_advance  # That could preempt another request, although a slot is due.
+    assert list(harness.open_requests) == [0]
+    assert harness.complete_request(0).text == "answer"
+    assert list(harness.open_requests) == [1]
 
 
 def test_server_reports_whole_outputs_only_while_it_cannot_preempt():

@@ -155,9 +155,10 @@ class ServerEngine:
             return False
         if attempt.is_streaming:  # The first token does not wait for the host's stream interval.
             self.reports.append(attempt.build_progress(now))
-        if self._waiting:
+        # After a `finish_reason`, `complete_request` frees the slot without a preemption.
+        if can_send := bool(self._waiting) and completion.finish_reason is None:
             self.next_event_at = now
-        return attempt.is_streaming or bool(self._waiting)
+        return attempt.is_streaming or can_send
 
     def accept_kv_events(self, events: list[KvEvent] | None, now: float) -> None:
         """`events` is None if some have been lost."""
