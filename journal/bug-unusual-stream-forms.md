@@ -18,3 +18,7 @@ follows its finish reason. The result has the last usage, and service still cove
 **Tests.** `test_tool_calls_with_one_index_are_separated_by_their_ids` and
 `test_final_usage_replaces_a_higher_running_count` (tests/engine/test_answers.py), and
 tests/engine/test_connection.py.
+
+**Regression**, found by a second model. If each fragment had its own ID and repeated the name, an empty first or last
+fragment became another call. A repeated name now starts a call only after complete JSON arguments. Two calls of one
+tool with one index therefore merge if the first has an empty string as its arguments, as in 0.3.0.

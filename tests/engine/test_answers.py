@@ -77,8 +77,18 @@ def test_tool_call_is_streamed_with_its_whole_name(names):
         ([("a", "f", "{"), ("b", "f", "}")], [("f", "{}")]),
         ([("a", "f", ""), ("b", None, "{}")], [("f", "{}")]),
         ([(None, "f", ""), ("a", "f", "{}")], [("f", "{}")]),
+        ([("a", "f", ""), ("b", "f", "{"), ("c", "f", "}")], [("f", "{}")]),
+        ([("a", "f", "{"), ("b", "f", "}"), ("c", "f", "")], [("f", "{}")]),
+        ([("a", "f", "{}"), ("b", "f", ""), (None, None, "[]")], [("f", "{}"), ("f", "[]")]),
+        (
+            [("a", "f", ""), ("b", "f", "{}"), ("c", "f", ""), ("d", "f", "[]")],
+            [("f", "{}"), ("f", "[]")],
+        ),
     ],
-    ids=["whole calls", "no arguments", "ID per fragment", "ID without a name", "late ID"],
+    ids=[
+        *("whole calls", "no arguments", "ID per fragment", "ID without a name", "late ID"),
+        *("empty first fragment", "empty last fragment", "empty second start", "two fragmented"),
+    ],
 )
 def test_tool_calls_with_one_index_are_separated_by_their_ids(fragments, expected):
     harness = Harness()

@@ -156,5 +156,12 @@ def _starts_next_call(delta: ToolCallDelta, previous: ToolCall, previous_id: str
     """
     if delta.index is None:
         return True
-    arguments, has_name = previous.function.arguments, delta.function and delta.function.name
-    return bool(previous_id and has_name and (not arguments or is_json(arguments)))
+    function, arguments = delta.function, previous.function.arguments
+    if not (previous_id and function and function.name):
+        return False
+    if function.name != previous.function.name:
+        return not arguments or is_json(arguments)
+    has_id_per_fragment = previous_id != previous.id
+    if has_id_per_fragment and not (function.arguments or "").strip():
+        return False
+    return is_json(arguments)
