@@ -13,6 +13,8 @@ from plas.protocol.chat import MAX_PART_COUNT
 
 CHAT, NATIVE = ("POST", "/v1/chat/completions"), ("PUT", "/v1/programs/p/calls/c")
 USER = {"role": "user", "content": "a"}
+TEXT_PARTS = [{"type": "text", "text": "a"}] * (MAX_PART_COUNT + 1)
+DOCUMENT = {"type": "document", "source": {"type": "text", "data": "a", "content": None}}
 
 
 def build_dense_body(value_count, is_in_arguments=False):
@@ -47,12 +49,6 @@ def test_long_namespace_name_is_rejected(scripted):
     assert request.read_error() == (400, "invalid_request")
 
 
-def test_message_with_too_many_text_blocks_is_rejected(scripted):
-    content = [{"type": "text", "text": "a"}] * (MAX_PART_COUNT + 1)
-    request = scripted.send("POST", "/v1/messages", {"messages": [USER | {"content": content}]})
-    assert request.read_error() == (400, "invalid_request")
-
-
 def test_required_names_are_not_compared_with_each_property():
     """A comparison of all pairs would take several minutes, beyond the timeout of a test."""
     schema = {
@@ -80,3 +76,34 @@ def test_further_items_of_an_output_do_not_copy_its_text(fields):
     assert peak_bytes - current_bytes < text_bytes / 2
     [message] = messages.join_pieces()
     assert len(message.reasoning or message.content) == text_bytes + 1
+
+
+@pytest.mark.parametrize("key", ["arguments", r"\u0061rguments"])
+def test_values_in_arguments_count_whatever_escapes_precede_them(scripted, key):
+    body = {"user": '\\"\\'} | build_dense_body(1_100_000, is_in_arguments=True)
+    data = json.dumps(body).replace("arguments", key).encode()
+    assert scripted.send(*NATIVE, data).read_error() == (413, "context_limit_exceeded")
+
+
+def test_commas_in_text_do_not_limit_the_rate(scripted, monkeypatch):
+    monkeypatch.setattr("plas.gateway.large_bodies.TENANT_BYTES_PER_S", 1)
+    for _ in range(2):
+        request = scripted.send(*NATIVE, {"messages": [USER | {"content": "1," * 300_000}]})
+        scripted.owner.send_call(scripted.owner.receive(calls.Submit))
+        assert request.read_json()[0] == 200
+
+
+@pytest.mark.parametrize(
+    ("path", "body"),
+    [
+        ("/v1/responses", {"input": '"1",' * 1_100_000, "truncation": "auto"}),
+        ("/v1/responses", {"input": "a", "tools": [{"type": "function", "name": "f" * 300}]}),
+        ("/v1/responses", {"input": [USER | {"content": TEXT_PARTS}]}),
+        ("/v1/messages", {"messages": [USER | {"content": TEXT_PARTS}]}),
+        ("/v1/messages", {"messages": [USER | {"content": [DOCUMENT]}]}),
+    ],
+)
+def test_request_of_linear_cost_is_accepted(scripted, path, body):
+    request = scripted.send("POST", path, body)
+    scripted.owner.send_call(scripted.owner.receive(calls.Submit))
+    assert request.read_json()[0] == 200

@@ -4,6 +4,7 @@ A body of 32 MB takes about 1 s from the gateway to the server. See journal/gate
 """
 
 import asyncio
+import re
 import time
 from collections.abc import Coroutine
 from typing import Any
@@ -21,6 +22,9 @@ BYTES_PER_VALUE = 32
 MAX_UNPACED_VALUE_COUNT = MAX_UNPACED_BYTES // BYTES_PER_VALUE
 MIN_VALUE_LIMIT = 1 << 20
 """A lower `limits.context_tokens` does not lower the limit on values, so truncation still works."""
+
+# Any letter of the key can be a Unicode escape.
+_find_arguments = re.compile(rb'"[arguments\\0-9A-Fbcdf]{9,54}+"\s*+:\s*+"([^"]*)').findall
 
 
 class LargeBodyPacer:
@@ -51,9 +55,15 @@ class LargeBodyPacer:
         if len(body) <= 2 * MAX_UNPACED_VALUE_COUNT:  # Each value takes at least 2 bytes.
             return 0
         self._gateway.authenticator.get_tenant(exchange)
-        value_count = sum(map(body.count, (b",", b"[", b"{")))
         context_tokens = self._gateway.config.limits.context_tokens
-        if value_count > max(MIN_VALUE_LIMIT, BYTES_PER_TOKEN * context_tokens):
+        max_count = max(MIN_VALUE_LIMIT, BYTES_PER_TOKEN * context_tokens)
+        value_count = _count_delimiters(body)
+        if value_count > MAX_UNPACED_VALUE_COUNT:
+            unescaped_body = body.replace(b"\\\\", b"").replace(b'\\"', b"")
+            # A value and its key have at most 4 quotes, so more quotes prove an excess of values.
+            if unescaped_body.count(b'"') <= 4 * max_count:
+                value_count = _count_delimiters(_remove_text(unescaped_body))
+        if value_count > max_count:
             overflow = find_context_overflow(value_count // BYTES_PER_TOKEN, context_tokens)
             message = f"{overflow}; this estimate counts {value_count} commas and opening brackets"
             raise HttpError(413, "context_limit_exceeded", message)
@@ -82,3 +92,12 @@ class LargeBodyPacer:
             server.buffered_bytes -= body_bytes
         if coroutine := handler(exchange):
             await coroutine
+
+
+def _count_delimiters(data: bytes) -> int:
+    return sum(map(data.count, (b",", b"[", b"{")))
+
+
+def _remove_text(body: bytes) -> bytes:
+    """Keep only the strings that are decoded as JSON. `body` must have no escaped quote."""
+    return b"".join(body.split(b'"')[::2]) + b"".join(_find_arguments(body))

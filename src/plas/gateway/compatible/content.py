@@ -2,9 +2,8 @@
 
 from collections import defaultdict
 
-from plas.gateway.errors import build_request_error
 from plas.gateway.sampling import JsonObject
-from plas.protocol.chat import MAX_PART_COUNT, ChatMessage, FunctionCall, ToolCall
+from plas.protocol.chat import ChatMessage, FunctionCall, ToolCall
 
 Part = str | JsonObject
 """Text, or another content part in chat completions format."""
@@ -12,10 +11,6 @@ Part = str | JsonObject
 
 def join_parts(parts: list[Part]) -> str | list[JsonObject]:
     """Return text as a string, so that a string and a list of one text part are the same prompt."""
-    if len(parts) > MAX_PART_COUNT:
-        raise build_request_error(
-            f"a message has {len(parts)} parts; the limit is {MAX_PART_COUNT}"
-        )
     texts = [part for part in parts if isinstance(part, str)]
     if len(texts) == len(parts):
         return "\n".join(texts)

@@ -47,7 +47,7 @@ class Source(msgspec.Struct, gc=False):
     media_type: str = ""
     data: str = ""
     url: str = ""
-    content: "str | list[Block]" = ""
+    content: "str | list[Block] | None" = None
 
 
 class ToolChange(msgspec.Struct, gc=False):
@@ -269,7 +269,7 @@ def _translate_document(block: Block) -> list[Part]:
     if isinstance(source, Source) and source.type == "content":
         if isinstance(source.content, str):
             return [*heading, source.content]
-        return [*heading, *map(_translate_block, source.content)]
+        return [*heading, *map(_translate_block, source.content or ())]
     return [*heading, _translate_block(block)]
 
 

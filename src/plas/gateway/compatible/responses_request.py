@@ -1,6 +1,6 @@
 """Requests of the OpenAI Responses API, and their chat completions form."""
 
-from typing import Annotated, Any, Generic, Literal
+from typing import Any, Generic, Literal
 
 import msgspec
 
@@ -42,7 +42,7 @@ from plas.protocol.chat import ChatMessage
 
 # The last turn must follow the history, and its output can be several items.
 HISTORY_SEARCH = HistorySearch(b"input", (ASSISTANT_FIELD, (b"type", b"function_call")), 6)
-MAX_TOOL_NAME_LENGTH = 256
+MAX_NAMESPACE_LENGTH = 256
 """The name of a namespace is repeated for each of its tools."""
 _OUTPUT_ITEM_TYPES = ("function_call", "custom_tool_call", "reasoning", "item_reference")
 
@@ -82,7 +82,7 @@ class ResponsesTool(msgspec.Struct, gc=False):
     """This has the fields of the types `function`, `custom` and `namespace`."""
 
     type: str
-    name: Annotated[str, msgspec.Meta(max_length=MAX_TOOL_NAME_LENGTH)] = ""
+    name: str = ""
     description: str | None = None
     parameters: JsonObject | None = None
     strict: bool | None = None
@@ -169,6 +169,10 @@ def collect_tools(
         namespace, tools = (
             (entry.name, entry.tools) if entry.type == "namespace" else (None, [entry])
         )
+        if namespace and len(namespace) > MAX_NAMESPACE_LENGTH:
+            raise build_request_error(
+                f"`tools[{index}].name` exceeds {MAX_NAMESPACE_LENGTH} characters"
+            )
         for tool in tools:
             if tool.type not in ("function", "custom"):
                 check_vendor_tool(index, tool.type, len(request.tools or ()))
