@@ -12,7 +12,10 @@ no dependency.
 
 **Fix:** The gateway waits until the parent is final, and only then reads its prompt.
 
-**Cost:** One more read per copy. A streamed follow-up is silent while it waits.
+**Regression, found by a second model:** A streamed follow-up was silent while it waited, so a read
+timeout ended it. It now gets its headers and comments (`tests/gateway/test_waiting_follow_ups.py`).
+
+**Cost:** One more read per copy. Headers that precede the admission name no inferred program.
 
 **Test:**
 `tests/gateway/test_call_identity.py::test_follow_up_with_new_instructions_waits_for_a_running_response`.

@@ -65,3 +65,17 @@ def test_follow_ups_with_a_reference_differ_by_their_first_item(http):
 
     statuses = [send_follow_up(word).status_code for word in ("apples", "lemons", "apples")]
     assert statuses == [200, 422, 200]
+
+
+@pytest.mark.parametrize(
+    ("path", "body", "field"),
+    [
+        ("/v1/chat/completions", {"messages": [USER]}, "created"),
+        ("/v1/responses", {"input": [USER]}, "created_at"),
+    ],
+)
+def test_call_without_a_stored_creation_time_has_that_of_the_repeat(scripted, path, body, field):
+    request = scripted.send("POST", path, body)
+    submit = scripted.owner.receive(calls.Submit)
+    scripted.owner.send_call(submit, created_unix_s=0)
+    assert request.read_json()[1][field] >= submit.created_unix_s > 0

@@ -9,6 +9,7 @@ import re
 import time
 from collections.abc import Callable
 from functools import partial
+from typing import Any
 
 from plas.gateway.compatible.rendering import Renderer
 from plas.gateway.context import Gateway
@@ -38,10 +39,12 @@ _find_prompt_tokens = re.compile(r"(\d{1,9}) (?:input )?tokens|\(length (\d{1,9}
 class Completion(Operation):
     __slots__ = (
         "_admitted",
+        "_created_unix_s",
         "_encode_prompt",
         "_exchange",
         "_gateway",
         "_has_generated_id",
+        "_has_sent_events",
         "_id_headers",
         "_renderer",
         "_silence_slot",
@@ -62,6 +65,8 @@ class Completion(Operation):
         self._exchange = exchange
         self._renderer = renderer
         self._id_headers = b""
+        self._has_sent_events = False
+        self._created_unix_s = int(time.time())
         self._admitted: Admitted | None = None
         self._silence_slot: set[Callable[[], None]] | None = None
 
@@ -72,6 +77,7 @@ class Completion(Operation):
         if not self._id_headers:
             self._identify_call(reply.program_id, call.call_id)
         if call.status == "completed":
+            self._set_creation_time(call)
             self._deliver_result(call)
         elif call.error == calls.PROMPT_LOST_CAUSE and self._has_generated_id:
             message = f"call {call.call_id!r} was cancelled during an outage; repeat the request"
@@ -82,6 +88,7 @@ class Completion(Operation):
     def handle_progress(self, reply: Admitted | calls.TextDelta) -> None:
         if self._admitted is None and isinstance(reply, Admitted):
             self._admitted = reply
+            self._set_creation_time(reply)
             if not reply.is_volatile:
                 self._encode_prompt = None
             self._identify_call(reply.program_id, reply.call_id)
@@ -130,6 +137,10 @@ class Completion(Operation):
         body = self._renderer.render_response(call)
         self._exchange.respond(200, body, headers=self._id_headers)
 
+    def _set_creation_time(self, call: Admitted | Call) -> None:
+        """A call of an earlier release has no stored time, so it gets that of the request."""
+        call.created_unix_s = call.created_unix_s or self._created_unix_s
+
     def _identify_call(self, program_id: str, call_id: str) -> None:
         """An empty `program_id` stands for that of the request."""
         assert isinstance(self.request, calls.Request)
@@ -146,7 +157,7 @@ class StreamedCompletion(Completion):
         if isinstance(reply, Admitted):
             super().handle_progress(reply)
         elif self._admitted is not None:
-            if not self._exchange.status:
+            if not self._has_sent_events:
                 self._start_stream(self._admitted)
                 self._cancel_timer()
                 self._set_timer(self._gateway.config.gateway.keep_alive_interval_s)
@@ -167,7 +178,7 @@ class StreamedCompletion(Completion):
         return min(timeout_s, settings.response_start_timeout_s)
 
     def _end_silence(self) -> None:
-        if self._exchange.status:
+        if self._has_sent_events:
             self._exchange.write(self._renderer.render_keep_alive())
         else:
             assert self._admitted is not None
@@ -176,12 +187,54 @@ class StreamedCompletion(Completion):
         self._set_timer(self._gateway.config.gateway.keep_alive_interval_s)
 
     def _deliver_result(self, call: Call) -> None:
-        if not self._exchange.status:
+        if not self._has_sent_events:
             self._start_stream(call)
         self._exchange.end_stream(self._renderer.render_stream_end(call))
 
     def _start_stream(self, call: Admitted | Call) -> None:
-        self._exchange.start_stream(self._id_headers, self._renderer.render_stream_start(call))
+        events, self._has_sent_events = self._renderer.render_stream_start(call), True
+        if self._exchange.status:  # A `ParentRead` has sent the headers.
+            self._exchange.write(events)
+        else:
+            self._exchange.start_stream(self._id_headers, events)
+
+
+class ParentRead(StreamedCompletion):
+    """A read of a parent's state or prompt, which precedes the submission of `child`.
+
+    While the parent runs, a stream gets comments, since its first event needs the admitted call.
+    """
+
+    __slots__ = ("child", "on_reply")
+    child: calls.Submit
+    on_reply: Callable[[Any], None]
+
+    def handle_reply(self, reply: calls.AnyReply) -> None:
+        self._cancel_timer()
+        self.on_reply(reply)
+
+    def handle_progress(self, reply: Admitted | calls.TextDelta) -> None:
+        if self.child.wait is calls.Wait.STREAM and self._silence_slot is None:
+            start_at = self._exchange.started_at + self._choose_start_timeout_s()
+            self._set_timer(start_at - time.monotonic())
+
+    def handle_error(self, error: HttpError) -> None:
+        if error.code == "program_deleted" and self._renderer.is_inferred:
+            # Status 410 would say that the new call has run.
+            error = HttpError(404, "program_not_found", error.message)
+        super().handle_error(error)
+
+    def _end_silence(self) -> None:
+        if not self._exchange.status:
+            headers = f"X-Call-Id: {self.child.call_id}\r\n"
+            if not self.child.is_inferred:  # Otherwise a successor can admit the call.
+                headers += f"X-Program-Id: {self.child.program_id}\r\n"
+            self._exchange.start_stream(headers.encode())
+        self._exchange.write(b": keep-alive\n\n")
+        self._set_timer(self._gateway.config.gateway.keep_alive_interval_s)
+
+    def _identify_call(self, program_id: str, call_id: str) -> None:
+        """The IDs of the request are those of the parent."""
 
 
 def _describe_overflow(cause: str) -> str:

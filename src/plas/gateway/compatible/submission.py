@@ -9,7 +9,7 @@ from typing import Any
 
 import msgspec
 
-from plas.gateway.compatible.delivery import Completion, StreamedCompletion
+from plas.gateway.compatible.delivery import Completion, ParentRead, StreamedCompletion
 from plas.gateway.compatible.earlier_translations import (
     derive_earlier_roots,
     find_earlier_body,
@@ -89,28 +89,6 @@ def submit_request(
     if call_id is None:
         submission.has_generated_id, submission.is_retry = True, is_sdk_retry(headers)
     submission.run_decoding_step(submission.decode_and_start)
-
-
-class _ParentRead(Completion):
-    """A read of a parent's state or prompt, which precedes the submission."""
-
-    __slots__ = ("on_reply",)
-    on_reply: Callable[[Any], None]
-
-    def handle_reply(self, reply: calls.AnyReply) -> None:
-        self.on_reply(reply)
-
-    def handle_progress(self, reply: calls.Admitted | calls.TextDelta) -> None:
-        """The parent's admission is not that of the new call."""
-
-    def _identify_call(self, program_id: str, call_id: str) -> None:
-        """The new call has no IDs to report yet."""
-
-    def handle_error(self, error: HttpError) -> None:
-        if error.code == "program_deleted" and self._renderer.is_inferred:
-            # Status 410 would say that the new call has run.
-            error = HttpError(404, "program_not_found", error.message)
-        super().handle_error(error)
 
 
 class _Submission(msgspec.Struct):
@@ -448,8 +426,8 @@ class _Submission(msgspec.Struct):
             self._send_with_fields(submit, whole, _PROMPT_FIELDS)
 
         def start_read(read: calls.Request, on_reply: Callable[[Any], None]) -> None:
-            operation = _ParentRead(self.gateway, self.exchange, self.renderer)
-            operation.on_reply = on_reply
+            operation = ParentRead(self.gateway, self.exchange, self.renderer)
+            operation.child, operation.on_reply = submit, on_reply
             self._start_operation(operation, read, parent.model_index, None)
 
         if not 0 <= parent.model_index < len(self.gateway.owners.slot_map.model_table.models):

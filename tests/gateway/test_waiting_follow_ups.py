@@ -1,0 +1,58 @@
+"""A streamed follow-up gets keep-alives while it waits for the prompt of a running response."""
+
+import pytest
+
+from plas.gateway.compatible.responses_chain import ResponseId
+from plas.protocol import calls
+from plas.runtime.config import GatewaySettings
+
+KEEP_ALIVE = ": keep-alive"
+
+
+@pytest.fixture
+def scripted(start_scripted):
+    return start_scripted(gateway=GatewaySettings(keep_alive_interval_s=0.01))
+
+
+def start_follow_up(scripted):
+    parent_id = ResponseId("p", "parent", is_stored=True).encode()
+    body = {"input": "b", "instructions": "new", "previous_response_id": parent_id, "stream": True}
+    stream = scripted.send("POST", "/v1/responses", body)
+    read = scripted.owner.receive(calls.GetCall)
+    scripted.owner.send_call(read, "running")
+    assert [stream.read_event() for _ in range(2)] == [KEEP_ALIVE] * 2
+    assert stream.read_head().headers["X-Program-Id"] == "p"
+    return stream, read
+
+
+def receive_submit(scripted, read):
+    scripted.owner.send_call(read)
+    part = calls.PromptPart(b'[{"role": "user", "content": "a"}]', None)
+    scripted.owner.send(calls.Prompt(scripted.owner.receive(calls.GetPrompt).request_id, [part]))
+    return scripted.owner.receive(calls.Submit)
+
+
+def read_event_names(stream):
+    events = (event for event in stream.read_remaining_events() if event != KEEP_ALIVE)
+    return [event.partition("\n")[0].removeprefix("event: response.") for event in events]
+
+
+@pytest.mark.parametrize("has_preview", [False, True])
+def test_events_follow_the_keep_alives(scripted, has_preview):
+    stream, read = start_follow_up(scripted)
+    submit = receive_submit(scripted, read)
+    if has_preview:
+        scripted.owner.send_call(submit, "running")
+        scripted.owner.send_text(submit, 0, "te")
+    scripted.owner.send_call(submit, text="text")
+    names = read_event_names(stream)
+    assert (names[0], names.count("created"), names[-1]) == ("created", 1, "completed")
+    assert stream.read_head().headers["X-Call-Id"] == submit.call_id
+
+
+@pytest.mark.parametrize("is_submitted", [False, True])
+def test_error_after_a_keep_alive_is_an_event(scripted, is_submitted):
+    stream, read = start_follow_up(scripted)
+    request = receive_submit(scripted, read) if is_submitted else read
+    scripted.owner.send_error(request, "program_deleted")
+    assert read_event_names(stream) == ["failed"]
