@@ -19,3 +19,8 @@ replaces a lower default of vLLM's model. A prompt that is truncated to that lim
 
 **Tests.** tests/engine/test_context_limit.py, `test_request_has_an_output_limit_that_its_charge_covers`
 (tests/engine/test_server_engine.py), and the default limit's case in tests/engine/test_llama_cpp.py.
+
+**Regression**, found by a second model. With a lowered limit and no tokenizer, the added `max_tokens` could exceed a
+generic server's context, and its error failed a valid call unless it had a known wording. After any rejection by a
+generic server, the request is now repeated once without a limit that the client did not set, so only that server's
+context limits the output (tests/engine/test_wrong_servers.py).

@@ -231,7 +231,12 @@ class Enrolment:
         salt = self._get_tenant_salt(dispatch.tenant)
         headers = {"X-Request-Id": sampling.request_id, "traceparent": sampling.traceparent}
         body = encode_request(request, self._info, salt)
-        await self._client.stream_completion(body, deliver_chunk, headers)
+        try:
+            await self._client.stream_completion(body, deliver_chunk, headers)
+        finally:
+            # An unstreamed response is delivered in this task, which can have cancelled itself.
+            if self._tasks.get(attempt_id) is not task:
+                raise asyncio.CancelledError
 
     async def _relax_request(
         self, dispatch: Dispatch, request: Request, error: ServerError
@@ -245,13 +250,17 @@ class Enrolment:
         conversation, sampling = request.conversation, dispatch.sampling
         if error.is_context_overflow():
             return await self._lower_max_tokens(dispatch, request, error)
-        is_own_limit = sampling.max_tokens >= self._config.limits.context_tokens
-        if request.max_tokens is not None and is_own_limit and "max_tokens" in str(error):
-            request.max_tokens = None  # The client has set none, and the server's own is lower.
-            return True
         # vLLM without a reasoning parser returns no reasoning.
         is_budget_error = BUDGET_OPTION in str(error) and sampling.thinking_budget_tokens
-        return bool(is_budget_error) and conversation.options.pop(BUDGET_OPTION, None) is not None
+        if is_budget_error and conversation.options.pop(BUDGET_OPTION, None) is not None:
+            return True
+        is_own_limit = sampling.max_tokens >= self._config.limits.context_tokens
+        # The wording of a generic server is unknown.
+        can_be_limit_error = self._info.kind == "generic" or "max_tokens" in str(error)
+        if request.max_tokens is not None and is_own_limit and can_be_limit_error:
+            request.max_tokens = None  # The client has set none, and the server's own is lower.
+            return True
+        return False
 
     async def _lower_max_tokens(
         self, dispatch: Dispatch, request: Request, error: ServerError
