@@ -3,7 +3,7 @@
 import asyncio
 import json
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
@@ -69,6 +69,8 @@ class MockServer:
         self.headers: list[dict[str, str]] = []
         """The bodies and headers of all completion requests except the adapter's canaries."""
         self.models_status = self.completion_status = 200
+        self.is_valid: Callable[[dict[str, Any]], bool] = lambda _body: True
+        """A body for which this is false gets status 422."""
         self.bytes_per_token = 1
         self.letter = "w"
         """Starts each word of the responses that begin from now on."""
@@ -128,6 +130,8 @@ class MockServer:
         if instruction != "Hello" or body.get("max_tokens") not in (1, CANARY_TOKENS):
             self.requests.append(dict(body))
             self.headers.append({name.lower(): value for name, value in request.headers.items()})
+        if not self.is_valid(body):
+            return web.json_response({"error": "validation failed"}, status=422)
         statuses = {"invalid": 400, "error": 500, "limited": 429}
         statuses["busy"] = 200 if is_repeated else 429
         if (status := statuses.get(str(instruction), self.completion_status)) != 200:

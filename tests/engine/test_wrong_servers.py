@@ -1,8 +1,15 @@
 """A server that has another model or rejects every request decides no call's result."""
 
+import asyncio
+from functools import partial
+from types import SimpleNamespace
+
+import httpx
 import pytest
 
-from tests.engine.helpers import build_request, get_chunk_text, stream_chat, wait_until
+from plas.engine.adapter import driver
+from plas.engine.adapter.discovery import ProbeRejectedError
+from tests.engine.helpers import TIMEOUT_S, build_request, get_chunk_text, stream_chat, wait_until
 from tests.engine.mock_server import build_text
 from tests.engine.server_fleet import Fleet
 
@@ -57,3 +64,42 @@ def test_only_server_passes_its_rejections_to_the_clients(fleet):
     fleet.start()
     call = fleet.client.run_call("p", "c0", build_request("count", 4))
     assert (call.status, "mock count" in str(call.error)) == ("failed", True)
+
+
+@pytest.mark.parametrize(
+    "is_valid",
+    [lambda body: "stream_options" not in body, lambda body: "max_tokens" not in body],
+    ids=["stream_options", "max_tokens"],
+)
+def test_invalid_call_removes_no_server_that_rejects_only_an_option_of_the_probe(fleet, is_valid):
+    for server in fleet.create_servers(2):
+        server.is_valid, server.model["max_model_len"] = is_valid, 40
+    fleet.start()
+    assert fleet.client.run_call("p", "c0", build_request("invalid", 4)).status == "failed"
+    assert "has left the fleet" not in fleet.read_engine_log()
+
+
+def test_server_that_rejects_the_probe_rejoins_after_a_timeout(monkeypatch):
+    async def reject_probe(*_arguments):
+        raise ProbeRejectedError("rejected")
+
+    monkeypatch.setattr(driver, "send_plain_probe", reject_probe)
+    host = SimpleNamespace(count_cell_engines=lambda: 1)
+    settings = SimpleNamespace(url="http://127.0.0.1:1", api_key=None)
+    server_driver = driver.ServerDriver(host, None, spec=None, settings=settings, model=None)
+    confirm_recovery = partial(server_driver._confirm_recovery, None, ProbeRejectedError("first"))
+    with pytest.raises(ProbeRejectedError):
+        asyncio.run(confirm_recovery(driver.REJECTED_PROBE_TIMEOUT_S - 1))
+    asyncio.run(confirm_recovery(driver.REJECTED_PROBE_TIMEOUT_S))
+
+
+def test_output_limit_that_the_adapter_adds_is_dropped_after_any_rejection(fleet, tmp_path):
+    (server,) = fleet.create_servers(1)
+    server.is_valid = lambda body: body.get("max_tokens", 0) < 100
+    server.scripted_deltas = [{"content": "answer"}] * 10
+    (path := tmp_path / "settings.toml").write_text("[limits]\ncontext_tokens = 4096\n")
+    fleet.start("--config", path)
+    body = {"messages": [{"role": "user", "content": "count"}]}
+    reply = httpx.post(f"{fleet.cluster.url}/v1/chat/completions", json=body, timeout=TIMEOUT_S)
+    assert reply.status_code == 200
+    assert ["max_tokens" in item for item in server.requests] == [True, False]

@@ -158,6 +158,21 @@ async def send_plain_probe(client: ServerClient, info: ServerInfo) -> Completion
     return await _complete_probe(client, encode_request(request, info, None))
 
 
+async def send_probe_variants(client: ServerClient, info: ServerInfo) -> None:
+    """Raises `ProbeRejectedError` if the server rejects every variant, or another `ServerError`.
+
+    A generic server can reject `stream_options`, a small `max_tokens` or any `max_tokens`.
+    """
+    conversation = Conversation([CANARY_MESSAGE])
+    for max_tokens, is_streamed in ((1, True), (16, False)):
+        request = Request(conversation, max_tokens, is_streamed=is_streamed)
+        with contextlib.suppress(ProbeRejectedError):
+            await _complete_probe(client, encode_request(request, info, None))
+            return
+    request = Request(conversation, None, is_streamed=False)
+    await _complete_probe(client, encode_request(request, info, None))
+
+
 async def _complete_probe(client: ServerClient, body: bytes) -> Completion:
     completion = Completion()
     try:

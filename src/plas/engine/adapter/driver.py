@@ -16,6 +16,9 @@ from plas.runtime.config import ClusterConfig
 STABLE_ENROLMENT_S = 600.0
 """A fault within this many wall seconds of an enrolment counts as a repetition of the last one."""
 MAX_REJOIN_DELAY_S = 8.0
+REJECTED_PROBE_TIMEOUT_S = 60.0
+"""A generic server that rejects the probe rejoins after this many wall seconds, since it can accept
+its clients' requests. If it rejects one, it leaves again, and another server gets that call."""
 
 logger = logging.getLogger(__name__)
 
@@ -75,13 +78,14 @@ class ServerDriver:
 
     async def _wait_until_healthy(self, fault: ServerError | None) -> ServerInfo:
         client, logged_error = self._client, ""
+        started_at = (loop := asyncio.get_running_loop()).time()
         while True:
             try:
                 model = await self._model.fetch_entry(client)
                 isolates_tenants = bool(self._config.auth.api_keys)
                 info = await discover_server(client, self._settings, model, isolates_tenants)
                 if fault is not None:
-                    await self._confirm_recovery(info, fault)
+                    await self._confirm_recovery(info, fault, loop.time() - started_at)
                 if self._host.is_draining:
                     await asyncio.Future()
                 self._model.check_name(info.model)
@@ -92,12 +96,17 @@ class ServerDriver:
                     logger.warning("server %s is not enrolled: %s", self._settings.url, error)
             await asyncio.sleep(PROBE_INTERVAL_S)
 
-    async def _confirm_recovery(self, info: ServerInfo, fault: ServerError) -> None:
+    async def _confirm_recovery(
+        self, info: ServerInfo, fault: ServerError, elapsed_s: float
+    ) -> None:
         try:
             await send_plain_probe(self._client, info)
         except ProbeRejectedError:
             # An unknown server can reject the probe and still accept its clients' requests.
-            if isinstance(fault, ProbeRejectedError) and self._host.count_cell_engines():
+            is_excluded = (
+                isinstance(fault, ProbeRejectedError) and elapsed_s < REJECTED_PROBE_TIMEOUT_S
+            )
+            if is_excluded and self._host.count_cell_engines():
                 raise
 
     def _log_enrolment(self, info: ServerInfo, spec: EngineSpec) -> None:

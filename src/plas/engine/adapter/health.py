@@ -19,7 +19,7 @@ from plas.engine.adapter.discovery import (
     ModelMismatchError,
     ProbeRejectedError,
     fetch_model,
-    send_plain_probe,
+    send_probe_variants,
 )
 from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.fleet_model import FleetModel
@@ -97,7 +97,7 @@ class CircuitBreaker:
         if self._has_answered or self._info.response_model or not self._has_other_engines():
             return
         try:
-            await send_plain_probe(self._client, self._info)
+            await send_probe_variants(self._client, self._info)
             self._has_answered = True
         except ProbeRejectedError as error:
             await self._raise_fault(error)
