@@ -17,3 +17,6 @@ left behind must be dropped by hand.
 
 **Test.** `test_schema_of_a_retired_cell_is_dropped_also_after_an_interruption` in
 tests/operations/test_restart_and_stop.py.
+
+A second model found that the drop could hit the schema of another fleet on the same database. It now requires the own fleet tag
+(`test_only_the_own_schema_of_a_retired_cell_is_dropped`).

@@ -324,3 +324,48 @@ def test_running_nodes_return_to_the_slot_map_of_a_restored_fleet(start_fleet, c
     fleet.start()
     assert fleet.run_calls() == results
     assert {type(text) for text in fleet.run_calls("new").values()} == {str}
+
+
+def test_restored_cell_keeps_every_program_if_the_added_cell_is_lost(start_fleet):
+    fleet = start_fleet(1, RecordingFleet)
+    results, backup_path = fleet.run_calls(), fleet.back_up(0)
+    fleet.resize(2)
+    fleet.gateway_cell = 0
+    fleet.stop(1)
+    fleet.stop(0, ["store", "scheduler"])
+    fleet.restore(0, backup_path)
+    fleet.start(0, ["store", "scheduler"])
+    fleet.simulation.run_for(30)
+    fleet.run_command(clear_rollback(fleet.config, 0))
+    fleet.simulation.run_for(30)
+    assert fleet.run_calls() == results
+
+
+@pytest.mark.parametrize(
+    "downtime_s",
+    [
+        5,
+        pytest.param(
+            60, marks=pytest.mark.xfail(strict=True, reason="it looks like a removed cell")
+        ),
+    ],
+)
+def test_restored_cell_with_its_old_configuration_waits_for_a_restarting_cell(
+    start_fleet, downtime_s
+):
+    fleet = start_fleet(1, RecordingFleet)
+    backup_path, config_path = fleet.back_up(0), fleet.data_directory / "cluster.toml"
+    old_config = config_path.read_bytes()
+    fleet.resize(2)
+    results, new_config = fleet.run_calls(), config_path.read_bytes()
+    fleet.stop(None, ["scheduler"])
+    fleet.stop(0, ["store"])
+    fleet.restore(0, backup_path)
+    config_path.write_bytes(old_config)
+    fleet.start(0, ["store", "scheduler"])
+    fleet.simulation.run_for(downtime_s)
+    config_path.write_bytes(new_config)
+    fleet.start(1, ["scheduler"])
+    fleet.simulation.run_for(30)
+    program_ids = sorted(fleet.list_stored_ids(1) or results)
+    assert set(fleet.run_calls("c0", program_ids).items()) & set(results.items())

@@ -1,5 +1,6 @@
 """A store that is put back without `plas restore`, beside the position files of its cell."""
 
+import asyncio
 import subprocess
 from unittest.mock import Mock
 
@@ -7,12 +8,15 @@ import msgspec
 import pytest
 
 from plas.client import CallRequest, Client
+from plas.deploy import retired_stores
 from plas.deploy.local import LocalCluster
 from plas.deploy.position_file import PositionFile, PositionRecord
 from plas.protocol.wire import ShardPosition
 from plas.runtime.config import CellSettings, ClusterConfig, ConfigError
 from tests.operations.helpers import run_plas
 from tests.store.postgres_server import PostgresServer
+from tests.store.test_postgres_proofs import connect_store
+from tests.store.writer import open_and_acquire
 
 REQUEST = CallRequest([{"role": "user", "content": "hello"}], max_tokens=3)
 PROGRAM_IDS = [f"p{index}" for index in range(12)]
@@ -44,3 +48,15 @@ def test_position_file_counts_only_for_its_own_cell(tmp_path, owner, is_used):
     (tmp_path / "position.json").write_bytes(msgspec.json.encode(record))
     PositionFile(tmp_path / "position.json", store, Mock(), owner).report_positions()
     assert store.report_position.called == is_used
+
+
+@pytest.mark.parametrize(("fleet_tag", "is_dropped"), [("own", True), ("other", False)])
+def test_only_the_own_schema_of_a_retired_cell_is_dropped(tmp_path, fleet_tag, is_dropped):
+    async def open_and_drop(url):
+        async with connect_store(postgres, fleet_tag) as store:
+            await open_and_acquire(store)
+        await retired_stores._drop_schema(url, "plas_cell_0", "own")
+
+    with PostgresServer(tmp_path) as postgres:
+        asyncio.run(open_and_drop(postgres.url))
+        assert postgres.execute("SELECT to_regnamespace('plas_cell_0') IS NULL") == [(is_dropped,)]

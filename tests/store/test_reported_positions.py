@@ -79,7 +79,7 @@ async def test_position_of_a_successor_stops_nothing(database, detector):
 
 
 async def test_restored_store_gets_an_epoch_above_those_from_before_the_restore(database, detector):
-    record_restore(database._connection, 1000, is_pending=True)
+    record_restore(database._connection, 1000)
     detector.report_position(ShardPosition(0, 0, 7, 500))
     assert (await detector.send_heartbeat(SCHEDULER)).is_restore_pending
     await detector.accept_restore()

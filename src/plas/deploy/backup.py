@@ -91,7 +91,7 @@ def _mark_restored(store_dir: Path, restored_at_ms: int) -> None:
     """Without this mark, a node that remembers later commits of the store stops its cell."""
     if (path := store_dir / DATABASE_FILE_NAME).exists():
         with closing(sqlite3.connect(path)) as connection, connection:
-            record_restore(connection, restored_at_ms, is_pending=True)
+            record_restore(connection, restored_at_ms)
     if (store_dir / POSTGRES_SUBDIRECTORY).exists():
         # The other members get this file with their copy of the data.
         with (store_dir / POSTGRES_SUBDIRECTORY / "postgresql.auto.conf").open("a") as file:

@@ -8,7 +8,7 @@ import uvloop
 
 from plas.deploy.data_directory import CONFIG_FILE, read_json, write_json
 from plas.runtime.config import ConfigError, load_config
-from plas.store.connect import POSTGRES_SCHEMES
+from plas.store.connect import POSTGRES_SCHEMES, derive_fleet_tag
 from plas.store.interface import StorePermanentError, StoreUnavailableError
 from plas.store.postgres.client import get_schema_name
 from plas.store.postgres.pool import PrimaryPool
@@ -35,7 +35,8 @@ def delete_stores(data_dir: Path, cells: Set[int]) -> None:
             shutil.rmtree(path)
     for cell, url in _read_store_urls(data_dir).items():
         if cell in cells:
-            uvloop.run(_drop_schema(url, get_schema_name(cell)))
+            fleet_tag = derive_fleet_tag(load_config(data_dir / CONFIG_FILE), cell)
+            uvloop.run(_drop_schema(url, get_schema_name(cell), fleet_tag))
     (data_dir / URLS_FILE).unlink(missing_ok=True)
 
 
@@ -44,11 +45,15 @@ def _read_store_urls(data_dir: Path) -> dict[int, str]:
     return read_json(path, dict[int, str]) if path.exists() else {}
 
 
-async def _drop_schema(url: str, schema: str) -> None:
+async def _drop_schema(url: str, schema: str, fleet_tag: str) -> None:
+    """Another fleet can own the schema of a cell that never started."""
     pool = PrimaryPool(url, schema, None)
     try:
         async with pool.use_connection(timeout_s=DROP_TIMEOUT_S) as connection:
-            await connection.execute(f"DROP SCHEMA IF EXISTS {schema} CASCADE")
+            has_layout = await connection.fetchval("SELECT to_regclass('layout') IS NOT NULL")
+            query = "SELECT to_jsonb(layout) ->> 'fleet_tag' FROM layout"  # In any schema version.
+            if has_layout and await connection.fetchval(query) == fleet_tag:
+                await connection.execute(f"DROP SCHEMA IF EXISTS {schema} CASCADE")
     except (StorePermanentError, StoreUnavailableError) as error:
         raise ConfigError(f"cannot drop the schema {schema}: {error}; resize again") from error
     finally:

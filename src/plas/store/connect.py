@@ -40,13 +40,16 @@ def create_store(config: ClusterConfig, cell: int) -> RollbackDetector:
     return RollbackDetector(create_back_end(config, cell))
 
 
+def derive_fleet_tag(config: ClusterConfig, cell: int) -> str:
+    return derive_credential(config, cell, f"fleet {config.fleet_id}")[:16]
+
+
 def create_back_end(config: ClusterConfig, cell: int) -> Store:
     url = config.cells[cell].store
     if url == REPLICATED_STORE:
         return ReplicatedStore(config, cell)
     if url.startswith(POSTGRES_SCHEMES):
-        fleet_tag = derive_credential(config, cell, f"fleet {config.fleet_id}")[:16]
-        return PostgresStore(url, cell, fleet_tag=fleet_tag)
+        return PostgresStore(url, cell, fleet_tag=derive_fleet_tag(config, cell))
     return SqliteClient(get_sqlite_address(config, cell), build_credentials(config, cell))
 
 

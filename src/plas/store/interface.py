@@ -188,6 +188,8 @@ class Membership(Row):
     """The Unix time at which an operator last restored the store or cleared its stop, or 0."""
     is_restore_pending: bool = False
     """True from a `plas restore` until `Store.accept_restore`."""
+    is_restore_forced: bool = False
+    """Whether an operator has ended the pending restore's wait for other cells."""
 
 
 class SlotMapRow(Row):
@@ -272,7 +274,7 @@ class Store(Protocol):
         """Make every other write raise `StorePermanentError(reason)`, until `reason` is None.
 
         In the same transaction, a stop stores `slot_map` if that is later, and raises every epoch,
-        to at least `min_epoch`. None counts as a restore. It is pending, unless one was pending
+        to at least `min_epoch`. None counts as a restore. It is forced if one was pending
         in a store that had not stopped.
         """
 

@@ -19,6 +19,8 @@ from plas.store.interface import Membership
 from plas.store.rollback import RollbackDetector
 
 OPTIONAL_ANSWER_TIMEOUT_S = 1.0
+LATER_CELL_TIMEOUT_S = 10.0
+"""A silent cell that only a later map names can be restarting, or gone with a restored fleet."""
 WARNING_DELAY_S = 5.0
 NEW_LINKS_PER_POLL = 16
 """One serving cell suffices, so a scheduler of a large fleet does not connect to all at once."""
@@ -58,7 +60,9 @@ class StoreCheck:
         self._answered_maps.update(self._slot_maps.current)
         self._open_links()
         if membership.is_restore_pending:
-            return await self._poll_restored_store(membership.restored_at_ms)
+            return await self._poll_restored_store(
+                membership.restored_at_ms, membership.is_restore_forced
+            )
         is_empty = not (membership.restored_at_ms or any(row.epoch for row in membership.shards))
         await self._adopt_answered_map(is_empty, is_restored=membership.restored_at_ms > 0)
         if is_empty and self._slot_maps.get_shard_count():
@@ -84,7 +88,7 @@ class StoreCheck:
             change = f"version {latest.version} of the slot map, whose predecessors it has decided"
             await slot_maps.stop_cell(latest, f"{change}; bring back its newest data")
 
-    async def _poll_restored_store(self, restored_at_ms: int) -> bool:
+    async def _poll_restored_store(self, restored_at_ms: int, is_forced: bool) -> bool:
         """Take the map of a serving cell. Without one, the whole fleet can have been restored.
 
         The deciding cell then gives the stores' map a version above those that gateways and engine
@@ -93,8 +97,10 @@ class StoreCheck:
         latest, has_serving_cell = self._answered_maps.current, self._has_serving_cell()
         deciding_cell = latest.get_deciding_cell()
         is_deciding = deciding_cell not in self._list_required_cells()
-        can_decide = is_deciding and self._has_required_answers()
-        if not (has_serving_cell or (can_decide and self._has_waited())):
+        can_decide = is_forced or (is_deciding and self._has_required_answers())
+        has_silent_link = not all(link.has_current_map() for link in self._links.values())
+        timeout_s = LATER_CELL_TIMEOUT_S if has_silent_link else OPTIONAL_ANSWER_TIMEOUT_S
+        if not (has_serving_cell or (can_decide and self._has_waited(timeout_s))):
             return self._wait("has been restored")
         if not has_serving_cell and deciding_cell == self._cell:
             latest = replace(latest, version=max(latest.version, restored_at_ms))

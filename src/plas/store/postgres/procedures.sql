@@ -528,7 +528,8 @@ BEGIN
               FROM shards ORDER BY shard),
         (SELECT map_version FROM layout),
         get_restored_at_ms(),
-        get_restored_at_ms() > (SELECT restored_at_ms FROM layout));
+        get_restored_at_ms() > (SELECT restored_at_ms FROM layout),
+        get_restored_at_ms() = (SELECT nullif(forced_at_ms, 0) FROM layout) IS TRUE);
     COMMIT;
 END $$;
 
@@ -567,7 +568,7 @@ BEGIN
     UPDATE layout SET stop_reason = reason;
     UPDATE layout SET cleared_at_ms = greatest(
         get_restored_at_ms() + 1, (1000 * date_part('epoch', now()))::bigint) WHERE reason IS NULL;
-    UPDATE layout SET restored_at_ms = cleared_at_ms WHERE reason IS NULL AND is_waiting;
+    UPDATE layout SET forced_at_ms = cleared_at_ms WHERE reason IS NULL AND is_waiting;
     PERFORM store_slot_map(new_version, new_body, new_shard_count);
     PERFORM FROM shards ORDER BY shard FOR UPDATE;
     UPDATE shards SET epoch = greatest(epoch + 1, min_epoch) WHERE reason IS NOT NULL;

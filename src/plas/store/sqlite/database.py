@@ -121,7 +121,7 @@ class SqliteDatabase:
             self._execute("UPDATE layout SET stop_reason = ?", (reason,))
             if reason is None:
                 is_waiting = previous_reason is None and read_restore(self._connection)[1]
-                record_restore(self._connection, round(1000 * self._clock()), not is_waiting)
+                record_restore(self._connection, round(1000 * self._clock()), is_waiting)
             else:
                 self._store_slot_map(slot_map or SlotMapRow())
                 self._execute("UPDATE shards SET epoch = max(epoch + 1, ?)", (min_epoch,))

@@ -3,18 +3,20 @@
 import sqlite3
 
 _CREATE_TABLE = """CREATE TABLE IF NOT EXISTS restores (
-    restored_at_ms INTEGER NOT NULL, is_pending INTEGER NOT NULL)"""
+    restored_at_ms INTEGER NOT NULL, is_pending INTEGER NOT NULL, is_forced INTEGER NOT NULL)"""
 
 
-def record_restore(connection: sqlite3.Connection, restored_at_ms: int, is_pending: bool) -> None:
+def record_restore(
+    connection: sqlite3.Connection, restored_at_ms: int, is_forced: bool = False
+) -> None:
     """The recorded time exceeds the previous one, whatever the clock says."""
     connection.execute(_CREATE_TABLE)
     restored_at_ms = max(restored_at_ms, read_restore(connection)[0] + 1)
-    connection.execute("INSERT INTO restores VALUES (?, ?)", (restored_at_ms, is_pending))
+    connection.execute("INSERT INTO restores VALUES (?, TRUE, ?)", (restored_at_ms, is_forced))
 
 
-def read_restore(connection: sqlite3.Connection) -> tuple[int, bool]:
-    """Return `restored_at_ms` and `is_restore_pending` of `Membership`."""
-    query = "SELECT restored_at_ms, is_pending FROM restores ORDER BY 1 DESC LIMIT 1"
-    [(restored_at_ms, is_pending)] = connection.execute(query).fetchall() or [(0, False)]
-    return restored_at_ms, bool(is_pending)
+def read_restore(connection: sqlite3.Connection) -> tuple[int, bool, bool]:
+    """Return `restored_at_ms`, `is_restore_pending` and `is_restore_forced` of `Membership`."""
+    query = "SELECT restored_at_ms, is_pending, is_forced FROM restores ORDER BY 1 DESC LIMIT 1"
+    [(restored_at_ms, is_pending, is_forced)] = connection.execute(query).fetchall() or [(0, 0, 0)]
+    return restored_at_ms, bool(is_pending), bool(is_forced)

@@ -17,5 +17,6 @@ INSERT INTO stored_keys
     UNION ALL SELECT shard, 'r', int8send(id) FROM results;
 ALTER TABLE stored_keys ADD PRIMARY KEY (shard, kind, key);
 
--- The last `--clear-rollback`, which counts as a restore.
-ALTER TABLE layout ADD cleared_at_ms bigint NOT NULL DEFAULT 0;
+-- The last `--clear-rollback`, which counts as a restore, and the last one that ended a wait.
+ALTER TABLE layout
+    ADD cleared_at_ms bigint NOT NULL DEFAULT 0, ADD forced_at_ms bigint NOT NULL DEFAULT 0;

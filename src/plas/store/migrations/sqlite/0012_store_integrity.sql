@@ -1,5 +1,6 @@
 -- `plas restore` has created this table if it has restored a backup of an earlier release.
-CREATE TABLE IF NOT EXISTS restores (restored_at_ms INTEGER NOT NULL, is_pending INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS restores (
+    restored_at_ms INTEGER NOT NULL, is_pending INTEGER NOT NULL, is_forced INTEGER NOT NULL);
 
 -- SQLite has no page checksums. These are null in the rows that earlier releases have written.
 ALTER TABLE layout ADD map_checksum INTEGER;
