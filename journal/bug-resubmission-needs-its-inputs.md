@@ -13,11 +13,12 @@ hash.
 bytes of a reference. After a 422, a follow-up is looked up with the other reading of its tools,
 which matches only a call of another secret.
 
-**Regression, found by a second model:** A long follow-up with a reference hashed the placeholder of
+**Regressions, found by a second model:** A long follow-up with a reference hashed the placeholder of
 its cut history, so it could get the answer to a request with another first item. It now hashes the
-restored items.
+restored items. Under a new secret, an earlier translation of another body matched a later call. The
+length and the suffix of `body_mac` are now compared whatever its key.
 
-**Cost:** The repeat under a new secret has another response ID, and does not notice changed tools.
-A follow-up that 0.3.0 has stored still needs its references, because its hash covers their text.
+**Cost:** A follow-up's repeat under a new secret has another response ID, and does not notice changed
+tools. A follow-up of 0.3.0, or an inferred call that opens with a reference, still needs its items.
 
 **Test:** `tests/gateway/test_resubmissions.py`.

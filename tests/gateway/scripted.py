@@ -41,6 +41,9 @@ class ScriptedScheduler:
         self._epoch = epoch
         self.send(self._build_announcement())
 
+    def has_request(self):
+        return not self._requests.empty()
+
     def receive(self, request_type):
         request = self._requests.get(timeout=TIMEOUT_S)
         assert isinstance(request, request_type), request

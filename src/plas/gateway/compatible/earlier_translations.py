@@ -83,7 +83,7 @@ def find_earlier_body(path: str, data: bytes, below_version: int) -> EarlierBody
 
 
 def restrict_body_mac(body_mac: bytes, translation_version: int) -> bytes:
-    """Return a `Submit.body_mac` that no call of a later version has under the same secret."""
+    """Return a `Submit.body_mac` that no call of a later version has."""
     return body_mac[: {1: KEY_ID_BYTES, 2: KEY_ID_BYTES + KEY_BYTES}.get(translation_version)]
 
 

@@ -153,12 +153,11 @@ class _Submission(msgspec.Struct):
         self.has_tried_other_secret = True
         call = self.decode(self.gateway.prompts, self.body, None, True).call
         call.has_parent_tools = not call.has_parent_tools
-        # This `body_mac` matches no call of the present secret.
-        body_hash, key_id = (
-            self._build_whole_submit(call).body_hash,
-            self.gateway.prompts.hash.key_id,
-        )
-        self._resubmit(body_hash=body_hash, body_mac=key_id, is_lookup=True)
+        whole = self._build_whole_submit(call)
+        # Without its keyed hash, `body_mac` matches no call of the present secret.
+        key_id, suffix = whole.body_mac[:KEY_ID_BYTES], whole.body_mac[KEY_ID_BYTES + KEY_BYTES :]
+        body_mac = key_id + bytes(KEY_BYTES) + suffix
+        self._resubmit(body_hash=whole.body_hash, body_mac=body_mac, is_lookup=True)
 
     async def _load_and_repeat(self, error: MissingInputError, step: Callable[[], None]) -> None:
         await error.load_input()

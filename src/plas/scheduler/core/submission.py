@@ -23,6 +23,7 @@ MAX_PROMPT_MESSAGES = 1 << 16
 # Nor does it bound the bytes of images, and a whole prompt is one read and one message.
 MAX_CONVERSATION_BYTES = 128 << 20
 MAC_KEY_ID_BYTES = 4
+MAC_SUFFIX_OFFSET = 20
 
 
 class RequestError(Exception):
@@ -90,10 +91,12 @@ def find_submitted_call(program: Program, request: Submit) -> OpenCall | CallSum
     )
     if is_old_copy and known.segments.endswith(request.segments[-SEGMENT_BYTES:]):
         return call
-    has_same_key = known.body_mac[:MAC_KEY_ID_BYTES] == request.body_mac[:MAC_KEY_ID_BYTES]
-    if known.body_hash != request.body_hash or (
-        has_same_key and not request.body_mac.startswith(known.body_mac)
-    ):
+    body_mac = request.body_mac
+    if body_mac[:MAC_KEY_ID_BYTES] != known.body_mac[:MAC_KEY_ID_BYTES]:
+        # Across keys, only the suffix and the length (the translation version) are comparable.
+        keyed_bytes = min(len(body_mac), MAC_SUFFIX_OFFSET)
+        body_mac = known.body_mac[:keyed_bytes] + body_mac[keyed_bytes:]
+    if known.body_hash != request.body_hash or not body_mac.startswith(known.body_mac):
         raise RequestError(
             "call_id_reused", f"call {request.call_id!r} was already submitted with another body"
         )
