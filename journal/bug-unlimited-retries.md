@@ -17,3 +17,8 @@ after five attempts and 90 s, which outlasts a rate limit per minute. Three 503s
 
 **Tests.** tests/scheduler/test_retry_limits.py, and `test_call_that_always_gets_429_from_a_healthy_server_fails`
 (tests/engine/test_faulty_servers.py).
+
+**Regression**, found by a second model. Behind a limit of tokens per minute, the small canary passed, so valid calls
+that lost the competition for 90 s failed. The count and the time now restart whenever a rejected call of the shard
+completes (`test_rejected_call_waits_while_other_rejected_calls_complete`). A call that can never pass therefore fails
+only 90 s after such a backlog.

@@ -71,6 +71,15 @@ def test_whole_response_is_not_preempted(is_advanced):
     assert list(harness.open_requests) == [1]
 
 
+@pytest.mark.parametrize("was_rejected", [False, True])
+def test_result_states_whether_the_server_was_overloaded_first(was_rejected):
+    harness = Harness()
+    harness.dispatch_call(0)
+    harness.engine.fail_request(0, "none", 0.0)
+    harness.engine.retry_request(0, 0.0, is_overload=was_rejected)
+    assert harness.complete_request(0).was_rejected == was_rejected
+
+
 def test_server_reports_whole_outputs_only_while_it_cannot_preempt():
     harness = start_streams()
     harness.advance_time(1.0)

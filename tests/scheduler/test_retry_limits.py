@@ -80,6 +80,33 @@ def test_rejected_call_fails_only_after_the_timeout_and_several_attempts(
     assert (call.status, call.error_status) == ("failed", status)
 
 
+@pytest.mark.parametrize(
+    ("other_call", "expected"),
+    [
+        ("retried by its shard", "running"),
+        ("retried by its host", "running"),
+        ("accepted", "failed"),
+    ],
+)
+def test_rejected_call_waits_while_other_rejected_calls_complete(harness, other_call, expected):
+    rejection = {"outcome": "errored", "error_status": 429}
+    harness.program_id = "rejected"
+    harness.submit("c0")
+    [dispatch] = harness.host.take_commands(Dispatch)
+    for index in range(MIN_REJECTION_COUNT):
+        harness.advance(REJECTION_TIMEOUT_S / 2, harness.host)
+        harness.program_id = f"other{index}"
+        harness.submit("c0")
+        if other_call == "retried by its shard":
+            harness.host.complete_next(**rejection)
+        fields = {"was_rejected": True} if other_call == "retried by its host" else {}
+        harness.host.complete_next(**fields)
+        harness.host.report(build_finished(dispatch, **rejection))
+        dispatch = next(iter(harness.host.take_commands(Dispatch)), None)
+    harness.program_id = "rejected"
+    assert harness.get_call("c0").status == expected
+
+
 def test_only_a_request_that_has_run_counts_as_discarded(harness):
     harness.submit("c0")
     for reason, service_us in (("no free slot", 0), (SERVER_QUEUE_CAUSE, 9), (PREEMPTED_CAUSE, 9)):

@@ -278,6 +278,8 @@ class Finished(Work):
     """An estimate of `cached_tokens`, for a real server that does not report them."""
     details: bytes = b""
     """The JSON of a real server's `AnswerDetails`, or empty."""
+    was_rejected: bool = False
+    """A real server answered an earlier request of this attempt with 429 or 503."""
 
 
 class EngineStatus(Report):

@@ -52,6 +52,7 @@ class Attempt:
         """That of its requests. With None, only the context limits the output."""
         self.has_requested_limit = True
         """The client has chosen a `max_tokens`."""
+        self.was_rejected = False
         self.output = Output(dispatch)
         self.arrived_at = self.queued_at = self.reported_at = now
         self.progressed_at = now - dispatch.waited_s
@@ -187,6 +188,7 @@ class Attempt:
             first_token_s=self._first_token_s,
             output_tokens=output.completion.final_token_count or output.completion.token_count,
             details=output.encode_details(),
+            was_rejected=self.was_rejected,
         )
 
     def _bound_service_us(self, prompt_tokens: int) -> int:

@@ -194,8 +194,10 @@ class ServerEngine:
         """Free the slot of a request. `retry_request` or `end_attempt` must follow."""
         self._close_request(self.requests.by_attempt[attempt_id], extent, now)
 
-    def retry_request(self, attempt_id: int, now: float) -> None:
-        self._enqueue_attempt(self._attempts[attempt_id], now)
+    def retry_request(self, attempt_id: int, now: float, *, is_overload: bool = False) -> None:
+        attempt = self._attempts[attempt_id]
+        attempt.was_rejected |= is_overload
+        self._enqueue_attempt(attempt, now)
         self.advance(now)
 
     def end_attempt(

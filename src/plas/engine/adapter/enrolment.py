@@ -312,7 +312,8 @@ class Enrolment:
                 return
             await asyncio.sleep(BUSY_RETRY_INTERVAL_S)
         self._busy_counts[attempt_id] += 1
-        self._end_operation(attempt_id, partial(self.engine.retry_request, attempt_id))
+        retry = partial(self.engine.retry_request, attempt_id, is_overload=True)
+        self._end_operation(attempt_id, retry)
 
     def _get_tenant_salt(self, tenant: str) -> str | None:
         if not self._config.auth.api_keys:

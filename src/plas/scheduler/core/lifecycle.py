@@ -23,7 +23,12 @@ from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import ParentContexts, decode_summary, measure_result
 from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.programs import Programs
-from plas.scheduler.core.retries import ISOLATION_LOSS_COUNT, MAX_LOSS_COUNT, record_failure
+from plas.scheduler.core.retries import (
+    ISOLATION_LOSS_COUNT,
+    MAX_LOSS_COUNT,
+    is_recovery,
+    record_failure,
+)
 from plas.scheduler.core.state import (
     Attempt,
     CallPhase,
@@ -65,6 +70,7 @@ class Lifecycle:
         self.isolated_calls: dict[OpenCall, None] = {}
         """The calls with `ISOLATION_LOSS_COUNT` losses. Only the first one is scheduled."""
         self.suspended_calls: dict[OpenCall, None] = {}
+        self._recovered_at = 0.0
         self._parent_contexts = ParentContexts()
         self._capacity = capacity
         self._limits = limits
@@ -200,6 +206,8 @@ class Lifecycle:
         self._close_attempt(attempt, charge_us, report, now)
         if call is not None:
             self.isolated_calls.pop(call, None)
+            if report is not None and is_recovery(call, report):
+                self._recovered_at = now
             if report is None and call.loss_count < MAX_LOSS_COUNT:
                 self._enqueue(call, now)
             elif report is None:
@@ -219,7 +227,7 @@ class Lifecycle:
         if report.outcome == "failed":
             can_retry = self._require_larger_context(call, engine, report)
         else:
-            can_retry = record_failure(call, report, now)
+            can_retry = record_failure(call, report, self._recovered_at, now)
         if not can_retry:
             error, error_status = report.finish_reason, report.error_status
             self.start_calls(self._terminate_call(call, "failed", error, now, error_status), now)

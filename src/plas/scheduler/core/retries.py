@@ -9,7 +9,8 @@ MAX_SERVER_ERRORS = 3
 MIN_REJECTION_COUNT = 5
 REJECTION_TIMEOUT_S = 90.0
 """A call fails once servers that accept other requests have answered it with 429 or 503 this many
-times and for this long, which exceeds the window of a rate limit per minute."""
+times and for this long, which exceeds the window of a rate limit per minute. Both restart when a
+rejected call completes, which shows that the calls compete for a limit and can pass it later."""
 ISOLATION_LOSS_COUNT = 6
 """Calls that have been lost this often run one at a time. Further losses then count only against
 the call that causes them, and not against those that have shared its engines."""
@@ -17,13 +18,21 @@ MAX_LOSS_COUNT = 16
 """A call that has been lost this often is taken for the cause, and fails."""
 
 
-def record_failure(call: OpenCall, report: Finished, now: float) -> bool:
-    """Count an attempt that has ended without a result. Return whether `call` may have another."""
+def is_recovery(call: OpenCall, report: Finished) -> bool:
+    """Return whether `report` completes a call that a server has answered with 429 or 503."""
+    return report.outcome == "completed" and (report.was_rejected or call.rejection_count > 0)
+
+
+def record_failure(call: OpenCall, report: Finished, recovered_at: float, now: float) -> bool:
+    """Count an attempt that has ended without a result. Return whether `call` may have another.
+
+    `recovered_at` is the latest time at which a call has completed after a 429 or 503.
+    """
     if report.outcome in ("lost", "interrupted"):
         call.loss_count += 1
     elif report.outcome == "errored" and report.error_status in OVERLOAD_STATUSES:
-        if not call.rejection_count:
-            call.first_rejected_at = now
+        if not call.rejection_count or recovered_at > call.first_rejected_at:
+            call.rejection_count, call.first_rejected_at = 0, now
         call.rejection_count += 1
         has_timed_out = now - call.first_rejected_at >= REJECTION_TIMEOUT_S
         return not (has_timed_out and call.rejection_count >= MIN_REJECTION_COUNT)
