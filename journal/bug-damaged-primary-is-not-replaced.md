@@ -7,8 +7,14 @@
 **Cause.** Schedulers took damaged data for a permanent error, and the members knew nothing of it.
 
 **Fix.** The supervisor reads PostgreSQL's checksum failures. A scheduler of the replicated store reports any error of
-damaged data through a session's `application_name`, and retries. Once both standbys have caught up, the primary deletes
-its data, so that it cannot win the election, and copies its successor.
+damaged data through a session's `application_name`, and retries. Once both standbys have caught up, the primary stops,
+so that it cannot win the election, and copies its successor.
+
+**Regression,** found by a second model. The first fix deleted the data at once. A standby counts as caught up even
+after it has fallen behind, so one lost disk then lost acknowledged commits. The member now keeps its data until a
+successor holds the leader key, and as a fallback copy during the copy if the third member lacks commits. If no standby
+takes over within 30 s, it restarts with the damaged data. The tests are
+`test_damaged_primary_keeps_the_commits_that_a_standby_lacks` and `election_simulation/test_damaged_primary.py`.
 
 **Cost.** One failover and one copy of the database. Damage that all three members share repeats both at each read.
 

@@ -10,7 +10,7 @@ import pytest
 
 from plas.store.connect import create_store
 from plas.store.postgres.replicated import ReplicatedStore
-from plas.store.postgres.replication import DATABASE
+from plas.store.postgres.replication import DAMAGE_REPORT_NAME, DATABASE
 from tests.store.members import (
     connect_to,
     pause_replication,
@@ -114,6 +114,28 @@ async def test_primary_with_a_damaged_page_gives_way_to_a_standby(servers):
         store = ReplicatedStore(servers.config, 0)
         assert await retry_until_available(read_value) == 1
         await store.close()
+        await writer.wait_for_commits()
+        await wait_for_redundancy(servers)
+
+
+async def test_damaged_primary_keeps_the_commits_that_a_standby_lacks(servers):
+    async with run_writer(create_store(servers.config, 0)) as writer:
+        primary, current, lagging = await wait_for_redundancy(servers)
+        pause_replication(servers, primary, lagging)
+        await writer.wait_for_commits()
+        with connect_to(servers, current) as standby_connection:
+            # While this session holds its slot, `lagging` cannot stream from `current`.
+            query = "SELECT pg_create_physical_replication_slot(%s, true, temporary => true)"
+            standby_connection.execute(query, [lagging.name])
+            with connect_to(servers, primary) as connection:
+                connection.execute(f"SET application_name = '{DAMAGE_REPORT_NAME}'")
+                control_path = get_postgres_directory(primary) / "global" / "pg_control"
+                async with asyncio.timeout(WAIT_TIMEOUT_S):
+                    while control_path.exists():
+                        await asyncio.sleep(0.01)
+            current.kill()
+        current.replace_disk(None)
+        current.start()
         await writer.wait_for_commits()
         await wait_for_redundancy(servers)
 

@@ -12,7 +12,7 @@ from plas.deploy.member.failover import Failover
 from plas.deploy.member.patroni import LEADER_KEY, format_standby_names
 from plas.deploy.member.peers import STATUS_TIMEOUT_S, PeerStatuses
 from plas.deploy.member.processes import MemberError
-from plas.deploy.member.stalls import Activity, StallDetector
+from plas.deploy.member.stalls import Activity, Stall, StallDetector
 from plas.deploy.member.status import DatabaseStatus
 from plas.deploy.member.supervisor import RESTART_DELAY_S
 from tests.store.election_simulation.etcd import SimulatedEtcd
@@ -74,7 +74,7 @@ class SimulatedDatabase:
 
     def stop_server(self):
         self.started_at = self.upstream = None
-        self.is_primary = self.is_streaming = False
+        self.is_primary = self.is_streaming = self.is_damaged = False
 
     def append_record(self, timeline):
         self.files.wal += ((timeline, next(self._cluster.numbers)),)
@@ -130,6 +130,7 @@ class SimulatedDatabase:
                 promoted_at=fork,
                 is_streaming=self.is_streaming,
                 started_at=self.started_at,
+                is_damaged=self.is_damaged,
                 standby_names=format_standby_names(self.files.standby_names),
             )
         await self._cluster.sleep_randomly()
@@ -229,7 +230,9 @@ class SimulatedMember:
         self._tasks.pop().cancel()
         self.database.stop_server()
         if is_stalled:
-            if stall.result().requires_copy():
+            if stall.result().requires_copy() or (
+                stall.result() is Stall.DAMAGED and await stalls.wait_for_successor()
+            ):
                 self.database.save_fallback()
                 self.database.files = Files(fallback=self.database.files.fallback)
             self.cluster.report_event(f"{self.name} stalls with {stall.result().name}")

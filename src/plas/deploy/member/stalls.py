@@ -16,6 +16,7 @@ CHECK_INTERVAL_S = 0.25
 RESTART_CHECK_COUNT = 20
 DISCARD_CHECK_COUNT = 80
 SPACE_CHECK_INTERVAL_S = 5.0
+SUCCESSOR_TIMEOUT_S = 30.0
 MIN_PROCESS_AGE_S = 2.0
 """A younger process can belong to a server that fails and is restarted in a loop."""
 
@@ -97,6 +98,23 @@ class StallDetector:
                 if await self.can_copy_from(primary.name):
                     return Stall.UNCONFIRMED_TIMELINE if local.promoted_at else Stall.CANNOT_FOLLOW
                 idle_count = 0
+
+    async def wait_for_successor(self) -> bool:
+        """Tell whether a standby has taken over from this stopped primary, and can be copied.
+
+        Until then the data stays, because a standby can lack commits even with `is_caught_up`.
+        """
+        failover, get_time = self._failover, asyncio.get_running_loop().time
+        deadline = get_time() + SUCCESSOR_TIMEOUT_S
+        while get_time() < deadline:
+            if successor := failover.find_source():
+                if await self.can_copy_from(successor.name):
+                    return True
+            elif not failover.can_peers_take_over():
+                break
+            await asyncio.sleep(CHECK_INTERVAL_S)
+        logger.warning("there is no new primary to copy; restarting with the damaged data")
+        return False
 
     async def can_copy_from(self, name: str) -> bool:
         if self._failover.needs_fallback() and not await self._database.fallback.has_space():

@@ -152,8 +152,8 @@ class MemberSupervisor:
         if not is_stalled:
             raise MemberError(f"Patroni ended; see {self._context.log_directory / 'patroni.log'}")
         logger.warning("%s", stall.result().value)
-        if stall.result() is Stall.DAMAGED:
-            await self._database.discard()  # A fallback copy would be elected again.
+        if stall.result() is Stall.DAMAGED and await self._stalls.wait_for_successor():
+            await self._database.discard(self._failover.needs_fallback())
         elif stall.result().requires_copy():
             await self._database.discard(needs_fallback)
 

@@ -1,0 +1,61 @@
+"""A primary that has read a damaged page gives way without risking a commit."""
+
+import asyncio
+
+import pytest
+
+from tests.store.election_simulation.cluster import (
+    FAULT_PHASE_S,
+    SimulatedCluster,
+    run_in_virtual_time,
+)
+from tests.store.election_simulation.member import Files
+from tests.store.election_simulation.test_scenarios import assert_commits_continue, list_links
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_standby_replaces_a_damaged_primary(seed):
+    cluster = SimulatedCluster(seed)
+    member = cluster.members["a"]
+
+    async def damage_primary():
+        damaged_files, member.database.is_damaged = member.database.files, True
+        await assert_commits_continue(cluster, after_s=10)
+        assert not member.database.is_primary
+        assert member.database.files is not damaged_files
+
+    run_in_virtual_time(cluster.run(damage_primary))
+
+
+@pytest.mark.parametrize("delay_s", [0.5 * step for step in range(1, 15)])
+def test_commits_survive_a_lost_disk_beside_a_lagging_standby(delay_s):
+    cluster = SimulatedCluster(0)
+    primary, standby, _ = cluster.members.values()
+
+    async def damage_primary_and_lose_disk():
+        cluster.cut_links.update(list_links("ac", ["wal"]) + list_links("bc", ["wal"]))
+        await asyncio.sleep(3)
+        primary.database.is_damaged = True
+        await asyncio.sleep(delay_s)
+        standby.kill()
+        standby.database.files = Files()
+        cluster.cut_links.clear()
+        standby.start()
+
+    run_in_virtual_time(cluster.run(damage_primary_and_lose_disk))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_commits_survive_damaged_pages_among_random_faults(seed):
+    cluster = SimulatedCluster(seed)
+
+    async def damage_primaries():
+        for _ in range(FAULT_PHASE_S // 4):
+            for member in cluster.members.values():
+                member.database.is_damaged |= member.database.is_primary
+            await asyncio.sleep(4)
+
+    async def inject_faults():
+        await asyncio.gather(damage_primaries(), cluster.inject_random_faults())
+
+    run_in_virtual_time(cluster.run(inject_faults))
