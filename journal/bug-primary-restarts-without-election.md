@@ -14,6 +14,10 @@ segment and writes a checkpoint. A member that had lost up to 16 MB of WAL then 
 power loss of all three. A wrapper now skips that step: a standby recovers without writing WAL, and `pg_rewind` runs its
 own recovery. A former primary whose WAL has not diverged now needs no rewind.
 
+**Regression,** found by a second model. The wrapper was an executable file in the data directory, so no member started
+on a volume mounted `noexec`. Both wrappers are now links to a launcher in the package, which passes their scripts to the
+shell. The test is `tests/store/test_member_scripts.py`.
+
 **Cost.** The crash of one backend causes an election. With one member down, it stops commits until all three run.
 
 **Test.** `test_primary_with_damaged_wal_loses_no_commit` in `tests/store/test_member_disks.py`.

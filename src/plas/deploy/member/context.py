@@ -105,8 +105,8 @@ class MemberContext:
             family = socket.AF_INET6 if ":" in host else socket.AF_INET
             socket.create_server((host, port), family=family).close()
 
-    def write_private_file(self, path: Path, content: bytes, mode: int = 0o600) -> Path:
-        path.touch(mode)
+    def write_private_file(self, path: Path, content: bytes) -> Path:
+        path.touch(0o600)
         path.write_bytes(content)
         self._transfer_ownership(path)
         return path

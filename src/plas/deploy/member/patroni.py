@@ -174,10 +174,7 @@ def _write_postgres_script(context: MemberContext) -> Path:
     and pg_rewind runs its own recovery.
     """
     program = shlex.quote(str(context.postgres_bin_directory / "postgres"))
-    script = f"""#!/bin/sh
-[ "$1" = --single ] || exec {program} "$@"
-"""
-    return context.write_private_file(context.run_directory / "postgres", script.encode(), 0o700)
+    return _write_script(context, "postgres", f'[ "$1" = --single ] || exec {program} "$@"\n')
 
 
 def _write_rewind_script(context: MemberContext, socket_name: str) -> Path:
@@ -185,7 +182,7 @@ def _write_rewind_script(context: MemberContext, socket_name: str) -> Path:
     program = shlex.quote(str(context.postgres_bin_directory / "pg_rewind"))
     marker = shlex.quote(str(context.rewind_marker_path))
     directory = shlex.quote(str(context.state_directory))
-    script = f"""#!/bin/sh -e
+    script = f"""\
 [ "$1" != --help ] || exec {program} --help
 {_format_hook(socket_name)}
 set -C
@@ -195,7 +192,15 @@ sync {directory}
 mv -f {marker} {shlex.quote(str(context.replay_marker_path))}
 sync {directory}
 """
-    return context.write_private_file(context.run_directory / "pg_rewind", script.encode(), 0o700)
+    return _write_script(context, "pg_rewind", script)
+
+
+def _write_script(context: MemberContext, name: str, script: str) -> Path:
+    """Return a program that runs `script`. The data directory can be mounted `noexec`."""
+    path = context.run_directory / name
+    context.write_private_file(path.with_suffix(".sh"), script.encode())
+    path.symlink_to(Path(__file__).resolve().with_name("script_launcher.sh"))
+    return path
 
 
 def _write_tls_parameters(context: MemberContext) -> dict[str, str]:
