@@ -201,6 +201,10 @@ def test_each_request_is_streamed_from_its_start_and_the_last_is_the_result(
         text = ""
         for token in tokens:
             harness.send_delta(0, Delta(token), token_count)
+            if not text:  # The first token does not wait for `report_progress`.
+                assert harness.list_reports(Progress)[-1].deltas == [
+                    OutputDelta(TEXT_CHANNEL, 0, token)
+                ]
             assert take_deltas(harness) == [OutputDelta(TEXT_CHANNEL, len(text), token)]
             text += token
         assert harness.open_requests[0] == body
