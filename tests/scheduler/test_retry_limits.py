@@ -11,6 +11,7 @@ from plas.scheduler.core.retries import (
     MAX_LOSS_COUNT,
     MIN_REJECTION_COUNT,
     REJECTION_TIMEOUT_S,
+    STRICT_ISOLATION_LOSS_COUNT,
 )
 from tests.scheduler.shard_harness import build_finished
 
@@ -52,6 +53,31 @@ def test_call_that_crashes_its_host_fails_and_the_calls_beside_it_complete(build
         else:
             harness.host.report(*map(build_finished, dispatches))
         harness.advance(HOST_TIMEOUT_S + 1, harness.host)
+    assert [status for status, _ in list_results(harness)] == ["completed", "failed", "completed"]
+
+
+def test_isolated_calls_start_at_the_promotion_threshold(build_harness):
+    harness = build_harness(promotion_threshold_s=20)
+    submit_calls(harness)
+    for _ in range(ISOLATION_LOSS_COUNT):
+        harness.complete_all(outcome="lost")
+    harness.advance(19, harness.host)
+    assert len(harness.host.take_commands(Dispatch)) == 1
+    for _ in range(3):
+        harness.advance(1, harness.host)
+    assert len(harness.host.take_commands(Dispatch)) == 2
+
+
+def test_overdue_calls_beside_one_that_crashes_its_server_complete(build_harness):
+    harness = build_harness(promotion_threshold_s=20)
+    submit_calls(harness)
+    for _ in range(2 * MAX_LOSS_COUNT):
+        harness.advance(21, harness.host)
+        dispatches = harness.host.take_commands(Dispatch)
+        is_crash = any(dispatch.program_id == "fatal" for dispatch in dispatches)
+        harness.host.report(
+            *(build_finished(item, "lost" if is_crash else "completed") for item in dispatches)
+        )
     assert [status for status, _ in list_results(harness)] == ["completed", "failed", "completed"]
 
 
@@ -114,3 +140,13 @@ def test_only_a_request_that_has_run_counts_as_discarded(harness):
         dispatch = harness.host.complete_next(outcome="aborted", reason=reason, **fields)
         assert dispatch.discarded_count == 0
     assert harness.host.complete_next().discarded_count == 1
+
+
+@pytest.mark.xfail(strict=True, reason="calls that are close to MAX_LOSS_COUNT run one at a time")
+def test_calls_with_many_losses_start_at_the_promotion_threshold(build_harness):
+    harness = build_harness(promotion_threshold_s=20)
+    submit_calls(harness)
+    for _ in range(STRICT_ISOLATION_LOSS_COUNT):
+        harness.complete_all(outcome="lost")
+        harness.advance(21, harness.host)
+    assert len(harness.host.take_commands(Dispatch)) == len(PROGRAM_IDS)

@@ -24,9 +24,9 @@ from plas.scheduler.core.history import ParentContexts, decode_summary, measure_
 from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.retries import (
-    ISOLATION_LOSS_COUNT,
     MAX_LOSS_COUNT,
     is_recovery,
+    needs_isolation,
     record_failure,
 )
 from plas.scheduler.core.state import (
@@ -64,15 +64,17 @@ class Lifecycle:
         aliases: Aliases,
         abandoned: AbandonedCalls,
         capacity: Capacity,
+        promotion_threshold_s: float,
     ) -> None:
         self.held_calls: dict[OpenCall, None] | None = None
         """Runnable calls that the policy gets once the hosts have attached after a takeover."""
         self.isolated_calls: dict[OpenCall, None] = {}
-        """The calls with `ISOLATION_LOSS_COUNT` losses. Only the first one is scheduled."""
+        """The calls for which `needs_isolation` holds. Only the first one is scheduled."""
         self.suspended_calls: dict[OpenCall, None] = {}
         self._recovered_at = 0.0
         self._parent_contexts = ParentContexts()
         self._capacity = capacity
+        self._promotion_threshold_s = promotion_threshold_s
         self._limits = limits
         self._policy = policy
         self._commits = commits
@@ -140,10 +142,11 @@ class Lifecycle:
         for call in sorted(held_calls, key=lambda call: call.program.attained_service_us):
             self._enqueue(call, now)
 
-    def start_isolated_call(self, now: float) -> None:
-        call = next(iter(self.isolated_calls), None)
-        if call is not None and call.phase is CallPhase.ISOLATED:
-            self._enqueue(call, now)
+    def start_isolated_calls(self, now: float) -> None:
+        """Queue the first isolated call, and those whose isolation has ended."""
+        for call in list(self.isolated_calls):
+            if call.phase is CallPhase.ISOLATED:
+                self._enqueue(call, now)
 
     def resume_suspended_calls(self, now: float) -> None:
         """Queue the calls whose larger engine has returned, or has been absent for too long."""
@@ -270,8 +273,10 @@ class Lifecycle:
             self.isolated_calls.pop(call, None)
             self.suspended_calls[call] = None
             return
-        if is_isolated := call.loss_count >= ISOLATION_LOSS_COUNT:
+        if is_isolated := needs_isolation(call, self._promotion_threshold_s, now):
             self.isolated_calls[call] = None
+        else:
+            self.isolated_calls.pop(call, None)
         if self.held_calls is not None:
             call.phase, call.prompt = CallPhase.HELD, b""
             self.held_calls[call] = None

@@ -14,8 +14,15 @@ rejected call completes, which shows that the calls compete for a limit and can 
 ISOLATION_LOSS_COUNT = 6
 """Calls that have been lost this often run one at a time. Further losses then count only against
 the call that causes them, and not against those that have shared its engines."""
+STRICT_ISOLATION_LOSS_COUNT = 12
+"""Below this count, the isolation of a call ends when it is due for promotion (P5)."""
 MAX_LOSS_COUNT = 16
 """A call that has been lost this often is taken for the cause, and fails."""
+
+
+def needs_isolation(call: OpenCall, promotion_threshold_s: float, now: float) -> bool:
+    is_overdue = now - call.wait_started_at >= promotion_threshold_s
+    return call.loss_count >= (STRICT_ISOLATION_LOSS_COUNT if is_overdue else ISOLATION_LOSS_COUNT)
 
 
 def is_recovery(call: OpenCall, report: Finished) -> bool:

@@ -180,6 +180,7 @@ class Shard:
             aliases=aliases,
             abandoned=abandoned,
             capacity=self._capacity,
+            promotion_threshold_s=settings.promotion_threshold_s,
         )
         self._enrolment = Enrolment(
             policy, hosts, programs, lifecycle, usage, time_scale, now, is_takeover=self.epoch > 1
@@ -324,7 +325,7 @@ class Shard:
         self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)
         self._capacity.record_engines(now)
         self.lifecycle.resume_suspended_calls(now)
-        self.lifecycle.start_isolated_call(now)
+        self.lifecycle.start_isolated_calls(now)
         self._reports.drain_rebalanced_engines(now)
         self._reports.release_drained_engines()
         self.waiters.tick(now)
