@@ -115,8 +115,10 @@ class PostgresStore:
             await connection.execute("SELECT check_writable()")
 
     async def create_missing_schema(self, layout: Layout) -> None:
+        """Also complete an interrupted creation, but migrate no schema that has had an owner."""
         async with self._pool.use_connection() as connection:
-            if await connection.fetchval("SELECT to_regclass('layout')") is None:
+            has_shards = await connection.fetchval("SELECT to_regclass('shards') IS NOT NULL")
+            if not (has_shards and await connection.fetchval("SELECT max(epoch) FROM shards")):
                 await migrate_schema(connection, self._schema, layout)
 
     async def adopt_schema(self) -> None:
