@@ -12,7 +12,9 @@ tokens as a time at the rate that applied when they were used.
 **Fix.** The shard enforces both limits in `scheduler/core/tenant_limits.py`, before it asks the policy. It counts a
 call when it ends, also if it is cancelled or deleted after its start, and adds the output that the engine reports
 after the abort. The bucket holds tokens, and is logged in the tenant's usage record by the commit of the result.
+A model that tested this fix got 429 after a resize, because the old shard kept all tokens at a part of the rate.
+The level now shrinks with the rate.
 
-**Cost.** Two more numbers in each logged usage record. A resize does not move a bucket between shards.
+**Cost.** Three more numbers in each logged usage record. A resize does not move a bucket between shards.
 
 **Test.** `tests/scheduler/test_tenant_limits.py`.

@@ -64,13 +64,22 @@ def test_token_limit_rejects_until_the_excess_is_amortized():
 
 @pytest.mark.parametrize(
     ("tokens_per_minute", "shard_share", "expected_s"),
-    [(None, 0.5, None), (10**8, 0.5, None), (6000, 1.0, 30), (3000, 0.5, 300)],
+    [(None, 0.5, None), (10**8, 0.5, None), (6000, 1.0, 30), (3000, 0.5, 120)],
 )
 def test_new_limit_or_share_applies_to_the_tokens_used(tokens_per_minute, shard_share, expected_s):
     harness = build_limited_harness(9500, shard_share=0.5)
     harness.advance(10, harness.host)
     set_limits(harness, shard_share, tokens_per_minute=tokens_per_minute)
     assert start_program(harness) == expected_s
+
+
+@pytest.mark.parametrize("is_takeover", [False, True])
+def test_smaller_share_rejects_no_tenant_that_was_within_its_limit(is_takeover):
+    harness = build_limited_harness(5000)
+    if is_takeover:
+        harness.restart()
+    set_limits(harness, 0.25, tokens_per_minute=6000)
+    assert start_program(harness) is None
 
 
 @pytest.mark.parametrize(("clock_offset_s", "expected_s"), [(10, 20), (-500, 30)])

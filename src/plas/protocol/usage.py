@@ -26,6 +26,8 @@ class UsageRecord(msgspec.Struct, array_like=True, gc=False):
     bucket_tokens: float = 0.0
     bucket_updated_at: float = 0.0
     """The tokens that count towards `tokens_per_minute` at a model time, in the log of `origin`."""
+    bucket_tokens_per_s: float = 0.0
+    """The shard's share of the limit at `bucket_updated_at`."""
 
 
 def select_latest(first: TenantUsage, second: TenantUsage) -> TenantUsage:

@@ -60,8 +60,9 @@ class TenantLimits:
             self.add_tokens(tenant, result.prompt_tokens + result.output_tokens, now)
 
     def add_tokens(self, tenant: str, token_count: int, now: float) -> None:
-        if tenant in self._tokens_per_s:
-            self._usage.set_bucket(tenant, self._compute_level(tenant, now) + token_count, now)
+        if rate := self._tokens_per_s.get(tenant):
+            level = self._compute_level(tenant, now) + token_count
+            self._usage.set_bucket(tenant, level, rate, now)
 
     def check_new_program(self, tenant: str, now: float) -> Rejection | None:
         if len(self.active_programs.get(tenant, ())) >= self._program_limits.get(tenant, math.inf):
@@ -74,5 +75,7 @@ class TenantLimits:
     def _compute_level(self, tenant: str, now: float) -> float:
         if (record := self._usage.find_record(tenant)) is None:
             return 0.0
-        leaked_tokens = self._tokens_per_s[tenant] * (now - record.bucket_updated_at)
-        return max(record.bucket_tokens - leaked_tokens, 0.0)
+        rate = self._tokens_per_s[tenant]
+        # A lower limit or share does not increase the time in which earlier tokens are amortized.
+        token_count = record.bucket_tokens * rate / max(rate, record.bucket_tokens_per_s)
+        return max(token_count - rate * (now - record.bucket_updated_at), 0.0)

@@ -44,9 +44,10 @@ class UsageTotals:
     def find_record(self, tenant: str) -> UsageRecord | None:
         return self.records.get((self.origin, tenant))
 
-    def set_bucket(self, tenant: str, token_count: float, now: float) -> None:
+    def set_bucket(self, tenant: str, token_count: float, tokens_per_s: float, now: float) -> None:
         record = self._mark_changed((self.origin, tenant))
         record.bucket_tokens, record.bucket_updated_at = token_count, now
+        record.bucket_tokens_per_s = tokens_per_s
 
     def merge(self, records: list[UsageRecord]) -> None:
         """Keep the totals of other shards. Repeating a merge changes nothing."""
