@@ -9,7 +9,8 @@
 
 **Fix:** Expiry also deletes idle programs in memory. Still open: a program that is evicted first
 counts its retention from the eviction, and a takeover restarts the time of an idle one. Both only
-delay a deletion.
+delay a deletion. A model that tested this fix lost a result in a store outage longer than
+`retention_s`, so a commit that takes over 1 s now restarts the period.
 
 **Cost:** With `retention_s`, up to 200 idle programs are checked per expiry round.
 

@@ -84,3 +84,13 @@ def test_overflowing_call_still_waits_after_a_takeover(absent_host):
     harness.advance(1, harness.host)
     harness.host.complete_next(**OVERFLOW)
     assert harness.get_call("c0").status == "waiting"
+
+
+def test_takeover_does_not_extend_the_wait_for_a_larger_engine(absent_host):
+    harness = absent_host.harness
+    for _ in range(3):
+        harness.advance(110, harness.host)
+        harness.restart()
+        harness.advance(1, harness.host)
+        harness.host.complete_next(**OVERFLOW)
+    assert harness.get_call("c0").status == "failed"

@@ -30,3 +30,19 @@ def test_idle_program_is_deleted_after_its_retention(build_harness, idle_timeout
         [reply] = harness.send(calls.GetCall, "c0")
         assert getattr(reply, "code", None) == "program_deleted"
         harness.restart()
+
+
+def test_result_is_retained_from_the_end_of_a_store_outage(build_harness):
+    harness = build_harness(idle_timeout_s=1000)
+    harness.submit("c0")
+    commit, harness.commit = harness.commit, lambda: None
+    harness.host.complete_next()
+    batch = harness.take_batch()
+    advance_with_retention(harness, 2 * RETENTION_S)
+    [outcome] = harness.database.commit([batch])
+    harness.shard.complete_batch(outcome.reads, harness.now)
+    harness.commit = commit
+    advance_with_retention(harness, RETENTION_S - 1)
+    assert harness.get_call("c0").status == "completed"
+    advance_with_retention(harness, 3)
+    assert harness.send(calls.GetCall, "c0")[0].code == "program_deleted"

@@ -22,6 +22,10 @@ class RecentMaximum:
     def get_maximum(self) -> int:
         return self._samples[0][0] if self._samples else 0
 
+    def get_superseded_time(self) -> float | None:
+        """Return when the maximum was last recorded, or None if it is the latest value."""
+        return self._samples[0][1] if len(self._samples) > 1 else None
+
 
 class Capacity:
     def __init__(self, hosts: HostLinks, limits: Limits, time_scale: float) -> None:

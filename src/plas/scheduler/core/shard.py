@@ -69,6 +69,8 @@ from plas.store.interface import Acquisition, Batch, ReadExpired, ReadResult
 # that they do not all go to the first one.
 ATTACH_GRACE_S = 0.5
 EXPIRY_BATCH_SIZE = 200
+# In wall seconds: a longer commit restarts the retention period of the programs in memory.
+STALLED_COMMIT_S = 1.0
 
 
 class Shard:
@@ -106,6 +108,7 @@ class Shard:
         self.statistics = statistics = Statistics(counters, time_scale, now)
         self._time_scale = time_scale
         self._ticked_at = now
+        self._commit_stalled_at = -math.inf
         self._holds_calls_until = now + ATTACH_GRACE_S * time_scale
         self._commits = commits = CommitQueue(self.commit_number)
         self.limits = limits = copy(limits)
@@ -164,7 +167,9 @@ class Shard:
         )
         self._capacity = Capacity(hosts, limits, time_scale)
         if replay.shard is not None:
-            self._capacity.context_tokens.record_value(replay.shard.context_tokens, now)
+            seen_at = min(replay.shard.context_lost_at or now, now)
+            self._capacity.context_tokens.record_value(replay.shard.context_tokens, seen_at)
+            self._capacity.context_tokens.record_value(0, now)
         self.lifecycle = lifecycle = Lifecycle(
             limits=limits,
             policy=policy,
@@ -322,6 +327,9 @@ class Shard:
     def tick(self, now: float) -> None:
         elapsed_wall_s = (now - self._ticked_at) / self._time_scale
         self._ticked_at = now
+        in_flight = self._commits.in_flight
+        if in_flight and now - in_flight[0].started_at > STALLED_COMMIT_S * self._time_scale:
+            self._commit_stalled_at = now
         self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)
         self._capacity.record_engines(now)
         self.lifecycle.resume_suspended_calls(now)
@@ -370,7 +378,8 @@ class Shard:
     def _expire_idle_programs(self, active_before: float) -> None:
         for program in list(islice(self.programs.idle.values(), EXPIRY_BATCH_SIZE)):
             # A finished program is about to get a row, which has the time of its end.
-            is_due = program.last_active_at < active_before and program.expects_calls()
+            readable_at = max(program.last_active_at, self._commit_stalled_at)
+            is_due = readable_at < active_before and program.expects_calls()
             is_due &= program.key not in self._loader.loading
             if is_due and self._commits.reserve_snapshot(program):
                 self.lifecycle.delete_program(program, self._ticked_at)
@@ -415,6 +424,7 @@ class Shard:
             lost_hosts=self.lost_hosts,
             had_servers=self.hosts.had_servers,
             context_tokens=self._capacity.context_tokens.get_maximum(),
+            context_lost_at=self._capacity.context_tokens.get_superseded_time(),
         )
         return log.build_batch(transaction, self.programs.live, shard_record, wall_time)
 

@@ -195,6 +195,8 @@ class ShardRecord(Record):
     """That of `HostLinks`."""
     context_tokens: int = 0
     """The longest context among the shard's recent engines."""
+    context_lost_at: float | None = None
+    """The model time at which the last engine with `context_tokens` left, if it has."""
 
 
 class CommitRecord(Record, Generic[State]):
