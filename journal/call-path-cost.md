@@ -1,0 +1,18 @@
+# What the fixes of 0.4.0 cost on the call path
+
+A model ran 0.3.0 (d35a0c5) and 6be9e9a alternately, three times each, on an otherwise idle 32-core EPYC with SQLite:
+
+```sh
+plas bench --rate 2000 --schedulers 1 --gateways 1 --engine-hosts 1 --workers 1 --programs 4000 \
+    --warmup-s 6 --duration-s 12 --api both --no-finish
+```
+
+| API | Release | CPU per call, µs | Median latency, ms |
+|---|---|---|---|
+| Native | 0.3.0 | 814, 794, 834 | 12.6, 11.4, 12.5 |
+| Native | 6be9e9a | 797, 886, 914 | 11.5, 13.1, 13.6 |
+| Chat | 0.3.0 | 937, 977, 1,051 | 13.6, 13.7, 15.6 |
+| Chat | 6be9e9a | 968, 1,046, 1,023 | 13.4, 15.1, 14.7 |
+
+The median CPU time rose by 9% and 5%, and the ranges overlap. PostgreSQL's new checks and the connection per
+request to a real server were not measured.
