@@ -94,7 +94,8 @@ async def test_loss_of_the_source_of_a_rewind_loses_no_commit(servers):
         assert not (rewound.data_directory / "member" / "fallback" / "postgres").exists()
 
 
-async def test_primary_with_a_damaged_page_gives_way_to_a_standby(servers):
+@pytest.mark.parametrize("damage", ["inverted bit", "missing file"])
+async def test_primary_with_a_damaged_page_gives_way_to_a_standby(servers, damage):
     async with run_writer(create_store(servers.config, 0)) as writer:
         await writer.wait_for_commits()
         primary, *_ = await wait_for_redundancy(servers)
@@ -105,7 +106,10 @@ async def test_primary_with_a_damaged_page_gives_way_to_a_standby(servers):
             connection.execute("CHECKPOINT")
             connection.execute("CREATE EXTENSION pg_buffercache")
             connection.execute("SELECT pg_buffercache_evict_relation('public.damaged')")
-            invert_bit(get_postgres_directory(primary) / path, 8191)
+            if damage == "missing file":
+                (get_postgres_directory(primary) / path).unlink()
+            else:
+                invert_bit(get_postgres_directory(primary) / path, 8191)
 
         async def read_value():
             async with store._pool.use_connection() as connection:

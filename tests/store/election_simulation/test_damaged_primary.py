@@ -59,3 +59,22 @@ def test_commits_survive_damaged_pages_among_random_faults(seed):
         await asyncio.gather(damage_primaries(), cluster.inject_random_faults())
 
     run_in_virtual_time(cluster.run(inject_faults))
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_standby_replaces_a_damaged_primary_that_an_empty_member_cannot_copy(seed):
+    cluster = SimulatedCluster(seed)
+    damaged, intact, empty = cluster.members.values()
+
+    async def damage_primary_and_lose_disk():
+        empty.kill()
+        empty.database.files = Files()
+        empty.patroni_pause_count += 1
+        empty.start()
+        async with asyncio.timeout(300):
+            while not intact.database.is_primary:
+                damaged.database.is_damaged |= damaged.database.is_primary
+                await asyncio.sleep(0.1)
+        empty.patroni_pause_count -= 1
+
+    run_in_virtual_time(cluster.run(damage_primary_and_lose_disk))

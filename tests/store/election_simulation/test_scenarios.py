@@ -112,3 +112,16 @@ def test_commits_continue_after_a_restart_while_another_member_is_down():
         cluster.members["c"].start()
 
     run_in_virtual_time(cluster.run(restart_second_member))
+
+
+@pytest.mark.xfail(strict=True, reason="A crash can have shortened the WAL, so the member waits")
+def test_commits_continue_after_a_crash_of_postgres_while_another_member_is_down():
+    cluster = SimulatedCluster(0)
+
+    async def crash_primary():
+        cluster.members["c"].kill()
+        cluster.members["a"].database.stop_server()
+        await assert_commits_continue(cluster, after_s=60)
+        cluster.members["c"].start()
+
+    run_in_virtual_time(cluster.run(crash_primary))

@@ -19,7 +19,7 @@ def choose_candidate(statuses: Iterable[MemberStatus]) -> str | None:
     voters = [status for status in statuses if _can_vote(status) and status.lacks_primary]
     fast_voters = [voter for voter in voters if voter.flush_s < SLOW_FLUSH_S]
     candidates = _list_candidates(fast_voters) or _list_candidates(voters)
-    candidates.sort(key=lambda candidate: candidate.name)
+    candidates.sort(key=lambda candidate: (candidate.has_damaged_data, candidate.name))
     return max(candidates, key=_get_rank).name if candidates else None
 
 

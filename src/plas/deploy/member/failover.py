@@ -59,6 +59,7 @@ class Failover:
         self._promoting_ticks = 0
         self._leader_revision = 0
         self._is_caught_up = False
+        self._has_damaged_data = False
         self._catch_up_position: Position | None = None
         self._started_at: float | None = None
         self._standby_session_ids: dict[str, str] = {}
@@ -90,6 +91,17 @@ class Failover:
         peers = self._peers.get_statuses()
         return sum(p.is_caught_up and not p.is_disk_full for p in peers) == len(self._context.peers)
 
+    def can_replace_damaged_primary(self) -> bool:
+        """An empty peer cannot copy damaged data, but it votes in an election of all three."""
+        peers = self._peers.get_statuses()
+        return self.can_peers_take_over() or (
+            any(not peer.database.has_data() and not peer.database.system_id for peer in peers)
+            and any(
+                peer.is_caught_up and not (peer.is_disk_full or peer.has_damaged_data)
+                for peer in peers
+            )
+        )
+
     async def is_leader(self, name: str) -> bool:
         """A deposed primary can still run, but it does not hold the leader key."""
         with suppress(MemberError):
@@ -105,6 +117,9 @@ class Failover:
                 # While PostgreSQL was down, its files can have been replaced or partly rewound.
                 self._started_at = database.started_at
                 self._is_caught_up, self._catch_up_position = False, None
+            self._has_damaged_data = database.is_damaged or (
+                self._has_damaged_data and self._database.read_directory_status().has_data()
+            )
             if database.state != self.status.database.state:
                 logger.info("the database's state is %s", database.state)
             self._etcd.is_beside_primary = database.state == "primary"
@@ -159,6 +174,7 @@ class Failover:
             database=database,
             etcd=self._etcd.status,
             is_caught_up=self._is_caught_up,
+            has_damaged_data=self._has_damaged_data,
             is_promoting=self._promoting_ticks > 0,
             lacks_primary=(
                 self._primary_age_ticks >= FAILOVER_TICKS

@@ -63,7 +63,11 @@ class StallDetector:
             is_disk_full = failover.status.is_disk_full
             if local.state == "primary" and is_disk_full and failover.can_peers_take_over():
                 return Stall.DISK_FULL
-            if local.state == "primary" and local.is_damaged and failover.can_peers_take_over():
+            if (
+                local.is_damaged
+                and local.state == "primary"
+                and failover.can_replace_damaged_primary()
+            ):
                 return Stall.DAMAGED
             if is_running := local.state in ("standby", "primary"):
                 self._restart_check_count = RESTART_CHECK_COUNT

@@ -88,6 +88,8 @@ class MemberStatus(msgspec.Struct, frozen=True):
     """The result of `summarize_store`, if the member is the primary."""
     unreachable_names: list[str] = []
     """The peers from which no status arrives."""
+    has_damaged_data: bool = False
+    """Since the member started, some run of PostgreSQL has read damage in its current data."""
 
 
 def summarize_store(primary: MemberStatus, peers: list[MemberStatus]) -> StoreStatus:

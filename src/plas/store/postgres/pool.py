@@ -30,6 +30,7 @@ CONNECTION_ERRORS = (
     asyncpg.InternalClientError,
 )
 _DAMAGE_ERRORS = (asyncpg.DataCorruptedError, asyncpg.IndexCorruptedError)
+_FILE_ERRORS = (asyncpg.UndefinedFileError, asyncpg.PostgresIOError)
 # The classes of SQLSTATE that a repeated operation would only get again.
 _PERMANENT_ERRORS = (
     asyncpg.DataError,
@@ -144,7 +145,7 @@ class PrimaryPool:
             # asyncpg can raise anything on a connection that a change of primary has terminated.
             failures = CONNECTION_ERRORS if connection in self._connections else Exception
             self._discard_connection(connection)
-            if self.report_damage and isinstance(error, _DAMAGE_ERRORS):
+            if self.report_damage and isinstance(error, _DAMAGE_ERRORS + _FILE_ERRORS):
                 logger.error("the PostgreSQL primary has damaged data: %s", error.args[0])
                 await self.report_damage(error)
                 raise StoreUnavailableError(f"PostgreSQL failed: {error.args[0]}") from error
