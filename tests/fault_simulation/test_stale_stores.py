@@ -294,6 +294,24 @@ def test_cell_from_before_a_resize_into_it_stops(start_fleet, has_ended):
     fleet.expect_stop(0, "cell 0 is older than a resize")
 
 
+def test_unmarked_store_from_before_an_open_resize_stops(start_fleet):
+    fleet = start_fleet(2)
+    fleet.run_calls()
+    backup_path = fleet.back_up(1)
+    fleet.send_requests("PUT", "/calls/c0?wait_s=0", ["a", "b", "c", "d"], tokens=30_000)
+    fleet.apply_sizes([CellSize("sqlite", 1, 1, 1), CellSize("sqlite", 0, 1, 0)])
+    resize = Process(fleet.simulation, "resize").start(resize_fleet(fleet.config))
+    fleet.simulation.run_for(30)
+    assert not resize.main_task.done()
+    resize.kill()
+    fleet.stop()
+    shutil.rmtree(fleet.get_store_path(1))
+    backup_path.rename(fleet.get_store_path(1))
+    fleet.start()
+    with pytest.raises(StorePermanentError, match="cell 1 is older than a resize"):
+        fleet.simulation.run_for(30)
+
+
 def test_running_nodes_use_a_restored_cell(start_fleet):
     fleet = start_fleet(2, RecordingFleet)
     results = fleet.run_calls()

@@ -128,16 +128,24 @@ def test_replacement_keeps_the_fleet_id_and_the_ports(start_cluster, tmp_path):
         ] * 2
 
 
-def test_cell_stops_if_its_backup_predates_a_resize_into_it(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_cell_stops_if_its_backup_predates_a_resize_into_it(start_cluster, tmp_path, is_restored):
     cluster, backup_dir = start_cluster(*ARGUMENTS, "--cells", 2, "--shards", 1), tmp_path / "b"
     create_programs(cluster.url, "p")
     run_plas("backup", "--data-dir", cluster.data_dir, backup_dir).check_returncode()
     resize_cluster(cluster.data_dir, "--shards", 2)
     cluster.stop()
     shutil.rmtree(cluster.data_dir / "store-1")
-    run_plas("restore", backup_dir, "--data-dir", tmp_path / "copy").check_returncode()
-    (tmp_path / "copy" / "store-1").rename(cluster.data_dir / "store-1")
-    with pytest.raises(ConfigError, match="cell 1 is older than a resize"):
+    source_dir = tmp_path / "copy" if is_restored else backup_dir
+    if is_restored:
+        run_plas("restore", backup_dir, "--data-dir", source_dir).check_returncode()
+    (source_dir / "store-1").rename(cluster.data_dir / "store-1")
+    arguments = (*ARGUMENTS, "--data-dir", cluster.data_dir, "--clear-rollback")
+    expected = "cell 1 is older than a resize"
+    with pytest.raises(ConfigError, match=expected if is_restored else "lost acknowledged commit"):
         cluster.start()
-    cluster = start_cluster(*ARGUMENTS, "--data-dir", cluster.data_dir, "--clear-rollback")
+    if not is_restored:  # Clearing the first stop marks the store as restored.
+        with pytest.raises(ConfigError, match=expected):
+            start_cluster(*arguments)
+    cluster = start_cluster(*arguments)
     assert list_statuses(cluster.url, create_programs(cluster.url, "new")) == {200}

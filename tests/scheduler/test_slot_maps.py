@@ -36,6 +36,10 @@ def test_store_has_missed_a_resize_only_if_it_lacks_a_map_that_every_shard_has_s
         for start in (0, 4, 8):
             before, planned, moving, after, _ = maps[start : start + 5]
             planning = replace(planned, resize=replace(planned.resize, target=None))
+            planned, moving = (
+                replace(item, resize=replace(item.resize, is_stored_by_all_shards=True))
+                for item in (planned, moving)
+            )
             counts = before.assignment.count_slots(), after.assignment.count_slots()
             for cell in range(4):
                 has_gained = any(shard[0] == cell for shard in counts[1] - counts[0])
@@ -47,6 +51,19 @@ def test_store_has_missed_a_resize_only_if_it_lacks_a_map_that_every_shard_has_s
                 assert has_missed_resize(before, after, cell) == has_changed
                 assert has_missed_resize(before, after, cell, allows_lost_slots=True) == has_gained
                 assert has_missed_resize(before, moving, cell, True) == has_changed
+
+
+def test_intact_store_can_lack_an_open_resize_of_an_earlier_release():
+    for seed in range(50):
+        first, _, _, _, before, planned, moving, after, *_ = generate_maps(random.Random(seed))
+        for cell in range(4):
+            has_changed = has_missed_resize(before, after, cell)
+            for offered in (planned, moving):
+                assert not has_missed_resize(before, offered, cell)
+                assert has_missed_resize(before, offered, cell, True) == has_changed
+                assert has_missed_resize(first, offered, cell) == has_missed_resize(
+                    first, before, cell
+                )
 
 
 def test_slots_of_an_added_model_count_only_once_they_have_been_resized():

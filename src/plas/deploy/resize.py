@@ -225,7 +225,7 @@ class Coordinator:
         for (cell, _), shard_stats in stats.items():
             desired_counts[table.get_model_index(cell)] += shard_stats.load.desired_engine_count
         resize = replace(resize, target=target, desired_engine_counts=dict(desired_counts))
-        await self._publish_map(slot_map, resize=resize)
+        await self._publish_map(slot_map, resize=replace(resize, is_stored_by_all_shards=True))
 
     async def _move_slots(self, slot_map: SlotMap, resize: Resize, target: Assignment) -> None:
         stats = await self._collect_stats(slot_map.cells)

@@ -65,6 +65,8 @@ class Resize(msgspec.Struct, array_like=True, frozen=True):
     desired_engine_counts: dict[int, float] = {}
     """Each model's demand when `target` was planned, by the model's index. A shard's estimate
     changes by the share of it that the shard gains or loses, so their sum stays constant."""
+    is_stored_by_all_shards: bool = False
+    """Whether every shard stored it before `target` was planned. Only 0.4.0 and later do so."""
 
 
 class SlotMap(Message):

@@ -48,6 +48,9 @@ def has_missed_resize(
     Such a store is therefore older than the rest of the fleet. It lacks the programs that were
     moved into it, and has stale copies of those that were moved out. With `allows_lost_slots`, the
     latter do not count once the resize has ended.
+
+    An intact store can lack an open resize that a release before 0.4.0 has planned. That resize
+    counts only with `allows_lost_slots`, which is for a store that is known to be old.
     """
     resize = offered.resize
     is_same_resize = resize and stored.resize and resize.resize_id == stored.resize.resize_id
@@ -57,8 +60,10 @@ def has_missed_resize(
     slot_count = max(stored.assignment.boundaries[-1], offered.resized_slot_count)
     assignments = [offered.assignment]
     if resize is not None and resize.target is not None:
-        assignments = [resize.source, resize.target]
-        slot_count, allows_lost_slots = resize.target.boundaries[-1], False
+        assignments = [resize.source]
+        if resize.is_stored_by_all_shards or allows_lost_slots:
+            assignments.append(resize.target)
+            slot_count, allows_lost_slots = resize.target.boundaries[-1], False
 
     def get_own_shard(assignment: Assignment, slot: int) -> int | None:
         address = assignment.get_shard(slot) if slot < assignment.boundaries[-1] else None
