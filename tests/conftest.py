@@ -18,6 +18,13 @@ def pytest_collection_finish() -> None:
 
 
 @pytest.fixture
+def caplog(caplog: pytest.LogCaptureFixture) -> pytest.LogCaptureFixture:
+    """Keep the errors that asyncio logs for an earlier test's garbage out of this test's log."""
+    gc.collect()
+    return caplog
+
+
+@pytest.fixture
 def start_cluster(tmp_path: Path) -> Iterator[Callable[..., LocalCluster]]:
     """Return a function that starts `plas up ARGUMENTS`. Its clusters stop after the test."""
     cluster_indexes = itertools.count()
