@@ -8,7 +8,8 @@ failed for good.
 **Cause:** The shard decided by the engines that were usable at that instant.
 
 **Fix:** The shard remembers its largest context of the last 5 minutes, also in its log. A call that
-only an absent engine can hold is suspended until that engine returns or the time has passed. Still
+only an absent engine can hold is suspended until that engine returns or the time has passed. The
+log has the time of the loss, since a model that tested this fix saw each takeover restart it. Still
 open: a larger server of another shard is not used.
 
 **Cost:** For 5 minutes after the largest server is removed, an oversized prompt waits before it
