@@ -32,6 +32,7 @@ class Comparison:
     def __init__(self, client, server_url, cluster_url):
         self.differences = []
         self._parser_names = {}
+        self._ssl_context = httpx.create_ssl_context()  # Each client would load the CAs again.
         self._client, self._server_url, self._cluster_url = client, server_url, cluster_url
 
     def select_parsers(self, **names):
@@ -51,7 +52,12 @@ class Comparison:
         return unstreamed_answers
 
     def _compare_case(self, case, is_streamed):
-        direct = answers.request_chat(self._client, self._server_url, case, is_streamed)
+        # In a shared httpx client, one thread can close the connection that another has taken.
+        with httpx.Client(timeout=TIMEOUT_S, verify=self._ssl_context) as client:
+            return self._compare_answers(client, case, is_streamed)
+
+    def _compare_answers(self, client, case, is_streamed):
+        direct = answers.request_chat(client, self._server_url, case, is_streamed)
         apis = {answers.request_chat: dict}
         if not case.options:
             apis[answers.request_message] = answers.convert_to_message
@@ -59,7 +65,7 @@ class Comparison:
             if not is_streamed:
                 apis[answers.request_native] = answers.convert_to_native
         for request_answer, convert_answer in apis.items():
-            actual = request_answer(self._client, self._cluster_url, case, is_streamed)
+            actual = request_answer(client, self._cluster_url, case, is_streamed)
             expected = direct if "error_status" in direct else convert_answer(direct)
             # An error event of vLLM can reach plas before the client's stream has started.
             if actual != expected and not (expected == ERROR_EVENT and "error_status" in actual):
