@@ -71,7 +71,7 @@ client can still send `stream_interval`, and an operator can start vLLM with `--
 | Mapping finish reasons to four values | Yes: `stop` with a named tool became `tool_calls` | Deleted |
 | Joining the parts of a continued message | Yes: a server has its own separator | Only for SGLang, which needs a string |
 | `priority`, `session_id`, running usage | No difference in the test | Kept |
-| Repeating a request without a `max_tokens` that exceeds the context | Yes: the server answers 400, and plas 200 | Kept, because stock agents always send a large limit |
+| Repeating a request without a `max_tokens` that exceeds the context | Yes: the server answers 400, and plas 200 | Kept for Messages, whose agents always send a large limit |
 | The tenant marker, for a generic server that ignores `cache_salt` | Yes: it is part of the prompt | Kept, because tenants would otherwise share a cache. Enrolment warns of it |
 
 ## Preemption

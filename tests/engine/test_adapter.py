@@ -146,12 +146,12 @@ def test_output_of_a_generic_server_is_streamed_before_it_ends(
 
 
 def test_only_an_oversized_prompt_exceeds_the_context(cluster: LocalCluster):
-    def post_prompt(byte_count: int) -> httpx.Response:
+    def post_prompt(byte_count: int, path: str = "chat/completions") -> httpx.Response:
         body = {"messages": [{"role": "user", "content": "x" * byte_count}], "max_tokens": 32_000}
-        return httpx.post(f"{cluster.url}/v1/chat/completions", json=body, timeout=TIMEOUT_S)
+        return httpx.post(f"{cluster.url}/v1/{path}", json=body, timeout=TIMEOUT_S)
 
-    usage = post_prompt(CONTEXT_TOKENS - 20).json()["usage"]
-    assert usage["total_tokens"] == CONTEXT_TOKENS
+    usage = post_prompt(CONTEXT_TOKENS - 20, "messages").json()["usage"]
+    assert usage["input_tokens"] + CACHED_TOKENS + usage["output_tokens"] == CONTEXT_TOKENS
     assert post_prompt(CONTEXT_TOKENS).json()["error"]["code"] == "context_length_exceeded"
     body = {"input": "y" * CONTEXT_TOKENS, "stream": True}
     events = httpx.post(f"{cluster.url}/v1/responses", json=body, timeout=TIMEOUT_S).text

@@ -76,8 +76,10 @@ def test_work_before_an_error_is_charged(
     with Fleet(start_cluster) as fleet:
         fleet.create_servers(1)
         fleet.start()
+        # Only a call of Messages is repeated with a lower `max_tokens`.
+        path = "messages" if message == OVERFLOW else "chat/completions"
         response = httpx.post(
-            f"{fleet.cluster.url}/v1/chat/completions",
+            f"{fleet.cluster.url}/v1/{path}",
             json={"messages": [{"role": "user", "content": "work"}], "max_tokens": 2000},
             headers={"X-Program-Id": "p"},
             timeout=TIMEOUT_S,

@@ -70,6 +70,8 @@ class CallInput(msgspec.Struct, gc=False):
     """Further fields of the server's request. They override `parameters`."""
     thinking_budget_tokens: int | None = None
     truncates_prompt: bool = False
+    can_lower_max_tokens: bool = False
+    """The API requires `max_tokens`, so agents send a large one whatever the model's context."""
     decoded_messages: list[ChatMessage] = []
     """The last of `messages`, if the caller has them in this form. `build_submit` consumes them."""
     retains_prompt: bool = False
@@ -161,6 +163,8 @@ class PromptEncoder:
         )
         sampling.thinking_budget_tokens = call.thinking_budget_tokens
         sampling.truncates_prompt = call.truncates_prompt
+        if parameters.max_tokens and not (call.can_lower_max_tokens or call.truncates_prompt):
+            sampling.has_exact_max_tokens = True
         body = _msgpack_encoder.encode((keys.prompt_key, parent, sampling.options, definition))
         body_hash = xxh3_64_intdigest(definition, seed)
         submit = Submit(0, 0, tenant, program_id, call_id, body_hash, b"", b"", sampling)

@@ -80,7 +80,10 @@ class Attempt:
         return self._decode_tokens + self.output.completion.token_count
 
     def count_max_output_tokens(self) -> int:
-        return self.max_tokens or self._context_tokens
+        max_tokens = self.max_tokens or self._context_tokens
+        if self.conversation is not None and self.conversation.has_exact_max_tokens:
+            return min(max_tokens, self._context_tokens)
+        return max_tokens
 
     def prepare_request(self) -> None:
         """Bound the service of the next request. The conversation must be loaded."""

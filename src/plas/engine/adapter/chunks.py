@@ -131,6 +131,15 @@ class Completion(msgspec.Struct):
         if chunk.usage is not None:
             self.final_token_count = chunk.usage.completion_tokens
 
+    def count_reasoning_tokens(self) -> int:
+        """Return the server's count, or else the reasoning's share of `token_count`."""
+        details = self.usage.completion_tokens_details if self.usage else None
+        if reported_tokens := get_token_count(details, "reasoning_tokens"):
+            return reported_tokens
+        length = len(self.reasoning) + len(self.text)
+        length += sum(len(tool_call.function.arguments) for tool_call in self.tool_calls)
+        return self.token_count * len(self.reasoning) // (length or 1)
+
     def _add_tool_call_delta(self, delta: ToolCallDelta) -> None:
         index, latest_id = delta.index, self._latest_ids.get(delta.index, "")
         key = (index, delta.id or latest_id)

@@ -52,6 +52,10 @@ class Conversation(msgspec.Struct, gc=False):
     has_media_uuid: bool = False
     max_output_tokens: int | None = None
     """What `Limits.context_tokens` leaves after the prompt, if the server would exceed that."""
+    has_exact_max_tokens: bool = False
+    """That of `Sampling`, if the server can reject a `max_tokens` beyond its context."""
+    budget_rejection: str = ""
+    """The server's error for the thinking budget, if that has been removed from `options`."""
 
     def has_stop_sequence(self, text: str) -> bool:
         stop = msgspec.json.decode(self.options.get("stop", b"null"))

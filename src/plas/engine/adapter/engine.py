@@ -129,8 +129,9 @@ class ServerEngine:
     def accept_conversation(self, attempt_id: int, conversation: Conversation, now: float) -> None:
         attempt = self._attempts[attempt_id]
         attempt.conversation, max_tokens = conversation, attempt.dispatch.sampling.max_tokens
-        requested_tokens = max_tokens if max_tokens < self.limits.context_tokens else None
-        attempt.has_requested_limit = requested_tokens is not None
+        attempt.has_requested_limit = max_tokens < self.limits.context_tokens
+        is_sent = attempt.has_requested_limit or conversation.has_exact_max_tokens
+        requested_tokens = max_tokens if is_sent else None
         attempt.max_tokens = select_max_tokens(requested_tokens, conversation, self._info)
         self._enqueue_attempt(attempt, now)
         self.advance(now)

@@ -23,7 +23,7 @@ from plas.engine.adapter.requests import Request, encode_request, find_repeated_
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.slots import QUEUED_DELAY_S, REJECTED_DELAY_S
 from plas.engine.adapter.subscriber import receive_kv_events
-from plas.engine.adapter.token_count import TokenCounter
+from plas.engine.adapter.token_count import TokenCounter, describe_output_overflow
 from plas.engine.host.server import EngineHost
 from plas.protocol.calls import PromptPart
 from plas.protocol.engines import (
@@ -176,6 +176,8 @@ class Enrolment:
             conversation = assemble_conversation(parts, dispatch.sampling.options)
             if budget_tokens := dispatch.sampling.thinking_budget_tokens:
                 conversation.options.setdefault(BUDGET_OPTION, msgspec.Raw(b"%d" % budget_tokens))
+            if self._info.kind != "llama.cpp":  # It accepts any `max_tokens`.
+                conversation.has_exact_max_tokens = dispatch.sampling.has_exact_max_tokens
             salt = self._get_tenant_salt(dispatch.tenant)
             overflow = await self._token_counter.enforce_limit(dispatch, conversation, salt)
         except InvalidPromptError as error:
@@ -212,6 +214,13 @@ class Enrolment:
         else:
             attempt = self.engine.requests.by_attempt[attempt_id].attempt
             await self._breaker.check_completion(attempt.output.completion)
+            budget_tokens = dispatch.sampling.thinking_budget_tokens or 0
+            rejection = request.conversation.budget_rejection
+            if rejection and attempt.output.completion.count_reasoning_tokens() > budget_tokens:
+                reason = f"the reasoning exceeds budget_tokens ({budget_tokens}), which the server"
+                self.engine.fail_request(attempt_id, "complete", self._host.clock.get_time())
+                self._end_attempt(attempt_id, "failed", f"{reason} rejects: {rejection}", 400)
+                return
             self._busy_counts.pop(attempt_id, None)
             self._end_operation(attempt_id, partial(self.engine.complete_request, attempt_id))
 
@@ -253,7 +262,10 @@ class Enrolment:
         # vLLM without a reasoning parser returns no reasoning.
         is_budget_error = BUDGET_OPTION in str(error) and sampling.thinking_budget_tokens
         if is_budget_error and conversation.options.pop(BUDGET_OPTION, None) is not None:
+            conversation.budget_rejection = str(error)
             return True
+        if conversation.has_exact_max_tokens:
+            return False
         is_own_limit = sampling.max_tokens >= self._config.limits.context_tokens
         # The wording of a generic server is unknown.
         can_be_limit_error = self._info.kind == "generic" or "max_tokens" in str(error)
@@ -271,13 +283,19 @@ class Enrolment:
         that size, and vLLM's own error stops counting at the context.
         """
         salt, context_tokens = self._get_tenant_salt(dispatch.tenant), self._info.context_tokens
-        token_count = await self._token_counter.count_rejected_prompt(request.conversation, salt)
-        remaining_tokens = None
+        conversation, remaining_tokens = request.conversation, None
+        token_count = await self._token_counter.count_rejected_prompt(conversation, salt)
         if token_count and context_tokens:
             if overflow := find_context_overflow(token_count, context_tokens):
                 raise ServerError(f"{overflow}; {error}", error.status) from error
             remaining_tokens = context_tokens - token_count
         if request.max_tokens is None:
+            return False
+        if conversation.has_exact_max_tokens:
+            max_prompt_tokens = token_count or conversation.max_prompt_tokens
+            if max_prompt_tokens and context_tokens and max_prompt_tokens < context_tokens:
+                overflow = describe_output_overflow(request.max_tokens, context_tokens)
+                raise ServerError(f"{overflow}; {error}", error.status) from error
             return False
         is_lower = remaining_tokens is not None and remaining_tokens < request.max_tokens
         request.max_tokens = remaining_tokens if is_lower else None

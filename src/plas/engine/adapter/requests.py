@@ -89,9 +89,10 @@ def select_max_tokens(
 ) -> int | None:
     """Return `Request.max_tokens`. `requested_tokens` is None if the client has set no limit."""
     max_tokens, context_tokens = requested_tokens, info.context_tokens
+    is_oversized = max_tokens and context_tokens and max_tokens >= context_tokens
     if info.kind == "llama.cpp":  # With `--context-shift`, the context does not end an output.
         max_tokens = max_tokens or info.default_max_tokens or context_tokens
-    elif max_tokens and context_tokens and max_tokens >= context_tokens:
+    elif is_oversized and not conversation.has_exact_max_tokens:
         # Without `max_tokens`, vLLM would apply the `max_new_tokens` of the model's configuration.
         max_tokens = context_tokens if info.kind == "vllm" else None
     return min(filter(None, (max_tokens, conversation.max_output_tokens)), default=None)

@@ -28,6 +28,10 @@ class _RenderedPrompt(msgspec.Struct):
     prompt: str
 
 
+def describe_output_overflow(max_tokens: int, context_tokens: int) -> str:
+    return f"the prompt plus max_tokens of {max_tokens} tokens > {context_tokens} maximum"
+
+
 class TokenCounter:
     def __init__(self, client: ServerClient, info: ServerInfo, limit_tokens: int) -> None:
         """`limit_tokens` is `Limits.context_tokens`."""
@@ -76,7 +80,12 @@ class TokenCounter:
         elif token_count is None or is_server_limit:
             return None
         conversation.max_output_tokens = max(1, limit_tokens - token_count)
-        return find_context_overflow(token_count, limit_tokens)
+        # These servers would reject the client's own `max_tokens`.
+        is_checked = conversation.has_exact_max_tokens and self._info.kind in ("vllm", "sglang")
+        overflow = find_context_overflow(token_count, limit_tokens)
+        if is_checked and server_tokens and token_count + sampling.max_tokens > server_tokens:
+            return overflow or describe_output_overflow(sampling.max_tokens, server_tokens)
+        return overflow
 
     async def count_rejected_prompt(
         self, conversation: Conversation, tenant_salt: str | None

@@ -175,6 +175,7 @@ def translate_request(
         parameters,
         extensions=extensions,
         thinking_budget_tokens=request.thinking.budget_tokens if request.thinking else None,
+        can_lower_max_tokens=True,
         merges_system_messages=True,
     )
 
