@@ -5,12 +5,15 @@ import random
 import shutil
 import sqlite3
 from contextlib import closing
+from pathlib import Path
 
+import msgspec
 import pytest
 
 from plas.deploy.backup import back_up_cluster, back_up_store, restore_backup
 from plas.deploy.data_directory import CellSize, Identity, read_identity
 from plas.deploy.resize_connection import resize_fleet
+from plas.protocol.slots import SlotMap
 from plas.runtime.config import CellSettings, ClusterConfig
 from plas.store.connect import clear_rollback
 from plas.store.interface import StorePermanentError
@@ -26,16 +29,16 @@ TIMEOUT_S = 200.0
 
 
 class Fleet(Deployment):
-    """Its schedulers have no position file unless a test sets `has_position_files`."""
+    """Its schedulers lose their position files at a restart, unless it `has_position_files`."""
 
     has_position_files = False
     gateway_cell = None
 
     def build_arguments(self, spec):
-        if spec.role != "scheduler" or self.has_position_files:
-            return spec.arguments
-        index = spec.arguments.index("--position-file")
-        return spec.arguments[:index] + spec.arguments[index + 2 :]
+        if spec.role == "scheduler" and not self.has_position_files:
+            index = spec.arguments.index("--position-file")
+            Path(spec.arguments[index + 1]).unlink(missing_ok=True)
+        return spec.arguments
 
     def list_specs(self, cell, roles):
         return [s for s in self.plan.processes if cell in (None, s.cell) and s.role in roles]
@@ -99,6 +102,16 @@ class Fleet(Deployment):
         shutil.rmtree(self.get_store_path(cell))
         restore_backup(backup_path, self.get_store_path(cell))
 
+    def replace_store(self, cell, unmarked_copy):
+        shutil.rmtree(self.get_store_path(cell))
+        if unmarked_copy:
+            unmarked_copy.rename(self.get_store_path(cell))
+
+    def read_slot_map(self, cell):
+        with closing(sqlite3.connect(self.get_store_path(cell) / "store.sqlite")) as connection:
+            [(body,)] = connection.execute("SELECT slot_map FROM layout")
+        return msgspec.msgpack.decode(body, type=SlotMap)
+
     def list_stored_ids(self, cell):
         with closing(sqlite3.connect(self.get_store_path(cell) / "store.sqlite")) as connection:
             return {key[2:] for (key,) in connection.execute("SELECT key FROM programs")}
@@ -140,6 +153,15 @@ def start_fleet(tmp_path):
 
 class RecordingFleet(Fleet):
     has_position_files = True
+
+
+class SeparateRolesFleet(Fleet):
+    """Its schedulers get only the required options, and none that `plas up` adds."""
+
+    def build_arguments(self, spec):
+        if spec.role != "scheduler":
+            return spec.arguments
+        return spec.arguments[: spec.arguments.index("--listen") + 2]
 
 
 @pytest.mark.parametrize("is_empty", [False, True])
@@ -359,31 +381,54 @@ def test_restored_cell_keeps_every_program_if_the_added_cell_is_lost(start_fleet
     assert fleet.run_calls() == results
 
 
-@pytest.mark.parametrize(
-    "downtime_s",
-    [
-        5,
-        pytest.param(
-            60, marks=pytest.mark.xfail(strict=True, reason="it looks like a removed cell")
-        ),
-    ],
-)
-def test_restored_cell_with_its_old_configuration_waits_for_a_restarting_cell(
-    start_fleet, downtime_s
+@pytest.mark.parametrize("downtime_s", [5, 60])
+@pytest.mark.parametrize("stopped_roles", [["scheduler"], ROLES])
+def test_restored_cell_with_its_old_configuration_waits_for_an_added_cell(
+    start_fleet, downtime_s, stopped_roles
 ):
-    fleet = start_fleet(1, RecordingFleet)
+    fleet = start_fleet(1, SeparateRolesFleet)
     backup_path, config_path = fleet.back_up(0), fleet.data_directory / "cluster.toml"
     old_config = config_path.read_bytes()
     fleet.resize(2)
     results, new_config = fleet.run_calls(), config_path.read_bytes()
-    fleet.stop(None, ["scheduler"])
+    fleet.stop(None, stopped_roles)
     fleet.stop(0, ["store"])
     fleet.restore(0, backup_path)
     config_path.write_bytes(old_config)
     fleet.start(0, ["store", "scheduler"])
     fleet.simulation.run_for(downtime_s)
     config_path.write_bytes(new_config)
-    fleet.start(1, ["scheduler"])
+    slot_map = fleet.read_slot_map(1)
+    fleet.start()
     fleet.simulation.run_for(30)
-    program_ids = sorted(fleet.list_stored_ids(1) or results)
-    assert set(fleet.run_calls("c0", program_ids).items()) & set(results.items())
+    expected = {key: results[key] for key in results if slot_map.locate_program("t", key)[0]}
+    assert expected
+    assert fleet.send_requests("GET", "/calls/c0", list(expected)) == expected
+
+
+def test_fleet_returns_to_before_a_growth_once_the_added_cell_is_given_up(start_fleet):
+    fleet = start_fleet(1, SeparateRolesFleet)
+    results, backup_path = fleet.run_calls(), fleet.back_up(0)
+    old_sizes = fleet.identity.cell_sizes
+    fleet.resize(2)
+    fleet.stop()
+    fleet.restore(0, backup_path)
+    fleet.apply_sizes(old_sizes)
+    fleet.start()
+    repeats = fleet.start_requests("GET", "/calls/c0")
+    fleet.simulation.run_for(20)
+    assert not repeats.done()
+    fleet.clear_stop(0)
+    assert fleet.run_calls() == results
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_default_position_file_reveals_lost_commits_after_a_full_restart(start_fleet, is_empty):
+    fleet = start_fleet(1, SeparateRolesFleet)
+    old_copy = fleet.back_up(0)
+    fleet.run_calls()
+    fleet.simulation.run_for(3)
+    fleet.stop()
+    fleet.replace_store(0, None if is_empty else old_copy)
+    fleet.start()
+    fleet.expect_stop(0, "lost acknowledged commit")

@@ -11,7 +11,7 @@ import uvloop
 
 from plas.cli.node_config import load_node_config
 from plas.deploy.policies import create_policy
-from plas.deploy.position_file import PositionFile
+from plas.deploy.position_file import PositionFile, build_default_path
 from plas.protocol import rpc
 from plas.protocol.wire import ToScheduler
 from plas.runtime.config import ClusterConfig, ConfigError
@@ -47,7 +47,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=Path,
         metavar="FILE",
         help="record the store's progress here, so that an empty or rolled-back store stops the "
-        "cell also after a restart of every node; keep it off the store's disk",
+        "cell also after a restart of every node; keep it off the store's disk (default: a file in "
+        "$STATE_DIRECTORY, or else beside --config)",
+    )
+    parser.add_argument(
+        "--ignore-unlisted-cells",
+        action="store_true",
+        help="after a restore, give up the silent cells that neither the store nor the file lists; "
+        "use it only if the file cannot be stale",
     )
     parser.add_argument(
         "--allow-model-rollback",
@@ -124,7 +131,9 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     reload_on_hangup(
         config, lambda: load_node_config(arguments.config, arguments.cell), server.apply_config
     )
-    check = StoreCheck(config, arguments.cell, store, server.slot_maps)
+    check = StoreCheck(
+        config, arguments.cell, store, server.slot_maps, arguments.ignore_unlisted_cells
+    )
     ownership = Ownership(
         server, store, check, name, address, len(config.cells[arguments.cell].schedulers)
     )
@@ -132,13 +141,13 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     tasks: list[asyncio.Task[None]] = []
     try:
         await _open_store(config, arguments, store, server)
-        file_jobs = []
-        if arguments.position_file:
-            position_file = PositionFile(
-                arguments.position_file, store, server.slot_maps, (config.fleet_id, arguments.cell)
-            )
-            position_file.report_positions()
-            file_jobs.append(position_file.run_updates)
+        position_file = PositionFile(
+            arguments.position_file or build_default_path(arguments.config, arguments.cell, name),
+            store,
+            server.slot_maps,
+            (config.fleet_id, arguments.cell),
+        )
+        position_file.report_positions()
         # Not earlier: a refused connection tells peers that the previous process has ended.
         listener = await _listen(config, arguments, server)
         coroutines = (
@@ -147,7 +156,7 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
             server.run_commits(),
             server.run_pacing(),
             server.poll_store_status(),
-            *(job() for job in file_jobs),
+            position_file.run_updates(),
         )
         tasks += map(asyncio.create_task, coroutines)
         loop = asyncio.get_running_loop()

@@ -3,8 +3,10 @@
 import asyncio
 import logging
 import math
+import os
 import time
 from pathlib import Path
+from urllib.parse import quote
 
 import msgspec
 
@@ -27,6 +29,12 @@ class PositionRecord(msgspec.Struct):
     slot_map: SlotMap
     owner: tuple[str, int]
     """The `fleet_id` and the cell."""
+
+
+def build_default_path(config_path: Path, cell: int, scheduler_name: str) -> Path:
+    """systemd sets `STATE_DIRECTORY`. Unrelated fleets would share a directory of the user."""
+    directory = os.environ.get("STATE_DIRECTORY", "").partition(":")[0] or config_path.parent
+    return Path(directory, f"{config_path.stem}.position-{cell}-{quote(scheduler_name, ':')}.json")
 
 
 class PositionFile:

@@ -20,7 +20,7 @@ from plas.store.rollback import RollbackDetector
 
 OPTIONAL_ANSWER_TIMEOUT_S = 1.0
 LATER_CELL_TIMEOUT_S = 10.0
-"""A silent cell that only a later map names can be restarting, or gone with a restored fleet."""
+"""How long a restored store waits for a silent cell whose answer it does not require."""
 WARNING_DELAY_S = 5.0
 NEW_LINKS_PER_POLL = 16
 """One serving cell suffices, so a scheduler of a large fleet does not connect to all at once."""
@@ -40,8 +40,15 @@ def is_resized(config: ClusterConfig) -> bool:
 
 class StoreCheck:
     def __init__(
-        self, config: ClusterConfig, cell: int, store: RollbackDetector, slot_maps: StoredSlotMap
+        self,
+        config: ClusterConfig,
+        cell: int,
+        store: RollbackDetector,
+        slot_maps: StoredSlotMap,
+        ignores_unlisted_cells: bool,
     ) -> None:
+        """`ignores_unlisted_cells` states that `config` lists every cell that still exists."""
+        self._ignores_unlisted_cells = ignores_unlisted_cells
         self._config = config
         self._cell = cell
         self._store = store
@@ -110,11 +117,14 @@ class StoreCheck:
         return True
 
     def _list_required_cells(self) -> set[int]:
-        """Return the other cells that have shards, except those of a copy's original fleet."""
-        entries = (
-            *self._config.build_cell_entries().items(),
-            *self._answered_maps.current.cells.items(),
-        )
+        """Return the other cells that have shards, except those of a copy's original fleet.
+
+        A cell that only a later map names can be down, or gone with a restore of the whole fleet.
+        """
+        answered, offered = self._answered_maps.current, self._slot_maps.offered
+        entries = [*self._config.build_cell_entries().items(), *answered.cells.items()]
+        if offered.version > answered.version and not self._ignores_unlisted_cells:
+            entries += offered.cells.items()
         cells = {cell for cell, entry in entries if entry.shard_count and entry.schedulers}
         return cells - {self._cell}
 
