@@ -1,9 +1,12 @@
 """The asyncio client."""
 
+import asyncio
 import copy
 import os
 import ssl
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from contextlib import suppress
+from functools import partial
 from typing import Self
 from urllib.parse import quote
 
@@ -14,10 +17,15 @@ from plas.client.connection import parse_endpoint
 from plas.client.errors import ApiError
 from plas.client.models import Call, CallRequest, ClusterInfo, Program, ResultPage
 from plas.client.router import Router
+from plas.client.submissions import OpenSubmissions
 from plas.protocol.multiplex import CompressedSpan
 
 DEFAULT_URL = "http://127.0.0.1:8000"
 POLL_WAIT_S = 30.0
+MIN_ADMISSION_POLL_INTERVAL_S = 0.05
+MAX_ADMISSION_POLL_INTERVAL_S = 1.0
+MISSING_DEPENDENCY_CODES = ("unknown_dependency", "model_not_found")
+"""A call without a model has none until its program has an admitted call."""
 
 _decode_call = msgspec.json.Decoder(Call).decode
 _decode_program = msgspec.json.Decoder(Program).decode
@@ -63,6 +71,7 @@ class AsyncClient:
             raise ValueError("api_key contains a control character")
         self._router = Router(endpoints, api_key, tls_context, retry_timeout_s)
         self._encoder = CallEncoder()
+        self._open_submissions = OpenSubmissions()
         self._tenant = tenant or ""
         self._model_query = "" if model is None else f"model={_quote_id(model)}"
 
@@ -97,7 +106,39 @@ class AsyncClient:
             body, span = self._encoder.encode_call(request)
         except (TypeError, ValueError, RecursionError) as error:
             raise _build_encoding_error("request", error) from error
-        return _decode_call(await self._request("PUT", program_id, path, body, span, wait_s))
+        submissions, tenant = self._open_submissions, self._tenant
+        earlier_dependencies = {
+            dependency_id: futures
+            for dependency_id in (request.parent, *(request.depends_on or ()))
+            if isinstance(dependency_id, str)
+            and (futures := submissions.list_end_futures((tenant, program_id, dependency_id)))
+        }
+        send = partial(self._request, "PUT", program_id, path, body, span, wait_s)
+        with submissions.track_submission((tenant, program_id, call_id)):
+            try:
+                return _decode_call(await send())
+            except ApiError as error:
+                if not earlier_dependencies or error.code not in MISSING_DEPENDENCY_CODES:
+                    raise
+            # The call has overtaken a dependency that was resubmitted or redirected.
+            client = self.with_model(request.model) if request.model else self
+            for dependency_id, futures in earlier_dependencies.items():
+                await client._wait_for_admission(program_id, dependency_id, futures)
+            return _decode_call(await send())
+
+    async def _wait_for_admission(
+        self, program_id: str, call_id: str, end_futures: Collection[asyncio.Future[None]]
+    ) -> None:
+        """Return once the call is admitted, or its submissions have ended.
+
+        This polls, because a submission with a `wait_s` gets no response at its admission.
+        """
+        interval_s = MIN_ADMISSION_POLL_INTERVAL_S
+        while end_futures := (await asyncio.wait(end_futures, timeout=interval_s))[1]:
+            with suppress(ApiError):
+                await self.get_call(program_id, call_id)
+                return
+            interval_s = min(2 * interval_s, MAX_ADMISSION_POLL_INTERVAL_S)
 
     async def run_call(self, program_id: str, call_id: str, request: CallRequest) -> Call:
         """Submit a call and return it once it is final."""
