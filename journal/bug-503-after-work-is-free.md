@@ -7,9 +7,11 @@ it ran, cost nothing. The program's service could then be below its work.
 
 **Cause.** The adapter took every 503 for the rejection of a full server.
 
-**Fix.** Such a request is charged the time for which it was open, up to its grant. Only a 503 in the body of another server's
-response with status 200, before any output, is free.
+**Fix.** Such a request is charged the time for which it was open, up to its grant. So is an error in the body of a
+response with status 200, and a 4xx for a stream without output, since a prefill or a buffering proxy shows none. Only
+a request that was never sent is free, or one that got a 4xx in less than a step.
 
 **Cost.** A full server's 503 costs its few milliseconds. They do not count towards priority.
 
-**Test.** `test_failed_response_names_its_cause_and_its_work` (tests/engine/test_discovery.py).
+**Test.** `test_failed_response_names_its_cause_and_its_work` (tests/engine/test_discovery.py), and
+`test_rejected_request_is_charged_its_duration_beyond_a_step` (tests/engine/test_server_engine.py).

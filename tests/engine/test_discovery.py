@@ -153,7 +153,7 @@ def test_stream_is_read_in_any_pieces_from_a_server_that_closes_connections(head
         (b"?", "not valid HTTP", "unknown"),
         (b"HTTP/1.1 200 OK\r\n\r\n" + STREAM[:70], "without a finish_reason", "unknown"),
         (b"HTTP/1.1 200 OK\r\n\r\ndata: {\n", "event of the stream is not valid", "unknown"),
-        (b'HTTP/1.1 200 OK\r\n\r\ndata: {"error": {"code": 503}}\n', "error event", "none"),
+        (b'HTTP/1.1 200 OK\r\n\r\ndata: {"error": {"code": 503}}\n', "error event", "elapsed"),
         (
             b'HTTP/1.1 400 Bad\r\n\r\n{"error": {"message": "cause"}}',
             "^HTTP 400: cause$",

@@ -145,13 +145,17 @@ def test_call_that_always_gets_429_from_a_healthy_server_fails(fleet):
     assert (call.status, "HTTP 429: mock limited" in str(call.error)) == ("failed", True)
 
 
-def test_work_that_never_began_is_not_charged(fleet):
+def test_rejected_request_is_charged_at_most_its_duration(fleet):
     fleet.create_servers(1)
     fleet.start()
+    started_at = time.monotonic()
     call = fleet.client.run_call("unavailable", "c0", build_request("unavailable", 200))
-    expected_us = compute_call_service_us(call.usage.prompt_tokens, CACHED_TOKENS, 200)
-    assert fleet.client.get_program("unavailable").attained_service.service_us == expected_us
+    work_us = compute_call_service_us(call.usage.prompt_tokens, CACHED_TOKENS, 200)
+    service_us = fleet.client.get_program("unavailable").attained_service.service_us
+    assert 0 <= (service_us - work_us) / 1e6 <= time.monotonic() - started_at
     body = {"messages": [{"role": "user", "content": "invalid"}], "stream": True}
     url, headers = f"{fleet.cluster.url}/v1/chat/completions", {"X-Program-Id": "invalid"}
+    started_at = time.monotonic()
     assert httpx.post(url, json=body, headers=headers, timeout=TIMEOUT_S).status_code == 400
-    assert fleet.client.get_program("invalid").attained_service.service_us == 0
+    service_us = fleet.client.get_program("invalid").attained_service.service_us
+    assert service_us / 1e6 <= time.monotonic() - started_at

@@ -12,7 +12,7 @@ from plas.protocol.engines import Dispatch, Finished, Outcome, Progress, Work
 
 WorkExtent = Literal[
     "complete",  # The response is complete.
-    "none",  # The server did not receive the request, or did not accept it.
+    "none",  # The server did not receive the request.
     "rejected",  # Status 4xx. vLLM also answers 400 if its parser fails on the output.
     "elapsed",  # The server failed the request, so it has stopped working on it.
     "unknown",  # The connection ended, and the server can go on to the end of the output.
@@ -131,9 +131,7 @@ class Attempt:
             service_us = compute_call_service_us(prompt_tokens, cached_tokens, token_count)
             self._prefill_tokens += prompt_tokens - (reported_tokens or 0)
         elif extent == "rejected":
-            # A stream shows whether its output has begun, and any work needs a step.
-            has_begun = usage is not None or not self.is_streamed
-            bound_us = min(bound_us, elapsed_us - self._step_overhead_us) if has_begun else 0
+            bound_us = min(bound_us, elapsed_us - self._step_overhead_us)  # Any work needs a step.
         elif extent != "unknown":
             bound_us = min(bound_us, elapsed_us) if extent == "elapsed" else 0
         self.service_us += service_us

@@ -35,10 +35,9 @@ _decode_chunk = msgspec.json.Decoder(Chunk).decode
 class ServerError(Exception):
     """A request failed. `status` is the server's HTTP status, if it preceded all output."""
 
-    def __init__(self, message: str, status: int | None = None, *, is_event: bool = False) -> None:
+    def __init__(self, message: str, status: int | None = None) -> None:
         super().__init__(message[:MAX_ERROR_CHARACTERS])
         self.status = status
-        self._is_event = is_event
         prefix = UNQUOTED_PREFIX_PATTERN.match(str(self))
         self._statement = prefix[0] if prefix else ""
 
@@ -60,8 +59,7 @@ class ServerError(Exception):
         if self.status is None:
             return "none" if self.is_unreachable() else "unknown"
         if self.status in OVERLOAD_STATUSES:
-            # A proxy can answer with these after its server has worked on the request.
-            return "none" if self._is_event else "elapsed"
+            return "elapsed"  # A proxy can answer with these after its server has worked.
         if self.status < 500:
             return "rejected"
         # After a proxy's 502 or 504, its server can still be working.
@@ -124,9 +122,7 @@ class _ResponseParser(_Buffer):
             status = (
                 code if type(code) is int and 400 <= code < 600 and not self._has_output else None
             )
-            raise ServerError(
-                f"error event: {_get_error_message(chunk.error)}", status, is_event=True
-            )
+            raise ServerError(f"error event: {_get_error_message(chunk.error)}", status)
         for choice in chunk.choices or ():
             if choice.finish_reason:
                 if choice.finish_reason in TRUNCATING_FINISH_REASONS:
