@@ -35,6 +35,20 @@ def test_answer_of_another_model_is_not_committed(fleet, owner):
     assert fleet.wait_for_calls(1)[0].text == build_text(0, 4)
 
 
+@pytest.mark.parametrize("response_model", ["mock", None])
+def test_answer_of_another_model_is_not_committed_if_it_does_not_name_it(fleet, response_model):
+    (server,) = fleet.create_servers(1)
+    server.response_model = response_model
+    fleet.start()
+    server.token_limit, server.letter = 0, "v"
+    fleet.submit_calls(1)
+    wait_until(lambda: server.requests)
+    server.model["id"], server.token_limit = "other", None
+    fleet.wait_for_engines(0)
+    server.letter, server.model["id"] = "w", "mock"
+    assert fleet.wait_for_calls(1)[0].text == build_text(0, 4)
+
+
 def test_model_list_is_checked_while_tokens_arrive(fleet):
     (server,) = fleet.create_servers(1)
     fleet.start()

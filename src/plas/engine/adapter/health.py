@@ -65,7 +65,9 @@ class CircuitBreaker:
         self._healthy_until = 0.0
         self._fault: ServerError | None = None
         self._has_answered = False
-        self._response_models = {"", info.model, info.response_model}
+        self._response_count = self._probed_response_count = 0
+        """One probe of `/v1/models` covers all responses that ended before it began."""
+        self._model_probe_lock = asyncio.Lock()
         self._has_failure = asyncio.Event()
         self._check_result: asyncio.Future[bool] = asyncio.Future()
 
@@ -80,17 +82,22 @@ class CircuitBreaker:
     async def check_completion(self, completion: Completion) -> None:
         """Return unless the response is another model's, in which case `wait_for_fault` does."""
         self._has_answered = True
-        if (name := completion.model) in self._response_models:
-            return
-        if self._info.response_model:
+        info, name = self._info, completion.model
+        if info.response_model and name not in ("", info.model, info.response_model):
             await self._raise_fault(ModelMismatchError(f"it has answered with the model {name!r}"))
-        try:  # A proxy can name any of its deployments.
-            await fetch_model(self._client, self._info.model)
-            self._response_models.add(name)
-        except ModelMismatchError as error:
-            await self._raise_fault(error)
-        except ServerError:
-            pass  # The next response repeats the check.
+        # A server can repeat the request's `model`, and a proxy can name any of its deployments.
+        self._response_count = response_number = self._response_count + 1
+        async with self._model_probe_lock:
+            if response_number <= self._probed_response_count:
+                return
+            response_count = self._response_count
+            try:
+                await fetch_model(self._client, info.model)
+            except ModelMismatchError as error:
+                await self._raise_fault(error)
+            except ServerError:
+                pass  # A server that stops after a whole response causes no second run.
+            self._probed_response_count = response_count
 
     async def check_rejection(self) -> None:
         """Return unless the server rejects all requests, and another one can take its calls."""
