@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 import json
+import socket
 
 import pytest
 
 from plas.engine.adapter.client import ServerClient, ServerError
+from plas.engine.adapter.connection import _Connection
 from tests.engine.helpers import TIMEOUT_S
 
 DOCUMENT = json.dumps({"choices": [{"message": {"content": "a"}, "finish_reason": "stop"}]})
@@ -58,3 +60,17 @@ def test_stream_ends_at_its_last_event_although_the_connection_stays_open(last_e
     events = ['{"choices":[{"delta":null,"finish_reason":"stop"}]}', last_event]
     response = "HTTP/1.1 200 OK\r\n\r\n" + "".join(f"data: {event}\n\n" for event in events)
     assert request_completions([response], 1)[0].choices[0].finish_reason == "stop"
+
+
+def test_connection_probes_a_silent_server_so_that_a_half_open_one_ends(monkeypatch):
+    send_request, options = _Connection.send_request, []
+
+    def record_options(connection, *arguments):
+        get_option = connection.transport.get_extra_info("socket").getsockopt
+        options.append(get_option(socket.SOL_SOCKET, socket.SO_KEEPALIVE))
+        options.append(get_option(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE))
+        return send_request(connection, *arguments)
+
+    monkeypatch.setattr(_Connection, "send_request", record_options)
+    request_completions([build_response(DOCUMENT)], 1)
+    assert options == [1, 10]

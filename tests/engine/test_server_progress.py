@@ -1,9 +1,13 @@
 """How a call gets a token although requests hang or fill a server."""
 
+import asyncio
+import json
+from types import SimpleNamespace
+
 import pytest
 
 from plas.engine.adapter.chunks import Choice, Chunk, Delta, Usage
-from plas.engine.adapter.gauges import QueueDetector, ServerLoad
+from plas.engine.adapter.gauges import QueueDetector, ServerLoad, poll_llama_slots
 from plas.engine.adapter.moves import PREEMPTION_DELAY_S
 from plas.engine.adapter.open_requests import TIMEOUT_GROWTH_RATIO, TOKEN_TIMEOUT_S
 from plas.engine.adapter.slots import QUEUED_DELAY_S
@@ -114,14 +118,29 @@ def test_silent_request_without_max_tokens_is_retried_after_a_growing_timeout(di
 @pytest.mark.parametrize(
     ("running_count", "tokens_per_s", "is_kept"), [(1, 50, True), (0, 50, False), (1, 0, False)]
 )
+@pytest.mark.parametrize("sampling", [UNLIMITED, Sampling(50_000)])
 def test_silent_request_is_kept_while_the_metrics_show_that_it_runs(
-    running_count, tokens_per_s, is_kept
+    running_count, tokens_per_s, is_kept, sampling
 ):
     harness = Harness(max_num_seqs=None)
-    harness.dispatch_call(0, is_streaming=False, sampling=UNLIMITED)
+    harness.dispatch_call(0, is_streaming=False, sampling=sampling)
     detector = QueueDetector(harness.engine.requests)
     for now in range(1, int(2 * TOKEN_TIMEOUT_S)):
         harness.advance_time(1)
         if detector.needs_load(now):
             detector.record_load(ServerLoad(running_count, 0, now * tokens_per_s), now)
     assert bool(harness.open_requests) == is_kept
+
+
+@pytest.mark.parametrize("is_processing", [False, True])
+@pytest.mark.parametrize("sampling", [UNLIMITED, Sampling(50_000)])
+def test_silent_request_is_kept_while_llama_cpp_shows_a_busy_slot(is_processing, sampling):
+    async def fetch_slots(_path):
+        return json.dumps([{"is_processing": is_processing}, {"is_processing": False}])
+
+    harness, client = Harness("llama.cpp"), SimpleNamespace(fetch=fetch_slots)
+    harness.dispatch_call(0, is_streaming=False, sampling=sampling)
+    while harness.now < 2 * TOKEN_TIMEOUT_S:
+        harness.advance_time(60)
+        asyncio.run(poll_llama_slots(client, harness.engine.requests, lambda: harness.now))
+    assert bool(harness.open_requests) == is_processing

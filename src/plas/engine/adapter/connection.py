@@ -5,6 +5,7 @@ and a general HTTP client would also wake a task for each of them.
 """
 
 import asyncio
+import socket
 import ssl
 from collections.abc import Callable
 from typing import cast
@@ -15,6 +16,13 @@ import httptools
 CONNECT_TIMEOUT_S = 3.0
 IDLE_TIMEOUT_S = 2.0
 """Far below the servers' keep-alive timeout of 5 s, so that no request races with it."""
+KEEPALIVE_OPTIONS = (
+    (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 12),
+)
+"""A half-open connection is reset after 10 s of silence, and an unanswered one ends after 130 s."""
 
 BodyHandler = Callable[[int, bytes], None]
 """Takes the status and the next piece of the body. An exception in it ends the request."""
@@ -173,6 +181,10 @@ class ConnectionPool:
                 _, connection = await asyncio.get_running_loop().create_connection(
                     _Connection, self.hostname, self._port, ssl=self._ssl_context
                 )
+            if connection.transport.is_closing():
+                raise ConnectionError("the server closed the connection")
+            for option in KEEPALIVE_OPTIONS:
+                connection.transport.get_extra_info("socket").setsockopt(*option)
         except OSError as error:
             cause = str(error) or f"timeout after {CONNECT_TIMEOUT_S:g} s"
             raise ConnectError(f"cannot connect: {cause}") from error

@@ -1,4 +1,4 @@
-"""The load that vLLM reports. It shows what unstreamed requests hide: tokens, and a queue."""
+"""The load that servers report. It shows what unstreamed requests hide: tokens, and a queue."""
 
 import asyncio
 import contextlib
@@ -14,6 +14,7 @@ from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.slots import QUEUED_DELAY_S
 
 POLL_INTERVAL_S = 1.0
+SLOT_POLL_INTERVAL_S = 5.0
 CONFIRMATION_INTERVAL_S = 30.0
 """Model seconds between the polls that show that open requests are still running."""
 METRIC_NAMES = (
@@ -44,6 +45,21 @@ async def fetch_load(client: ServerClient, info: ServerInfo) -> ServerLoad | Non
     return None
 
 
+class _LlamaSlot(msgspec.Struct):
+    is_processing: bool
+
+
+async def poll_llama_slots(
+    client: ServerClient, requests: OpenRequests, get_time: Callable[[], float]
+) -> None:
+    """llama.cpp answers `/slots` between two steps, so an answer also shows that it runs."""
+    with contextlib.suppress(ServerError, msgspec.DecodeError, UnicodeError, RecursionError):
+        slots = msgspec.json.decode(await client.fetch("/slots"), type=list[_LlamaSlot])
+        requests.polled_at = get_time()
+        if sum(slot.is_processing for slot in slots) >= min(len(requests.by_attempt), len(slots)):
+            requests.confirmed_at = requests.polled_at
+
+
 class _Sample(msgspec.Struct):
     time: float
     total_prefill_s: float
@@ -72,7 +88,7 @@ class QueueDetector:
             has_all = load.running_count + load.waiting_count >= len(self._requests.by_attempt)
             if has_all and load.output_tokens > self._output_tokens:
                 self._requests.confirmed_at = now
-            self._output_tokens = load.output_tokens
+            self._output_tokens, self._requests.polled_at = load.output_tokens, now
         if load is None or not load.waiting_count:
             queued.clear()
             if load is not None:
@@ -96,7 +112,11 @@ class QueueDetector:
 async def follow_load(
     client: ServerClient, info: ServerInfo, requests: OpenRequests, get_time: Callable[[], float]
 ) -> None:
-    """Adjust the slots of `requests` until cancelled."""
+    """Adjust the slots of `requests`, and confirm that they run, until cancelled."""
+    while info.kind == "llama.cpp":
+        await asyncio.sleep(SLOT_POLL_INTERVAL_S)
+        if requests.by_attempt:
+            await poll_llama_slots(client, requests, get_time)
     detector = QueueDetector(requests)
     while True:
         await asyncio.sleep(POLL_INTERVAL_S)

@@ -69,6 +69,8 @@ class OpenRequests:
         """The time of the latest KV event that shows work."""
         self.confirmed_at = -math.inf
         """The latest time at which the server's metrics showed tokens and all of the requests."""
+        self.polled_at = -math.inf
+        """The latest time at which the server has reported its load."""
         self.prompt_tokens = 0
         self.total_prefill_s = 0.0
         """The predicted time of all prefills that the server has completed."""
@@ -235,16 +237,18 @@ class OpenRequests:
         ]
 
     def list_unconfirmed_requests(self, now: float) -> list[OpenRequest]:
-        """Return the requests without a `max_tokens` that nothing has shown to be running.
+        """Return the opaque requests that nothing has shown to be running.
 
         An output that fills the context takes hours, and a hung request looks the same. The
-        timeout therefore starts at `TOKEN_TIMEOUT_S`, and grows with each discarded request.
+        timeout therefore starts at `TOKEN_TIMEOUT_S`, and grows with each discarded request. A
+        request with a `max_tokens` is returned only if the server has reported its load since.
         """
         unconfirmed = []
         for request in self.by_attempt.values():
-            if request.is_opaque and not request.attempt.has_requested_limit:
+            if request.is_opaque:
+                checked_at = self.polled_at if request.attempt.has_requested_limit else now
                 ratio = TIMEOUT_GROWTH_RATIO ** min(request.attempt.dispatch.discarded_count, 8)
-                excess_s = now - max(request.received_at, self.confirmed_at)
+                excess_s = checked_at - max(request.received_at, self.confirmed_at)
                 excess_s -= ratio * TOKEN_TIMEOUT_S * self._time_scale
                 if excess_s > 0 and excess_s > PREFILL_MARGIN * self.predict_prefill_s(request):
                     unconfirmed.append(request)
