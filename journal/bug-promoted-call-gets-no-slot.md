@@ -13,12 +13,16 @@ bound assumed that every request can be preempted.
 Only requests that a server has run count towards the three discards. Moves to a faster engine still count every attempt:
 without that, an unsent call moved between two llama.cpp servers 140 times a second, and never ran.
 
-A stream cannot be paused, and a repeated one can differ, so preempting it would turn load into errors. A reserved slot
-does not bound the wait either, because a promoted stream keeps that slot to its end. While a full server can preempt
-nothing, it therefore reports the duration of its longest possible output, and the published bound adds that for each
-round of the open calls.
+A stream cannot be paused, and a repeated one can differ. A server with 8 or more stated slots keeps one in 32 from the long
+streams of the tenants that fill it, so short calls, unstreamed calls and other tenants get a slot. Promoted calls prefer
+servers that are not blocked. A reserve for all promoted calls would gain nothing: the long streams that it displaces are
+promoted first, and take it.
 
-**Cost.** The bound is then hours or more, and falls back when a slot can be freed. It is not a fixed bound.
+**No fix is possible** for N + 1 long streams on N slots: one of them waits or is aborted. A late preemption would end
+sampled streams in errors without any fault, and two agents that resend after errors would abort each other for ever. A
+blocked server therefore reports its longest possible output, and the published bound adds that for each round of calls.
 
-**Tests.** tests/engine/test_server_progress.py, with an expected failure for streams, and the bound's case in
-tests/scheduler/test_engines.py.
+**Cost.** One tenant's long streams lose 3 to 12.5% of those slots. For them, and on smaller servers, the bound is hours.
+
+**Tests.** tests/engine/test_reserved_slots.py, test_server_progress.py (with an expected failure for two slots), the
+blocked server in tests/policy/test_promotion.py, and the bound's case in tests/scheduler/test_engines.py.

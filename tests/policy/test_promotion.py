@@ -8,7 +8,7 @@ from plas.deploy.policies import check_policy_settings
 from plas.policy.promotion import PromotionCosts
 from plas.policy.slots import ActiveSlots, count_slots
 from plas.protocol.cost_model import ENGINE_PRESETS, CostModel
-from plas.protocol.engines import EngineSpec, Finished
+from plas.protocol.engines import EngineSpec, EngineStatus, Finished
 from plas.protocol.settings import Limits, PolicySettings
 from plas.runtime.config import ConfigError
 from tests.policy.policy_harness import LONG_PROGRAM_US, THRESHOLD_S, PlasFleet, build_full_fleet
@@ -187,3 +187,13 @@ def test_progress_bound_sets_the_drain_time():
     assert PolicySettings(promotion_threshold_s=120, progress_bound_s=150).get_drain_time_s() == 30
     with pytest.raises(ConfigError, match="progress_bound_s=100 must exceed"):
         check_policy_settings(PolicySettings(progress_bound_s=100))
+
+
+@pytest.mark.parametrize("blocked_index", [0, 1])
+def test_promoted_call_avoids_a_server_that_can_preempt_nothing(blocked_index):
+    fleet = build_blocked_fleet(2)
+    status = EngineStatus(blocked_index, 0, 1, 0, blocked_s=5000.0)
+    fleet.policy.update_engine(fleet.engines[blocked_index], status, fleet.now)
+    call = fleet.submit_call("p", 1000, service_us=LONG_PROGRAM_US)
+    fleet.run_pass(THRESHOLD_S + 1)
+    assert fleet.get_engine_index(call) == 1 - blocked_index

@@ -107,6 +107,7 @@ class Placement:
         free_loads = [load for load in loads if load.promotions_end_at < free_before]
         if not free_loads:
             return min(loads, key=lambda load: load.promotions_end_at)
+        free_loads = [load for load in free_loads if not load.blocked_s] or free_loads
         if cached is not None and cached in free_loads:
             return cached
         return min(free_loads, key=_rank_for_promotion)

@@ -14,6 +14,7 @@ from plas.engine.adapter.conversation import Conversation
 from plas.engine.adapter.kv_events import BlockStored, KvEvent
 from plas.engine.adapter.moves import (
     is_blocked,
+    is_excluded_by_reserve,
     select_moved_attempts,
     select_overdue_attempts,
     select_preempted_attempts,
@@ -279,6 +280,8 @@ class ServerEngine:
         for attempt in sorted(self._waiting.values(), key=_get_rank):
             if attempt.conversation is None or attempt.needs_grant():
                 continue
+            if is_excluded_by_reserve(attempt, requests):
+                continue
             if not (requests.has_free_slot() or self._preempt_request(attempt, now)):
                 return
             if self._pacer.admit_request(attempt, now, is_behind_held=is_holding):
@@ -346,10 +349,11 @@ class ServerEngine:
         )
         if now >= return_at and attempt.scheduling.level != batching.PROMOTED_LEVEL:
             return WAIT_TIMEOUT_CAUSE
-        is_late = now - attempt.queued_at >= self.requests.get_queue_timeout_s(attempt)
-        return (
-            "the server has no free slot" if is_late and not self.requests.has_free_slot() else None
-        )
+        requests = self.requests
+        if now - attempt.queued_at < requests.get_queue_timeout_s(attempt):
+            return None
+        has_slot = requests.has_free_slot() and not is_excluded_by_reserve(attempt, requests)
+        return None if has_slot else "the server has no free slot"
 
     def _settle_request(self, request: OpenRequest, extent: WorkExtent, now: float) -> None:
         elapsed_us = math.ceil((now - request.sent_at) * max(self.spec.speed, 1.0) * 1e6)
