@@ -14,4 +14,4 @@ a request that was never sent is free, or one that got a 4xx in less than a step
 **Cost.** A full server's 503 costs its few milliseconds. They do not count towards priority.
 
 **Test.** `test_failed_response_names_its_cause_and_its_work` (tests/engine/test_discovery.py), and
-`test_rejected_request_is_charged_its_duration_beyond_a_step` (tests/engine/test_server_engine.py).
+`test_rejection_that_can_follow_an_output_is_charged` (tests/engine/test_answers.py).

@@ -135,7 +135,7 @@ def test_response_is_parsed_however_it_is_split(is_streamed, text, offsets):
 
 @pytest.mark.parametrize(
     ("is_streaming", "duration_s", "expected_us"),
-    [(True, 0.0625, 0), (False, 0.005, 0), (False, 0.0625, 54_500)],
+    [(True, 0.005, 0), (True, 0.0625, 54_500), (False, 0.005, 0), (False, 0.0625, 54_500)],
 )
 def test_rejection_that_can_follow_an_output_is_charged(is_streaming, duration_s, expected_us):
     harness = Harness()

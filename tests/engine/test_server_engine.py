@@ -233,19 +233,6 @@ def test_reasoning_and_tool_arguments_are_streamed_and_repeated_for_a_new_reader
     assert json.loads(result.tool_calls)[0]["id"] == tool.tool_call_id != ""
 
 
-@pytest.mark.parametrize("is_streaming", [False, True])
-@pytest.mark.parametrize(("duration_s", "expected_us"), [(0.008, 0), (0.05, 42_000)])
-def test_rejected_request_is_charged_its_duration_beyond_a_step(
-    is_streaming, duration_s, expected_us
-):
-    harness = Harness()
-    harness.dispatch_call(0, is_streaming=is_streaming)
-    harness.engine.fail_request(0, "rejected", duration_s)
-    harness.engine.end_attempt(0, "failed", "cause", 1.0)
-    result = harness.get_result(0)
-    assert (result.service_us, result.unconfirmed_service_us) == (0, expected_us)
-
-
 @pytest.mark.parametrize(
     ("extent", "min_us", "max_us"),
     [("none", 0, 0), ("elapsed", 1000, 1000), ("unknown", 100_000, 200_000)],
