@@ -18,7 +18,8 @@ its cut history, so it could get the answer to a request with another first item
 restored items. Under a new secret, an earlier translation of another body matched a later call. The
 length and the suffix of `body_mac` are now compared whatever its key.
 
-**Cost:** A follow-up's repeat under a new secret has another response ID, and does not notice changed
-tools. A follow-up of 0.3.0, or an inferred call that opens with a reference, still needs its items.
+**Cost:** A follow-up's repeat under a new secret has another response ID. A follow-up of 0.3.0 still
+needs its items. See also [the checksum](bug-new-secret-hides-other-request.md) and
+[openings](bug-reference-in-opening.md).
 
 **Test:** `tests/gateway/test_resubmissions.py`.

@@ -85,13 +85,3 @@ def test_long_tool_call_id_carries_its_inferred_program():
     tool_call_id = tag_tool_call_id(program_id, "Zq" * 16)  # The length of llama.cpp's IDs.
     message = ChatMessage("assistant", tool_calls=[ToolCall(tool_call_id, FunctionCall("run"))])
     assert find_program_tag(message)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="limits precede the call's lookup")
-def test_repeat_of_an_earlier_release_survives_the_limit_on_namespace_names(scripted):
-    tool = {"type": "namespace", "name": "n" * 257, "tools": [{"type": "function", "name": "f"}]}
-    headers = {"X-Program-Id": "p", "X-Call-Id": "c"}
-    request = scripted.send("POST", "/v1/responses", {"input": "a", "tools": [tool]}, headers)
-    with suppress(queue.Empty):
-        scripted.owner.send_call(scripted.owner.receive(calls.Submit))
-    assert request.read_json()[0] == 200

@@ -43,8 +43,16 @@ def test_dense_native_bodies_of_a_tenant_are_limited_in_rate(scripted, monkeypat
     assert scripted.send(*NATIVE, body).read_error() == (503, "too_many_uploads")
 
 
-def test_long_namespace_name_is_rejected(scripted):
+def test_long_namespace_name_is_accepted(scripted):
     tool = {"type": "namespace", "name": "n" * 257, "tools": [{"type": "function", "name": "f"}]}
+    request = scripted.send("POST", "/v1/responses", {"input": "a", "tools": [tool]})
+    scripted.owner.send_call(scripted.owner.receive(calls.Submit))
+    assert request.read_json()[0] == 200
+
+
+def test_namespace_name_that_expands_beyond_its_limit_is_rejected(scripted):
+    functions = [{"type": "function", "name": f"f{index}"} for index in range(100)]
+    tool = {"type": "namespace", "name": "n" * 100_000, "tools": functions}
     request = scripted.send("POST", "/v1/responses", {"input": "a", "tools": [tool]})
     assert request.read_error() == (400, "invalid_request")
 

@@ -5,6 +5,8 @@ import select
 import msgspec
 import pytest
 
+from plas.gateway.compatible.earlier_translations import restrict_body_mac
+from plas.gateway.compatible.requests import TRANSLATION_VERSION
 from plas.gateway.hashing import KeyedHash
 from plas.protocol import calls
 from plas.scheduler.core.state import Program
@@ -32,28 +34,6 @@ def test_repeat_outlives_a_referenced_item(http, is_chained):
     assert create_response(http, f"{name}-2", items, **fields).json() == second.json()
     assert create_response(http, f"{name}-3", items, **fields).status_code == 400
     assert create_response(http, f"{name}-2", [*items, USER], **fields).status_code == 400
-
-
-def test_follow_up_is_compared_as_under_the_secret_of_its_parents_id(scripted):
-    def receive_submit(call_id, **fields):
-        body = {"input": "task", "tools": TOOLS} | fields
-        headers = {"X-Program-Id": "p", "X-Call-Id": call_id}
-        request = scripted.send("POST", "/v1/responses", body, headers)
-        return request, scripted.owner.receive(calls.Submit)
-
-    request, submit = receive_submit("parent")
-    scripted.owner.send_call(submit)
-    link = {"previous_response_id": request.read_json()[1]["id"]}
-    _, stored = receive_submit("child", **link)
-    scripted.owner.send_call(stored)
-    scripted.gateway.prompts.hash = KeyedHash("another secret")
-    request, submit = receive_submit("child", **link)
-    scripted.owner.send_error(submit, "call_id_reused")
-    lookup = scripted.owner.receive(calls.Submit)
-    assert (lookup.is_lookup, lookup.body_hash) == (True, stored.body_hash)
-    assert not lookup.body_mac.startswith(stored.body_mac)
-    scripted.owner.send_call(lookup)
-    assert request.read_json()[0] == 200
 
 
 def test_follow_ups_with_a_reference_differ_by_their_first_item(http):
@@ -87,8 +67,11 @@ def test_call_without_a_stored_creation_time_has_that_of_the_repeat(scripted, pa
     assert request.read_json()[1][field] >= submit.created_unix_s > 0
 
 
-def repeat_under_new_secret(scripted, body, changes):
-    """Return the status of the repeat, whose lookups the scheduler's comparison answers."""
+def repeat_under_new_secret(scripted, body, changes, version=TRANSLATION_VERSION, parent=None):
+    """Return the status of the repeat, whose lookups the scheduler's comparison answers.
+
+    The stored call has the MAC of `version`. The prompt of the `Submit` `parent` can be read.
+    """
     headers = {"X-Program-Id": "p", "X-Call-Id": "c"}
     first = scripted.send("POST", "/v1/responses", body, headers)
     stored = scripted.owner.receive(calls.Submit)
@@ -97,7 +80,7 @@ def repeat_under_new_secret(scripted, body, changes):
     summary = CallSummary(
         "c", 1, "completed", stored.body_hash, 0, stored.parent, True, b"", b"", 0, (0, 0, 0)
     )
-    summary.body_mac, summary.digest = stored.body_mac, b""
+    summary.body_mac, summary.digest = restrict_body_mac(stored.body_mac, version), b""
     history = {"c": msgspec.msgpack.encode(summary)}
     program = Program("key", "default", "p", 0.0, 0.0, history=history)
 
@@ -105,14 +88,25 @@ def repeat_under_new_secret(scripted, body, changes):
     repeat = scripted.send("POST", "/v1/responses", body | changes, headers)
     while not select.select([repeat.sock], [], [], 0.01)[0]:
         while scripted.owner.has_request():
-            submit = scripted.owner.receive(calls.Submit)
-            try:
-                find_submitted_call(program, submit)
-            except RequestError as error:
-                scripted.owner.send(error.build_reply(submit.request_id))
-            else:
-                scripted.owner.send_call(submit)
+            answer_request(scripted.owner, program, parent)
     return repeat.read_json()[0]
+
+
+def answer_request(owner, program, parent):
+    request = owner.receive(calls.Request)
+    if isinstance(request, calls.GetPrompt):
+        if parent is None:
+            owner.send_error(request, "unknown_dependency")
+        else:
+            owner.send(calls.Prompt(request.request_id, [calls.PromptPart(parent.content, None)]))
+        return
+    try:
+        if isinstance(request, calls.Submit):
+            find_submitted_call(program, request)
+    except RequestError as error:
+        owner.send(error.build_reply(request.request_id))
+    else:
+        owner.send_call(request)
 
 
 @pytest.mark.parametrize(
@@ -121,6 +115,7 @@ def repeat_under_new_secret(scripted, body, changes):
         ({}, 200),
         ({"truncation": "auto"}, 422),
         ({"tools": [*TOOLS, {"type": "custom", "name": "other"}]}, 422),
+        ({"top_k": 1}, 422),
     ],
 )
 def test_new_secret_hides_no_other_body(scripted, changes, status):
@@ -132,29 +127,38 @@ def test_new_secret_hides_no_other_body(scripted, changes, status):
     [
         ({}, 200),
         ({"truncation": "auto"}, 422),
-        pytest.param(
-            {"tools": [{"type": "function", "name": "other"}]},
-            422,
-            marks=pytest.mark.xfail(
-                strict=True, reason="only a keyed digest identifies the tools of the parent"
-            ),
-        ),
+        ({"tools": [{"type": "function", "name": "other"}]}, 422),
+        ({"tools": []}, 422),
+        ({"input": "b"}, 422),
     ],
 )
-def test_new_secret_hides_no_other_follow_up(scripted, changes, status):
-    body = {"input": "a", "tools": TOOLS}
-    parent = scripted.send("POST", "/v1/responses", body, {"X-Program-Id": "p"})
-    scripted.owner.send_call(scripted.owner.receive(calls.Submit))
-    body["previous_response_id"] = parent.read_json()[1]["id"]
+@pytest.mark.parametrize("version", [3, TRANSLATION_VERSION])
+def test_new_secret_hides_no_other_follow_up(scripted, changes, status, version):
+    body, parent = build_follow_up(scripted)
+    assert repeat_under_new_secret(scripted, body, changes, version, parent) == status
+
+
+@pytest.mark.parametrize(("changes", "status"), [({}, 200), ({"instructions": "other"}, 422)])
+def test_follow_up_is_compared_without_the_text_of_its_parent(scripted, changes, status):
+    body = build_follow_up(scripted)[0] | {"tool_choice": "required"}
     assert repeat_under_new_secret(scripted, body, changes) == status
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the root of the call hashes the referenced text"
-)
-def test_repeat_outlives_a_reference_in_its_opening(http):
-    source = create_response(http, "opening-1", [USER | {"content": "opening"}]).raise_for_status()
-    items = [{"id": source.json()["output"][0]["id"]}, USER]
-    first = create_response(http, "opening-2", items).raise_for_status()
+def build_follow_up(scripted):
+    """Return its body, and the `Submit` of its parent."""
+    body = {"input": "a", "tools": TOOLS, "instructions": "same"}
+    request = scripted.send("POST", "/v1/responses", body, {"X-Program-Id": "p"})
+    scripted.owner.send_call(parent := scripted.owner.receive(calls.Submit))
+    return body | {"previous_response_id": request.read_json()[1]["id"]}, parent
+
+
+@pytest.mark.parametrize("turn_count", [0, 1, 8])
+def test_repeat_outlives_a_reference_in_its_opening(http, turn_count):
+    name = f"opening-{turn_count}"
+    source = create_response(http, f"{name}-1", [USER | {"content": name}]).raise_for_status()
+    turns = [{"role": "assistant", "content": "example" * 400}, USER] * turn_count
+    items = [{"id": source.json()["output"][0]["id"]}, USER, *turns]
+    first = create_response(http, f"{name}-2", items).raise_for_status()
     http.delete(f"/v1/programs/{source.headers['X-Program-Id']}").raise_for_status()
-    assert create_response(http, "opening-2", items).json() == first.json()
+    assert create_response(http, f"{name}-2", items).json() == first.json()
+    assert create_response(http, f"{name}-3", items).status_code == 400

@@ -14,6 +14,8 @@ from xxhash import xxh3_64
 BLOCK_BYTES = 32 * 1024
 KEY_BYTES = 16
 KEY_ID_BYTES = 4
+CHECKSUM_BYTES = 10
+"""Of the unkeyed checksum that ends a `Submit.body_mac`."""
 
 EncodedMessage = bytes | memoryview | msgspec.Raw
 

@@ -10,10 +10,10 @@ from hashlib import sha256
 
 import msgspec
 import zstandard
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64_intdigest, xxh3_128_digest
 
 from plas.gateway.errors import build_request_error, decode_json
-from plas.gateway.hashing import KEY_BYTES, EncodedMessage, KeyedHash
+from plas.gateway.hashing import CHECKSUM_BYTES, KEY_BYTES, EncodedMessage, KeyedHash
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.sampling import (
     JsonObject,
@@ -66,6 +66,8 @@ class CallInput(msgspec.Struct, gc=False):
     """These replace the hashes of `messages`, which can then omit the messages of the base."""
     hashed_messages: Sequence[EncodedMessage] = ()
     """With a `parent`, the hashes cover these instead of `messages`, unless they are empty."""
+    follow_up_checksum: int | None = None
+    """Covers the tools, instructions and messages of a follow-up, whichever its parent has too."""
     extensions: JsonObject | None = None
     """Further fields of the server's request. They override `parameters`."""
     thinking_budget_tokens: int | None = None
@@ -170,6 +172,11 @@ class PromptEncoder:
         submit = Submit(0, 0, tenant, program_id, call_id, body_hash, b"", b"", sampling)
         submit.parent, submit.depends_on = parent, call.depends_on
         suffix = _msgpack_encoder.encode((call.thinking_budget_tokens, call.truncates_prompt))
+        # A follow-up's `seed`, which simulated tool call IDs contain, depends on the secret.
+        unseeded = definition.replace(b"%016x" % seed, b"")
+        prompt_checksum = call.follow_up_checksum or keys.checksum
+        unkeyed = _msgpack_encoder.encode((prompt_checksum, parent, sampling.options, unseeded))
+        suffix += xxh3_128_digest(unkeyed)[:CHECKSUM_BYTES]
         submit.body_mac = self.hash.key_id + sha256(body).digest()[:KEY_BYTES] + suffix
         submit.retains_prompt = call.retains_prompt
         return submit

@@ -32,7 +32,7 @@ from plas.gateway.compatible.responses_request import (
     collect_tools,
     translate_request,
 )
-from plas.gateway.hashing import KEY_BYTES, KEY_ID_BYTES
+from plas.gateway.hashing import CHECKSUM_BYTES, KEY_BYTES, KEY_ID_BYTES
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.prompts import PromptEncoder
 from plas.gateway.sampling import JsonObject
@@ -84,7 +84,8 @@ def find_earlier_body(path: str, data: bytes, below_version: int) -> EarlierBody
 
 def restrict_body_mac(body_mac: bytes, translation_version: int) -> bytes:
     """Return a `Submit.body_mac` that no call of a later version has."""
-    return body_mac[: {1: KEY_ID_BYTES, 2: KEY_ID_BYTES + KEY_BYTES}.get(translation_version)]
+    ends = {1: KEY_ID_BYTES, 2: KEY_ID_BYTES + KEY_BYTES, 3: -CHECKSUM_BYTES}
+    return body_mac[: ends.get(translation_version)]
 
 
 def has_changed_opening(path: str, data: bytes) -> bool:

@@ -5,15 +5,19 @@ that a submission translates are read, which are normally those of the last turn
 """
 
 import asyncio
+from collections.abc import Sequence
 from itertools import islice
 
 from plas.gateway.compatible.content import MessageBuffer
 from plas.gateway.compatible.requests import MissingInputError
 from plas.gateway.compatible.responses_chain import ResponseId, decode_item_id
 from plas.gateway.compatible.responses_request import InputItem, append_item
+from plas.gateway.compatible.turns import Conversation
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
+from plas.gateway.hashing import EncodedMessage
 from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.prompts import encode_messages
 from plas.gateway.tool_call_ids import tag_tool_call_id
 from plas.protocol.call_keys import get_root
 from plas.protocol.calls import Call, CallState, GetCall
@@ -94,6 +98,22 @@ class ItemReferences:
             raise _build_unknown_item_error(item_id)
         call = self._outputs[key] = reply.call
         self._count_bytes(len(call.text) + len(call.reasoning) + len(call.tool_calls))
+
+
+def translate_unresolved_opening(
+    preamble: Sequence[EncodedMessage], conversation: Conversation[InputItem]
+) -> Sequence[EncodedMessage]:
+    """The root of a program must not depend on referenced text, which can be deleted."""
+    messages, has_reference = MessageBuffer(), False
+    for item in conversation.iterate_opening():
+        if item.type == "item_reference":
+            has_reference = True
+            append_item(messages, InputItem(role="assistant", content=item.id or ""))
+        else:
+            append_item(messages, item)
+        if messages and messages[-1].role == "user":
+            break
+    return [*preamble, *encode_messages(messages.join_pieces())] if has_reference else ()
 
 
 def _build_call_key(response_id: ResponseId) -> _CallKey:

@@ -43,6 +43,8 @@ class CompletionRequest(msgspec.Struct, gc=False):
     """Set if a part of the prompt is unavailable. The request can then only repeat a call."""
     other_roots: Sequence[str] = ()
     """The roots that the unavailable part could have selected."""
+    translate_unresolved_opening: Callable[[], Sequence[EncodedMessage]] = tuple
+    """Returns the opening with the IDs of its references as their text, or () if it has none."""
 
 
 class MissingInputError(Exception):

@@ -9,7 +9,7 @@ import msgspec
 from plas.gateway.compatible.earlier_translations import EARLIER_INPUT_FORMATS
 from plas.gateway.compatible.extensions import BodyDecoder
 from plas.gateway.compatible.history import detect_separator, restore_history
-from plas.gateway.compatible.item_references import ItemReferences
+from plas.gateway.compatible.item_references import ItemReferences, translate_unresolved_opening
 from plas.gateway.compatible.requests import TRANSLATION_VERSION, CompletionRequest
 from plas.gateway.compatible.responses_chain import ResponseId, continue_response, describe_preamble
 from plas.gateway.compatible.responses_rendering import ResponseRenderer
@@ -64,6 +64,7 @@ def _decode_request(
     tools = collect_tools(body, translation_version)
     call = translate_request(body, tools, extensions, translation_version)
     instructions, parent = body.instructions or "", None
+    translate_opening = partial(translate_unresolved_opening, call.messages, conversation)
     if body.previous_response_id:
         call.messages = encode_messages(conversation.translate_items())
         if references.has_references and translation_version > 3:
@@ -89,4 +90,5 @@ def _decode_request(
         requires_stored_text=True,
         rejection=references.error,
         other_roots=references.unavailable_roots,
+        translate_unresolved_opening=translate_opening if translation_version > 3 else tuple,
     )

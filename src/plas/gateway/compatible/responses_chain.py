@@ -6,14 +6,20 @@ import sys
 from functools import partial
 
 import msgspec
-from xxhash import xxh3_64_hexdigest
+from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from plas.gateway.compatible.content import append_reasoning
 from plas.gateway.compatible.requests import Parent
 from plas.gateway.hashing import KeyedHash
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.identifiers import DERIVED_ID_PREFIX, is_valid_id
-from plas.gateway.prompts import NO_TOOLS_MESSAGE, SYSTEM_SEPARATOR, CallInput, encode_messages
+from plas.gateway.prompts import (
+    NO_TOOLS_MESSAGE,
+    SYSTEM_SEPARATOR,
+    CallInput,
+    decode_message,
+    encode_messages,
+)
 from plas.protocol.calls import PromptPart
 from plas.protocol.chat import TOOLS_ROLE, ChatMessage, decode_tool_calls, decompress_content
 
@@ -52,6 +58,7 @@ class ResponseId(msgspec.Struct, gc=False, array_like=True):
 _match_item_id = re.compile(r"(msg|rs|fc|ctc)_([A-Za-z0-9_-]+)_([0-9]{1,6})").fullmatch
 _id_decoder = msgspec.msgpack.Decoder(ResponseId)
 _messages_decoder = msgspec.json.Decoder(list[ChatMessage])
+_raw_messages_decoder = msgspec.json.Decoder(list[msgspec.Raw])
 
 
 def describe_preamble(keyed_hash: KeyedHash, call: CallInput, instructions: str) -> ResponseId:
@@ -77,6 +84,10 @@ def continue_response(
     response_id = describe_preamble(keyed_hash, call, instructions)
     previous = _decode_response_id(previous_response_id, response_id, call, instructions)
     call.parent = previous.call_id
+    messages = b",".join(call.hashed_messages or call.messages)
+    call.follow_up_checksum = xxh3_64_intdigest(
+        msgspec.msgpack.encode((call.tools_message, instructions, messages))
+    )
     call.has_parent_tools = previous.tools_digest == response_id.tools_digest
     if not call.has_parent_tools:
         call.tools_message = call.tools_message or NO_TOOLS_MESSAGE
@@ -146,6 +157,15 @@ def _decode_response_id(
     if not response_id.is_stored:
         raise build_previous_response_error("it was created with `store: false`")
     return response_id
+
+
+def find_tools_message(parts: list[PromptPart]) -> bytes:
+    """Return the last tools message of a stored prompt. Only a part's first message can be one."""
+    for part in reversed(parts):
+        messages = _raw_messages_decoder.decode(decompress_content(part.content))
+        if messages and decode_message(messages, 0).role == TOOLS_ROLE:
+            return bytes(messages[0])
+    return NO_TOOLS_MESSAGE
 
 
 def _copy_prompt(

@@ -42,8 +42,8 @@ from plas.protocol.chat import ChatMessage
 
 # The last turn must follow the history, and its output can be several items.
 HISTORY_SEARCH = HistorySearch(b"input", (ASSISTANT_FIELD, (b"type", b"function_call")), 6)
-MAX_NAMESPACE_LENGTH = 256
-"""The name of a namespace is repeated for each of its tools."""
+MAX_TOTAL_NAMESPACE_LENGTH = 8 << 20
+"""The name of a namespace counts for each of its tools, whose qualified names repeat it."""
 _OUTPUT_ITEM_TYPES = ("function_call", "custom_tool_call", "reasoning", "item_reference")
 
 
@@ -164,14 +164,16 @@ def collect_tools(
 ) -> list[tuple[str, OfferedTool]]:
     """Return each tool with the name that the model sees. Only version 1 repeats a name."""
     by_name: dict[str, OfferedTool] = {}
-    all_tools = []
+    all_tools, total_namespace_length = [], 0
     for index, entry in enumerate(request.tools or ()):
         namespace, tools = (
             (entry.name, entry.tools) if entry.type == "namespace" else (None, [entry])
         )
-        if namespace and len(namespace) > MAX_NAMESPACE_LENGTH:
+        total_namespace_length += len(namespace or "") * len(tools)
+        if total_namespace_length > MAX_TOTAL_NAMESPACE_LENGTH:
             raise build_request_error(
-                f"`tools[{index}].name` exceeds {MAX_NAMESPACE_LENGTH} characters"
+                f"with `tools[{index}].name`, the namespaces of all tools exceed "
+                f"{MAX_TOTAL_NAMESPACE_LENGTH} characters"
             )
         for tool in tools:
             if tool.type not in ("function", "custom"):

@@ -38,6 +38,7 @@ from plas.gateway.compatible.requests import (
     Parent,
     RequestDecoder,
 )
+from plas.gateway.compatible.responses_chain import find_tools_message
 from plas.gateway.compatible.volatility import can_keep_body
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error, convert_error
@@ -148,10 +149,28 @@ class _Submission(msgspec.Struct):
         self.translation_version, self.earlier_body = earlier.translation_version, earlier.data
         self.run_decoding_step(self.decode_and_start)
 
-    def _look_up_under_other_secret(self) -> None:
-        """Whether a call has its parent's tools depends on the secret of the parent's ID."""
+    def _compare_parent_tools(self, parent: Parent, rejection: HttpError) -> None:
+        """The `body_hash` of a follow-up omits its tools if its parent's ID has their digest.
+
+        That digest is keyed. If a call has no checksum in its `body_mac`, only the parent's text
+        shows under another secret which tools it had.
+        """
         self.has_tried_other_secret = True
         call = self.decode(self.gateway.prompts, self.body, None, True).call
+        reject = partial(self._look_up_earlier_translation, rejection)
+
+        def compare_tools(prompt: calls.Prompt) -> None:
+            if find_tools_message(prompt.parts) == call.tools_message:
+                self._look_up_under_other_secret(call)
+            else:
+                reject()
+
+        if call.has_parent_tools:
+            self._look_up_under_other_secret(call)
+        else:
+            self._read_parent_prompt(parent, self.submit, compare_tools, lambda _error: reject)
+
+    def _look_up_under_other_secret(self, call: CallInput) -> None:
         call.has_parent_tools = not call.has_parent_tools
         whole = self._build_whole_submit(call)
         # Without its keyed hash, `body_mac` matches no call of the present secret.
@@ -243,14 +262,19 @@ class _Submission(msgspec.Struct):
             submit.requires_program = is_quoted and not session
         else:
             messages, stop = _extract_outline(request), request.call.parameters.stop
-            submit.program_id = build_successor_id(self._select_root(messages), self.call_digest)
+            root = self._select_root(request.translate_unresolved_opening() or messages)
+            submit.program_id = build_successor_id(root, self.call_digest)
             submit.alias = build_reply_alias(messages, stop) if submit.base_key else b""
         if self.has_generated_id or (tag and not is_quoted):
             self._send_submit()
             return
         roots = {*request.other_roots, *self._list_earlier_roots(request.prompt_cache_key)}
-        if submit.requires_program:  # An earlier attempt can have ignored the tag.
-            roots.add(self._select_root(_extract_outline(request)))
+        if not session:
+            # An earlier attempt can have ignored the tag, and release 0.3.0 resolved references.
+            openings = [request.translate_unresolved_opening()]
+            if submit.requires_program or openings[0]:
+                openings.append(_extract_outline(request))
+            roots.update(map(self._select_root, filter(None, openings)))
         self._look_up_roots(sorted(roots - {"", get_root(submit.program_id)}), submit)
 
     def _select_root(self, messages: Sequence[EncodedMessage]) -> str:
@@ -372,7 +396,7 @@ class _Submission(msgspec.Struct):
             self.rejection = self.rejection or convert_error(error, self.gateway.config.time_scale)
             self.after_lookup = None
             if parent is not None and not (self.has_tried_other_secret or self.earlier_body):
-                return self._look_up_under_other_secret
+                return partial(self._compare_parent_tools, parent, self.rejection)
             return partial(self._look_up_earlier_translation, self.rejection)
         if code == "other_program":
             return partial(self._continue_program, error.program_id)
@@ -424,10 +448,19 @@ class _Submission(msgspec.Struct):
             whole = self._build_whole_submit(parent.copy_prompt(prompt.parts))
             self._send_with_fields(submit, whole, _PROMPT_FIELDS)
 
+        self._read_parent_prompt(parent, submit, send_copy)
+
+    def _read_parent_prompt(
+        self,
+        parent: Parent,
+        submit: Submit,
+        on_prompt: Callable[[calls.Prompt], None],
+        on_error: Resubmitter | None = None,
+    ) -> None:
         def start_read(read: calls.Request, on_reply: Callable[[Any], None]) -> None:
             operation = ParentRead(self.gateway, self.exchange, self.renderer)
             operation.child, operation.on_reply = submit, on_reply
-            self._start_operation(operation, read, parent.model_index, None)
+            self._start_operation(operation, read, parent.model_index, on_error)
 
         if not 0 <= parent.model_index < len(self.gateway.owners.slot_map.model_table.models):
             self.gateway.check_model_table()
@@ -435,7 +468,7 @@ class _Submission(msgspec.Struct):
         ids = (self.tenant, parent.program_id, parent.call_id)
         start_read(
             calls.GetCall(0, 0, *ids, _ADMISSION_AND_FINAL),
-            lambda _state: start_read(calls.GetPrompt(0, 0, *ids), send_copy),
+            lambda _state: start_read(calls.GetPrompt(0, 0, *ids), on_prompt),
         )
 
     def _build_whole_submit(self, call: CallInput) -> Submit:

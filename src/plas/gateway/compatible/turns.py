@@ -4,7 +4,7 @@ A turn is one output of the model and the input that follows it. The items befor
 were the prompt of an earlier call, so the older ones are only hashed into that prompt's key.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import chain, pairwise
 from typing import Generic, TypeVar
@@ -108,6 +108,11 @@ class Conversation(Generic[ItemT]):
             decoded_item = decode_json(self._format.decoder, item, self._format.array_name, index)
             self._format.append_item(messages, decoded_item)
         return [*self._preamble, *encode_messages(messages.join_pieces()), *self._last_turn]
+
+    def iterate_opening(self) -> Iterator[ItemT]:
+        """Yield the items from the start. Those after the first user message can be unparsed."""
+        for index, item in enumerate(expose_opening(self._items)):
+            yield decode_json(self._format.decoder, item, self._format.array_name, index)
 
     def _decode_item(self, index: int) -> ItemT:
         if index not in self._decoded_items:

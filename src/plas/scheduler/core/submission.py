@@ -24,6 +24,8 @@ MAX_PROMPT_MESSAGES = 1 << 16
 MAX_CONVERSATION_BYTES = 128 << 20
 MAC_KEY_ID_BYTES = 4
 MAC_SUFFIX_OFFSET = 20
+# A longer `body_mac` ends in an unkeyed checksum of the whole request.
+MAX_MAC_BYTES_WITHOUT_CHECKSUM = 31
 
 
 class RequestError(Exception):
@@ -91,16 +93,22 @@ def find_submitted_call(program: Program, request: Submit) -> OpenCall | CallSum
     )
     if is_old_copy and known.segments.endswith(request.segments[-SEGMENT_BYTES:]):
         return call
+    if not _has_same_body(known, request):
+        raise RequestError(
+            "call_id_reused", f"call {request.call_id!r} was already submitted with another body"
+        )
+    return call
+
+
+def _has_same_body(known: CallRecord | CallSummary, request: Submit) -> bool:
     body_mac = request.body_mac
     if body_mac[:MAC_KEY_ID_BYTES] != known.body_mac[:MAC_KEY_ID_BYTES]:
         # Across keys, only the suffix and the length (the translation version) are comparable.
         keyed_bytes = min(len(body_mac), MAC_SUFFIX_OFFSET)
         body_mac = known.body_mac[:keyed_bytes] + body_mac[keyed_bytes:]
-    if known.body_hash != request.body_hash or not body_mac.startswith(known.body_mac):
-        raise RequestError(
-            "call_id_reused", f"call {request.call_id!r} was already submitted with another body"
-        )
-    return call
+    if len(known.body_mac) > MAX_MAC_BYTES_WITHOUT_CHECKSUM:
+        return body_mac == known.body_mac  # A follow-up's `body_hash` depends on the key.
+    return known.body_hash == request.body_hash and body_mac.startswith(known.body_mac)
 
 
 def find_prompt_overflow(call: OpenCall, limits: Limits) -> str | None:
