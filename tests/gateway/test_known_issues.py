@@ -7,11 +7,11 @@ import msgspec
 import pytest
 
 from plas.gateway.identifiers import DERIVED_ID_PREFIX
+from plas.gateway.large_bodies import MIN_VALUE_LIMIT
 from plas.gateway.tool_call_ids import find_program_tag, tag_tool_call_id
 from plas.protocol import calls
 from plas.protocol.chat import ChatMessage, FunctionCall, ToolCall
 from plas.protocol.routing import SUCCESSOR_SEPARATOR
-from plas.protocol.settings import Limits
 from plas.scheduler.core.state import Program
 from plas.scheduler.core.submission import RequestError, find_submitted_call
 from plas.scheduler.log.records import CallSummary
@@ -71,10 +71,11 @@ def test_call_of_an_earlier_release_does_not_match_another_thinking_budget(scrip
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the limit precedes the lookup")
-def test_repeat_survives_a_lower_limit_on_the_body(start_scripted):
-    scripted = start_scripted(limits=Limits(body_bytes=10_000))
-    request = scripted.send("PUT", "/v1/programs/p/calls/c", {"messages": [USER] * 400})
-    with suppress(queue.Empty):  # The call stands for one that a higher limit has admitted.
+def test_repeat_of_an_earlier_release_survives_the_limit_on_values(scripted):
+    body = {"messages": [USER], "metadata": [0] * (MIN_VALUE_LIMIT + 1)}
+    headers = {"X-Program-Id": "p", "X-Call-Id": "c"}
+    request = scripted.send("POST", "/v1/chat/completions", body, headers)
+    with suppress(queue.Empty):
         scripted.owner.send_call(scripted.owner.receive(calls.Submit))
     assert request.read_json()[0] == 200
 

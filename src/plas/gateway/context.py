@@ -11,11 +11,13 @@ from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.http.router import ErrorSender, Router
 from plas.gateway.http.server import HttpLimits, HttpServer, compute_connection_limit
 from plas.gateway.http.socket_exchange import SocketExchange
+from plas.gateway.identifiers import CALL_ID_HEADERS, COMPLETION_PATHS
 from plas.gateway.owners import Owners
 from plas.gateway.prompts import PromptEncoder
 from plas.gateway.timers import TimerWheel
 from plas.gateway.tracing import assign_request_ids, log_access
 from plas.protocol.multiplex import SHED_HEADER
+from plas.protocol.settings import Limits
 from plas.runtime.config import ClusterConfig
 from plas.runtime.security import renew_server_context
 
@@ -36,6 +38,7 @@ class Gateway:
         self.timers: TimerWheel[Callable[[], None]] = TimerWheel(operator.call)
         self.router = Router(send_error)
         self.server = HttpServer(self._handle_request, HttpLimits(), self._reject_request)
+        self.server.can_be_repeat = _names_call
         self.tls_context: ssl.SSLContext | None = None
         self.monitors: list[Callable[[], Coroutine[Any, Any, None]]] = []
         """Loops that poll the shards, which the gateway's process runs while it serves."""
@@ -64,6 +67,10 @@ class Gateway:
         )
         self.server.limits = HttpLimits(
             body_bytes=config.limits.body_bytes,
+            # An earlier limit can have admitted a call. Before a restart, the default is assumed.
+            repeat_body_bytes=max(
+                config.limits.body_bytes, self.server.limits.repeat_body_bytes, Limits().body_bytes
+            ),
             buffered_bytes=config.gateway.buffered_bytes,
             unsent_bytes=config.gateway.unsent_bytes,
             connection_count=config.gateway.connection_count or compute_connection_limit(),
@@ -107,3 +114,10 @@ class Gateway:
     @property
     def cell(self) -> int:
         return self.owners.cells.own_cell
+
+
+def _names_call(exchange: Exchange) -> bool:
+    """Return whether the request submits a call under an ID that its client has chosen."""
+    if exchange.path in COMPLETION_PATHS:
+        return any(map(exchange.headers.get, CALL_ID_HEADERS))
+    return exchange.method == "PUT"

@@ -12,6 +12,9 @@ GENERATED_CALL_ID_PREFIX = "plas-"
 DERIVED_ID_PREFIX = "prompt-"
 PROGRAM_ID_HEADERS = (b"x-program-id",)
 CALL_ID_HEADERS = (b"x-call-id", b"idempotency-key")
+MESSAGES_PATH, RESPONSES_PATH, CHAT_PATH = "/v1/messages", "/v1/responses", "/v1/chat/completions"
+COMPLETION_PATHS = (MESSAGES_PATH, RESPONSES_PATH, CHAT_PATH)
+"""The routes that read these headers."""
 
 # Surrogates stand for bytes that are not UTF-8.
 _find_invalid_character = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]").search

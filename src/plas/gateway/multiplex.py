@@ -121,7 +121,7 @@ class Channel(asyncio.Protocol):
         self._server.buffered_bytes += len(data)
         while len(buffer) >= 4:
             end = 4 + int.from_bytes(buffer[:4])
-            if end > MAX_EXCESS_BYTES + self._server.limits.body_bytes:
+            if end > MAX_EXCESS_BYTES + self._server.limits.repeat_body_bytes:
                 self._abort(f"a frame of {end} bytes is over the limit")
                 return
             if len(buffer) < end:
@@ -184,7 +184,7 @@ class Channel(asyncio.Protocol):
         exchange.channel = self
         exchange.message_id = request.request_id
         self._exchanges.add(exchange)
-        exchange.compressed_span, max_bytes = None, self._server.limits.body_bytes
+        exchange.compressed_span, max_bytes = None, self._server.get_body_limit(exchange)
         try:
             if len(request.body) > max_bytes:
                 raise build_body_size_error(max_bytes)
@@ -237,7 +237,7 @@ def open_channel(gateway: Gateway, router: Router, exchange: Exchange) -> None:
     assert exchange.connection is not None
     channel = Channel(router, exchange.headers, exchange.connection, gateway.is_degraded)
     # The other half of the excess is for the frame's own bytes, and for a reload.
-    max_request_bytes = gateway.server.limits.body_bytes + MAX_EXCESS_BYTES // 2
+    max_request_bytes = gateway.server.limits.repeat_body_bytes + MAX_EXCESS_BYTES // 2
     limit_lines = (
         f"{MAX_REQUEST_HEADER}: {max_request_bytes}\r\n"
         f"{OUTCOME_TIMEOUT_HEADER}: {gateway.config.gateway.outcome_timeout_s * 1000:.0f}\r\n"

@@ -10,7 +10,7 @@ import msgspec
 from plas.gateway.compatible.earlier_translations import find_earlier_body, restrict_body_mac
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error, decode_json
-from plas.gateway.http.exchange import Exchange, HttpError, send_error
+from plas.gateway.http.exchange import Exchange, HttpError, build_body_size_error, send_error
 from plas.gateway.http.router import Router
 from plas.gateway.identifiers import check_id
 from plas.gateway.large_bodies import LargeBodyPacer
@@ -92,10 +92,15 @@ class NativeApi:
         tenant = self._authorize(exchange, program_id)
         wait_s = _parse_wait_s(exchange)
         self._pacer.admit_without_delay(exchange)
-        submit, model = self._build_submit(exchange, exchange.body, tenant, program_id, call_id)
+        limit_bytes = self._gateway.config.limits.body_bytes
+        rejection = build_body_size_error(limit_bytes) if len(exchange.body) > limit_bytes else None
+        try:
+            submit, model = self._build_submit(exchange, exchange.body, tenant, program_id, call_id)
+        except HttpError as error:
+            raise rejection or error from None
         submit.wait = Wait.ADMISSION_AND_FINAL if wait_s else Wait.NONE
         submit.route_step = self._owners.model_routes.select_first_step(model)
-        if rejection := self._find_rejection(submit, exchange.body):
+        if rejection := rejection or self._find_rejection(submit, exchange.body):
             # A higher limit or an earlier release can have admitted the call.
             submit.is_lookup, submit.depends_on = True, ()
         self._send_submit(exchange, submit, model, wait_s or math.inf, exchange.body, rejection)

@@ -34,10 +34,9 @@ from plas.gateway.compatible.responses_request import (
 )
 from plas.gateway.hashing import CHECKSUM_BYTES, KEY_BYTES, KEY_ID_BYTES
 from plas.gateway.http.exchange import HttpError
+from plas.gateway.identifiers import CHAT_PATH, COMPLETION_PATHS, MESSAGES_PATH, RESPONSES_PATH
 from plas.gateway.prompts import PromptEncoder
 from plas.gateway.sampling import JsonObject
-
-MESSAGES_PATH, RESPONSES_PATH, CHAT_PATH = "/v1/messages", "/v1/responses", "/v1/chat/completions"
 
 _HASHED_ARRAYS = ("messages", "input")
 """Their elements are hashed as bytes, so they stay encoded unless a reversion changes them."""
@@ -68,7 +67,7 @@ class EarlierBody(msgspec.Struct, gc=False):
 
 def find_earlier_body(path: str, data: bytes, below_version: int) -> EarlierBody | None:
     """Rewrite `data` for the latest version below `below_version` that can hash it otherwise."""
-    is_compatible = path in (MESSAGES_PATH, RESPONSES_PATH, CHAT_PATH)
+    is_compatible = path in COMPLETION_PATHS
     try:
         fields, original_fields = _split_body(data), None if is_compatible else _split_body(data)
         for version, revert in _REVERSIONS.items():

@@ -33,12 +33,13 @@ class ItemReferences:
     def __init__(self, gateway: Gateway, exchange: Exchange) -> None:
         self._gateway = gateway
         self._exchange = exchange
+        self._max_repeat_bytes = gateway.server.get_body_limit(exchange)
         self._outputs: dict[_CallKey, Call | None] = {}
         """None stands for a call that its shard has deleted."""
         self.has_references = False
         self.error: HttpError | None = None
         self.unavailable_roots: list[str] = []
-        """The error for a reference to a deleted call, and the root of the last such call."""
+        """The error unless the request repeats a call, and the root of the last deleted call."""
         self._missing: dict[_CallKey, tuple[str, ResponseId]] = {}
         """The ID of one referencing item, and the response, of each call that must be read."""
         self._resolved_bytes = 0
@@ -73,7 +74,9 @@ class ItemReferences:
         self._resolved_bytes += byte_count
         if self._resolved_bytes > (limit := self._gateway.config.limits.body_bytes):
             message = f"the referenced items exceed the limit of {limit} bytes"
-            raise HttpError(413, "body_too_large", message)
+            self.error = HttpError(413, "body_too_large", message)
+            if self._resolved_bytes > self._max_repeat_bytes:
+                raise self.error
 
     async def _read_outputs(self) -> None:
         while keys := list(islice(self._missing, MAX_CONCURRENT_READS)):

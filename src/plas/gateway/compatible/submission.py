@@ -43,7 +43,7 @@ from plas.gateway.compatible.volatility import can_keep_body
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error, convert_error
 from plas.gateway.hashing import KEY_BYTES, KEY_ID_BYTES, EncodedMessage
-from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.http.exchange import Exchange, HttpError, build_body_size_error
 from plas.gateway.identifiers import (
     CALL_ID_HEADERS,
     PROGRAM_ID_HEADERS,
@@ -89,6 +89,10 @@ def submit_request(
     submission.call_id = call_id or generate_call_id()
     if call_id is None:
         submission.has_generated_id, submission.is_retry = True, is_sdk_retry(headers)
+    if len(data) > (limit_bytes := gateway.config.limits.body_bytes):
+        submission.rejection = build_body_size_error(limit_bytes)
+        if call_id is None:
+            raise submission.rejection
     submission.run_decoding_step(submission.decode_and_start)
 
 

@@ -153,7 +153,10 @@ class RequestParser:
     def _check_body_size(self, body_bytes: int) -> None:
         limits = self._server.limits
         if body_bytes > limits.body_bytes:
-            raise build_body_size_error(limits.body_bytes)
+            method, target = self._parser.get_method(), self._target.decode("utf-8", "replace")
+            head = SocketExchange(method.decode(), target, self._headers, b"")
+            if body_bytes > self._server.get_body_limit(head):
+                raise build_body_size_error(limits.body_bytes)
         if self._server.is_over_buffer_limit(body_bytes, self._tenant):
             message = f"incomplete requests exceed the limit of {limits.buffered_bytes} bytes"
             raise HttpError(503, "too_many_uploads", message, 1.0)

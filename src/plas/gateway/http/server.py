@@ -31,6 +31,8 @@ def compute_connection_limit() -> int:
 
 class HttpLimits(msgspec.Struct, frozen=True):
     body_bytes: int = 32 * 1024 * 1024
+    repeat_body_bytes: int = 0
+    """Replaces a lower `body_bytes` for a request that passes `HttpServer.can_be_repeat`."""
     buffered_bytes: int = 1024 * 1024 * 1024
     """Of all bodies that are incomplete or wait behind another request of their connection."""
     unsent_bytes: int = 256 * 1024 * 1024
@@ -58,6 +60,7 @@ class HttpServer:
         """By route and status."""
         self.log_access: Callable[[Exchange], None] | None = None
         """Called when a response has ended or its client has left."""
+        self.can_be_repeat: Callable[[Exchange], bool] = lambda _exchange: False
         self.identify_uploader: Callable[[Exchange], str] | None = None
         """Gets a request without its body. Returns its tenant or "", or raises `HttpError`."""
         self.buffered_bytes = 0
@@ -78,6 +81,10 @@ class HttpServer:
     @property
     def connection_count(self) -> int:
         return len(self.connections)
+
+    def get_body_limit(self, exchange: Exchange) -> int:
+        limits = self.limits
+        return max(limits.body_bytes, limits.repeat_body_bytes * self.can_be_repeat(exchange))
 
     def is_over_buffer_limit(self, request_bytes: int, tenant: str = "") -> bool:
         """Small requests are always served, so that stalled uploads cannot block everybody.
