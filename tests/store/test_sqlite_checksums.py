@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import sqlite3
 from contextlib import closing
 
 import pytest
@@ -9,13 +10,16 @@ import pytest
 from plas.deploy.sqlite_backup import copy_sqlite_database
 from plas.runtime.config import ConfigError
 from plas.store.interface import (
+    SCHEMA_VERSION,
     Lookup,
     ProgramStatus,
     ReadProgram,
     ReadPrompts,
     ReadResults,
+    SchedulerRow,
     StorePermanentError,
 )
+from plas.store.sqlite.checksums import DATA_TABLES
 from tests.store.memory_store import MemoryStore
 from tests.store.servers import LAYOUT
 from tests.store.writer import build_batch
@@ -26,8 +30,9 @@ PROMPTS = b"archived-promptlogged-prompt"
 ARCHIVED, LOGGED = (KEYS[0], 1, 1, 0, 15), (KEYS[0], 2, 2, 15, 13)
 
 
-@pytest.fixture(scope="module")
-def database_path(tmp_path_factory):
+@pytest.fixture(scope="module", params=[11, 12, SCHEMA_VERSION])
+def database_path(request, tmp_path_factory):
+    """The parameter is the schema version from which the store, without checksums, is migrated."""
     path = tmp_path_factory.mktemp("checksums") / "store.sqlite"
     with closing(MemoryStore(path)) as store:
         store.open(LAYOUT)
@@ -45,18 +50,33 @@ def database_path(tmp_path_factory):
             call_keys=list(zip(KEYS, CALL_KEYS, strict=True)),
         )
         store.commit([batch])
+    if request.param < SCHEMA_VERSION:
+        remove_checksums(path, request.param)
+        with closing(MemoryStore(path)) as store:
+            store.open(LAYOUT)
     return path
+
+
+def remove_checksums(path, schema_version):
+    columns = dict.fromkeys(DATA_TABLES, "checksum") | {"layout": "map_checksum"}
+    statement = "UPDATE {} SET {} = NULL" if schema_version == 12 else "ALTER TABLE {} DROP {}"
+    with closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute("ALTER TABLE shards DROP checksum")
+        for table, column in columns.items():
+            connection.execute(statement.format(table, column))
+        connection.execute("UPDATE layout SET schema_version = ?", (schema_version,))
 
 
 def read_everything(path):
     reads = [ReadProgram(key, [call_key]) for key, call_key in zip(KEYS, CALL_KEYS, strict=True)]
     reads += [ReadResults(list(range(300))), ReadPrompts([ARCHIVED, LOGGED]), ReadProgram("new")]
     with closing(MemoryStore(path)) as store:
+        [(epoch,)] = store._execute("SELECT epoch FROM shards WHERE shard = 0")
         return (
             [store.are_keys_absent(Lookup(0, 2, [key])) for key in (*KEYS, "new")],
             store.exchange_slot_map(0, b"", 1),
-            store.read_log(0, 1, 2),
-            store.commit([build_batch(2, reads=reads)]),
+            store.read_log(0, epoch, 2),
+            store.commit([build_batch(2, epoch=epoch, reads=reads)]),
         )
 
 
@@ -89,9 +109,36 @@ def test_inverted_bit_changes_no_answer(database_path, tmp_path, text):
     assert error_count >= 3
 
 
-def test_backup_does_not_renew_the_checksum_of_a_corrupt_record(database_path, tmp_path):
-    content = database_path.read_bytes().replace(b"log-record", b"log-recore")
+@pytest.mark.parametrize("column", ["epoch", "commit_number", "log_start", "replay_start"])
+@pytest.mark.parametrize(
+    "run_operation",
+    [
+        lambda store: store.commit([build_batch(3)]),
+        lambda store: store.send_heartbeat(SchedulerRow("a", 1, "a:1", False)),
+    ],
+)
+def test_corrupt_shard_counter_is_not_used(database_path, tmp_path, column, run_operation):
+    path = shutil.copy(database_path, tmp_path)
+    with closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute(f"UPDATE shards SET {column} = {column} + 4 WHERE shard = 0")
+    with closing(MemoryStore(path)) as store:
+        for _ in range(2):
+            with pytest.raises(StorePermanentError, match="table shards is corrupt"):
+                run_operation(store)
+
+
+@pytest.mark.parametrize(
+    ("text", "table"),
+    [
+        (b"log-record", "log"),
+        (b"result-150", "results"),
+        (b"state-of", "programs"),
+        (b"slot-map", "layout"),
+    ],
+)
+def test_backup_of_a_corrupt_row_fails(database_path, tmp_path, text, table):
+    content = database_path.read_bytes().replace(text, text.upper())
     (tmp_path / database_path.name).write_bytes(content)
     (tmp_path / "copy").mkdir()
-    with pytest.raises(ConfigError, match="table log is corrupt"):
+    with pytest.raises(ConfigError, match=f"table {table} is corrupt"):
         copy_sqlite_database(tmp_path, tmp_path / "copy")

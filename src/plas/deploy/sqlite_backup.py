@@ -8,7 +8,7 @@ from plas.protocol.slots import SlotMap
 from plas.runtime.config import ConfigError
 from plas.scheduler.log.redaction import LogRedactor
 from plas.store.interface import ProgramStatus, StorePermanentError
-from plas.store.sqlite.checksums import renew_log_checksums, verify_log
+from plas.store.sqlite.checksums import renew_log_checksums, verify_database
 from plas.store.sqlite.reads import CHUNK_BYTES, RECORD_CHUNK
 from plas.store.sqlite.server import DATABASE_FILE_NAME
 
@@ -21,7 +21,7 @@ def copy_sqlite_database(data_dir: Path, copy_dir: Path) -> SlotMap | None:
         with closing(sqlite3.connect(f"{source_path.as_uri()}?mode=ro", uri=True)) as source:
             source.execute("VACUUM INTO ?", (str(draft_path),))
         with closing(sqlite3.connect(draft_path)) as copy:
-            verify_log(copy)
+            verify_database(copy)
             slot_map = _redact_log(copy)
             renew_log_checksums(copy)
             copy.commit()

@@ -8,7 +8,7 @@ import msgspec
 
 from plas.protocol.statistics import StoreStatus
 
-SCHEMA_VERSION = 12
+SCHEMA_VERSION = 13
 LOG_PAGE_BYTES = 8 << 20
 """A takeover reads the log in pages, each of which ends once it has this size."""
 MAX_READ_BYTES = 4 << 20

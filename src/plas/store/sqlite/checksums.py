@@ -12,7 +12,8 @@ import msgspec
 
 from plas.store.interface import StorePermanentError
 
-FIRST_CHECKSUM_VERSION = 12
+DATA_TABLES = ("log", "results", "programs", "archived_prompts", "call_index")
+FILL_ROW_COUNT = 256
 
 
 def compute_checksum(*values: object) -> int:
@@ -35,21 +36,77 @@ def build_corruption_error(table: str) -> StorePermanentError:
     return StorePermanentError(f"a row of the SQLite table {table} is corrupt; restore a backup")
 
 
-def verify_log(connection: sqlite3.Connection) -> None:
+def verify_database(connection: sqlite3.Connection) -> None:
     """Like `renew_log_checksums`, this accepts a database of any schema version."""
-    if _has_checksums(connection):
-        for row in connection.execute("SELECT * FROM log"):
-            verify_row("log", row)
+    for table in ("shards", *DATA_TABLES):
+        if _has_checksums(connection, table):
+            for row in connection.execute(f"SELECT * FROM {table}"):
+                verify_row(table, row)
+    if "map_checksum" in _list_columns(connection, "layout"):
+        read_slot_map(connection)
+
+
+def read_slot_map(connection: sqlite3.Connection) -> bytes:
+    [row] = connection.execute("SELECT map_version, slot_map, map_checksum FROM layout")
+    return bytes(verify_row("layout", row)[1])
 
 
 def renew_log_checksums(connection: sqlite3.Connection) -> None:
-    """Accept the changes to the log since `verify_log`."""
-    if _has_checksums(connection):
-        connection.create_function("compute_checksum", -1, compute_checksum)
-        checksum = "compute_checksum(shard, number, chunk, record, prompts)"
+    """Accept the changes to the log since `verify_database`."""
+    if _has_checksums(connection, "log"):
+        register_checksum_function(connection)
+        checksum = _build_expression(connection, "log")
         connection.execute(f"UPDATE log SET checksum = {checksum} WHERE checksum <> {checksum}")
 
 
-def _has_checksums(connection: sqlite3.Connection) -> bool:
-    [(version,)] = connection.execute("SELECT schema_version FROM layout")
-    return bool(version >= FIRST_CHECKSUM_VERSION)
+def register_checksum_function(connection: sqlite3.Connection) -> None:
+    connection.create_function("compute_checksum", -1, compute_checksum)
+
+
+def fill_checksums(connection: sqlite3.Connection) -> None:
+    """Add the missing checksums, in short transactions that need no space for a second copy."""
+    for table in DATA_TABLES:
+        key, last_key = ("shard, call_key", (-1, b"")) if table == "call_index" else ("rowid", (0,))
+        parameters = ", ".join("?" * len(last_key))
+        condition = f"({key}) > ({parameters})"
+        query = f"SELECT {key} FROM {table} WHERE {condition} ORDER BY {key} LIMIT {FILL_ROW_COUNT}"
+        update = f"""UPDATE {table} SET checksum = {_build_expression(connection, table)}
+                     WHERE {condition} AND ({key}) <= ({parameters}) AND checksum IS NULL"""
+        while keys := connection.execute(query, last_key).fetchall():
+            connection.execute(update, (*last_key, *keys[-1]))
+            last_key = keys[-1]
+
+
+def create_shard_triggers(connection: sqlite3.Connection) -> None:
+    """Make each write of `connection` to `shards` verify the row's checksum, and then renew it.
+
+    The triggers are temporary, because other programs lack the function `compute_checksum`.
+    """
+    if not _has_checksums(connection, "shards"):
+        return
+    renewal = f"""UPDATE shards SET checksum = {_build_expression(connection, "shards")}
+                  WHERE shard = new.shard;"""
+    connection.execute(
+        f"CREATE TEMP TRIGGER IF NOT EXISTS insert_shard AFTER INSERT ON shards BEGIN {renewal} END"
+    )
+    connection.execute(
+        f"""CREATE TEMP TRIGGER IF NOT EXISTS update_shard
+            AFTER UPDATE OF {", ".join(_list_columns(connection, "shards")[:-1])} ON shards BEGIN
+                SELECT raise(ABORT, '{build_corruption_error("shards")}')
+                WHERE old.checksum <> {_build_expression(connection, "shards", "old.")};
+                {renewal}
+            END"""
+    )
+
+
+def _build_expression(connection: sqlite3.Connection, table: str, prefix: str = "") -> str:
+    columns = (prefix + column for column in _list_columns(connection, table)[:-1])
+    return f"compute_checksum({', '.join(columns)})"
+
+
+def _list_columns(connection: sqlite3.Connection, table: str) -> list[str]:
+    return [row[1] for row in connection.execute(f"PRAGMA table_info({table})")]
+
+
+def _has_checksums(connection: sqlite3.Connection, table: str) -> bool:
+    return "checksum" in _list_columns(connection, table)

@@ -29,7 +29,14 @@ from plas.store.interface import (
     StorePermanentError,
     StoreUnavailableError,
 )
-from plas.store.sqlite.checksums import append_checksums, compute_checksum, verify_row
+from plas.store.sqlite.checksums import (
+    append_checksums,
+    compute_checksum,
+    create_shard_triggers,
+    read_slot_map,
+    register_checksum_function,
+    verify_row,
+)
 from plas.store.sqlite.migration import migrate_database, read_schema_version
 from plas.store.sqlite.reads import CHUNK_BYTES, RECORD_CHUNK, SqliteReader
 from plas.store.sqlite.restores import read_restore, record_restore
@@ -82,6 +89,8 @@ class SqliteDatabase:
             self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
             try:
                 self._connection.executescript(_PRAGMAS)
+                register_checksum_function(self._connection)
+                create_shard_triggers(self._connection)
             except sqlite3.Error:
                 self._connection.close()
                 raise
@@ -107,6 +116,7 @@ class SqliteDatabase:
     def open(self, layout: Layout) -> None:
         with _translate_errors():
             migrate_database(self._connection, layout)
+            create_shard_triggers(self._connection)
 
     def check_writable(self) -> None:
         [(stop_reason,)] = self._execute("SELECT stop_reason FROM layout")
@@ -136,8 +146,7 @@ class SqliteDatabase:
         with self.transaction():
             self._store_slot_map(SlotMapRow(version, body, shard_count))
             self._force_flush(0)
-            [row] = self._execute("SELECT map_version, slot_map, map_checksum FROM layout")
-            _, stored_body = verify_row("layout", row)
+            stored_body = read_slot_map(self._connection)
             if body and stored_body == body:
                 self._execute(
                     """UPDATE shards SET epoch = epoch + 1, owner_incarnation = 0,
@@ -145,7 +154,7 @@ class SqliteDatabase:
                        WHERE shard >= ? AND log_start <= commit_number""",
                     (shard_count,),
                 )
-            return bytes(stored_body)
+            return stored_body
 
     def write_batches(self, batches: list[Batch]) -> list[CommitStatus]:
         with self.transaction():
@@ -184,8 +193,8 @@ class SqliteDatabase:
                     "SELECT * FROM schedulers ORDER BY name"
                 )
             ]
-            query = "SELECT shard, epoch, owner_incarnation, commit_number FROM shards ORDER BY 1"
-            shards = [ShardRow(*row) for row in self._execute(query)]
+            rows = self._execute("SELECT * FROM shards ORDER BY shard").fetchall()
+            shards = [ShardRow(*verify_row("shards", row)[:4]) for row in rows]
             for row in shards:
                 if row.is_maintained_by(scheduler.incarnation):
                     self._trim_log(row.shard, _TRIMMED_ROWS_PER_HEARTBEAT)

@@ -10,6 +10,7 @@ from plas.store.migrations.catalog import (
     compute_initial_shard,
     list_migrations,
 )
+from plas.store.sqlite.checksums import fill_checksums, register_checksum_function
 
 
 def read_schema_version(connection: sqlite3.Connection, layout: Layout) -> int | None:
@@ -48,12 +49,13 @@ def fill_call_index(connection: sqlite3.Connection) -> None:
             )
 
 
-BACKFILLS = {11: fill_call_index}
+BACKFILLS = {11: fill_call_index, 13: fill_checksums}
 """Idempotent steps that need Python. Each runs before the migration with its version."""
 
 
 def migrate_database(connection: sqlite3.Connection, layout: Layout) -> None:
     """Run each missing migration in its own transaction. None may be open if one is missing."""
+    register_checksum_function(connection)
     for version, script in list_migrations("sqlite", read_schema_version(connection, layout)):
         if version in BACKFILLS:
             BACKFILLS[version](connection)
@@ -63,10 +65,11 @@ def migrate_database(connection: sqlite3.Connection, layout: Layout) -> None:
                     VALUES ({version}, {layout.cell}, {layout.cell_count}, {layout.shard_count});
                 INSERT INTO shards (shard)
                     VALUES {", ".join(f"({shard})" for shard in range(layout.shard_count))};"""
+        else:
+            script = f"UPDATE shards SET epoch = epoch + 1 WHERE epoch > 0; {script}"
         connection.create_function("compute_initial_shard", 2, compute_initial_shard)
         with connection:
             connection.executescript(
                 f"""BEGIN; {script}
-                UPDATE layout SET schema_version = {version};
-                UPDATE shards SET epoch = epoch + 1 WHERE epoch > 0;"""
+                UPDATE layout SET schema_version = {version};"""
             )

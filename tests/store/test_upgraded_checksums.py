@@ -1,16 +1,14 @@
-"""An open bug in the checksums of an upgraded SQLite store."""
+"""The rows of an earlier release get checksums when its SQLite store is migrated."""
 
 import sqlite3
 from contextlib import closing, suppress
 
 from plas.store.interface import Layout, ReadResults, StorePermanentError
-from tests.scheduler.test_dropped_work import mark_open_bug
 from tests.store.memory_store import MemoryStore
 from tests.store.upgrade.fixtures import unpack_fixture
 from tests.store.writer import build_batch
 
 
-@mark_open_bug("the migration computes no checksums for existing rows")
 def test_inverted_bit_changes_no_result_of_an_earlier_release(tmp_path):
     unpack_fixture(tmp_path)
     path = tmp_path / "store-0" / "store.sqlite"

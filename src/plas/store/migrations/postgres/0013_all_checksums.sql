@@ -1,0 +1,1 @@
+-- Only the tables of SQLite change.
