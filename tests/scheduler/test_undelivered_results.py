@@ -4,6 +4,8 @@ import pytest
 
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch
+from plas.protocol.moves import Redirect
+from plas.scheduler.core.abandoned import RETRY_WINDOW_S
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 from tests.scheduler.test_retries import submit
 
@@ -62,20 +64,72 @@ def test_request_does_not_join_a_call_of_a_deleted_program(harness):
     assert reply.call_id == "second"
 
 
-@pytest.mark.xfail(strict=True, reason="only the owner's memory has a final call's retry key")
-def test_retry_after_a_takeover_joins_an_abandoned_call_that_had_ended(harness):
-    harness.unsubscribe(submit(harness, "first"))
+def resend(harness, claimant):
+    """Ask for the first call again, as the gateway of the request `claimant` does."""
+    harness.program_id = "program-first"
+    return harness.send(calls.GetCall, "first", calls.Wait.FINAL, claimant=claimant)
+
+
+@pytest.mark.parametrize("ends_program", [False, True])
+@pytest.mark.parametrize("has_ended", [False, True])
+@pytest.mark.parametrize("delay_s", [0, 5])
+def test_one_retry_joins_an_abandoned_call_after_a_takeover(
+    harness, ends_program, has_ended, delay_s
+):
+    harness.unsubscribe(submit(harness, "first", ends_program=ends_program))
+    harness.commit()
+    if has_ended:
+        harness.host.complete_next()
+    for call_id, expected_id in (("retry", "first"), ("other-client", "other-client")):
+        harness.restart()
+        harness.advance(delay_s, harness.host)
+        assert get_call_id(submit(harness, call_id, is_retry=has_ended)[0]) == expected_id
+
+
+def test_ended_program_leaves_memory_after_the_retry_window(harness):
+    harness.unsubscribe(submit(harness, "first", ends_program=True))
     harness.host.complete_next()
+    harness.advance(RETRY_WINDOW_S + 1, harness.host)
+    assert not harness.shard.programs.live
     harness.restart()
-    harness.advance(5, harness.host)
-    assert get_call_id(submit(harness, "retry", is_retry=True)[0]) == "first"
+    assert get_call_id(submit(harness, "retry", is_retry=True)[0]) == "retry"
 
 
-@pytest.mark.xfail(strict=True, reason="gateways do not confirm the delivery of a result")
 def test_retry_joins_a_call_that_ended_while_its_gateway_was_paused(harness):
-    submit(harness, "first")
-    harness.advance(3, harness.host)
+    replies = submit(harness, "first")
+    harness.shard.waiters.silent_peers = {GATEWAY_PEER}
     harness.host.complete_next()
     harness.advance(1, harness.host)
     harness.shard.handle_disconnect(GATEWAY_PEER)
     assert get_call_id(submit(harness, "retry", is_retry=True)[0]) == "first"
+    assert [type(reply) for reply in replies] == [calls.Admitted, Redirect]
+
+
+def test_paused_gateway_that_returns_before_a_retry_keeps_its_result(harness):
+    submit(harness, "first")
+    harness.shard.waiters.silent_peers = {GATEWAY_PEER}
+    harness.host.complete_next()
+    assert resend(harness, "first")[0].call.status == "completed"
+    harness.restart()
+    assert get_call_id(submit(harness, "retry", is_retry=True)[0]) == "retry"
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_gateway_that_returns_after_a_claim_does_not_get_the_result(harness, has_takeover):
+    submit(harness, "first", ends_program=True)
+    harness.shard.handle_disconnect(GATEWAY_PEER)
+    assert get_call_id(submit(harness, "other-client", is_retry=True)[0]) == "first"
+    harness.host.complete_next()
+    if has_takeover:
+        harness.restart()
+    assert resend(harness, "first")[0].code == "call_claimed"
+    assert submit(harness, "first", ends_program=True)[0].code == "call_claimed"
+    assert resend(harness, "other-client")[0].call.status == "completed"
+
+
+def test_claim_of_an_uncommitted_result_excludes_the_first_gateway(harness):
+    submit(harness, "first", ends_program=True)
+    finish_without_commit(harness)
+    harness.shard.handle_disconnect(GATEWAY_PEER)
+    assert get_call_id(submit(harness, "other-client", is_retry=True)[0]) == "first"
+    assert resend(harness, "first")[0].code == "call_claimed"

@@ -320,6 +320,7 @@ class Owners:
                 reply.program_id or request.program_id,
                 reply.call_id,
                 request.wait,
+                claimant=request.call_id if request.retry_key else "",
             )
             operation.resubmit = None
             if not reply.is_volatile:

@@ -46,6 +46,7 @@ ErrorCode = Literal[
     "program_rejected",
     "program_too_large",
     "call_id_reused",
+    "call_claimed",  # The result belongs to another request. See `GetCall.claimant`.
     "unknown_dependency",
     "context_limit_exceeded",
     "too_many_pending_calls",
@@ -150,6 +151,9 @@ class GetCall(Request):
     A shard with a later version replies with the error `other_model_table`.
     """
     connection_id: ConnectionId | None = None
+    claimant: str = ""
+    """If this resends a `Submit` with a `retry_key`, its `call_id`. The reply is the error
+    `call_claimed` if another request has joined the call since."""
 
 
 class CancelCall(Request):

@@ -25,10 +25,16 @@ class Move(msgspec.Struct, array_like=True, frozen=True):
     """If the source's call index has one of these keys, that entry's program moves instead."""
     alias: bytes = b""
     """If this names an idle program of the source, that program moves first."""
+    retry_key: bytes = b""
+    is_retry: bool = False
+    """If a `Submit` with these would claim a call of the source, that program moves instead."""
 
 
 class Redirect(Message):
-    """The program belongs to another shard in the slot map of `map_version`."""
+    """The program belongs to another shard in the slot map of `map_version`.
+
+    With a negative version, the shard only asks for a resend of the request.
+    """
 
     request_id: int
     map_version: int
@@ -48,7 +54,7 @@ class MoveOutcome(Message):
     offset: int = 0
     """For `incomplete`, the number of calls that the target has stored."""
     key: str = ""
-    """The program that the source has under `Move.call_keys`, or for `aliased`, `Move.alias`."""
+    """The program that moves instead of `Move.key`, or for `aliased`, before it."""
 
 
 class ProgramPage(Message):

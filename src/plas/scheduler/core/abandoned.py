@@ -4,7 +4,10 @@ Only a retry of the same request can still receive the result of such a call. Ea
 is given to at most one retry, and is cancelled if none arrives in time. Proxies and agents do not
 mark their retries, so any equal request counts as one if the call's client has left before any
 output. Otherwise the request must be marked: a client that has seen output can have left to sample
-again, and a lost gateway can return, so that two clients would get one sample.
+again, and a lost gateway can return. If it returns after a retry has claimed the call, its request
+is rejected, so that two clients never get one sample.
+
+A live program logs its abandonments and claims, so they survive a takeover and move in a resize.
 """
 
 import math
@@ -14,25 +17,25 @@ from enum import Enum
 import msgspec
 
 from plas.protocol.calls import Submit
+from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.history import decode_summary
 from plas.scheduler.core.state import OpenCall, Program
-from plas.scheduler.log.records import CallSummary
+from plas.scheduler.log.records import AbandonmentRecord, CallSummary
 
 RETRY_WINDOW_S = 60.0
 """Wall seconds after its abandonment in which a retry can join a call."""
+MAX_UNLOGGED_CLAIM_COUNT = 1 << 15
 
 
 class Abandonment(Enum):
-    """Why a call has no waiter, with the wall seconds until it can be joined and is cancelled."""
+    """Why a call has no waiter, with the wall seconds until it is cancelled."""
 
-    CLIENT_LEFT = (0.0, 10.0)
-    GATEWAY_LOST = (0.0, RETRY_WINDOW_S)
-    # Most clients are still connected, and their gateways are about to resend their requests.
-    TAKEOVER = (2.0, RETRY_WINDOW_S)
+    CLIENT_LEFT = 10.0
+    GATEWAY_LOST = RETRY_WINDOW_S
 
 
 class AbandonedCall(msgspec.Struct, eq=False, gc=False):
-    tenant: str
-    program_id: str
+    program: Program
     call_id: str
     retry_key: bytes
     call: OpenCall | CallSummary
@@ -44,7 +47,8 @@ class AbandonedCall(msgspec.Struct, eq=False, gc=False):
 class AbandonedCalls:
     """Times are model seconds."""
 
-    def __init__(self, time_scale: float) -> None:
+    def __init__(self, commits: CommitQueue, time_scale: float) -> None:
+        self._commits = commits
         self._time_scale = time_scale
         self._by_call: OrderedDict[tuple[str, str, str], AbandonedCall] = OrderedDict()
         """By tenant, program ID and call ID, in order of abandonment."""
@@ -58,6 +62,8 @@ class AbandonedCalls:
         self._open_calls: dict[Abandonment, OrderedDict[AbandonedCall, OpenCall]] = {
             cause: OrderedDict() for cause in Abandonment
         }
+        self._unlogged_claimants: OrderedDict[tuple[str, str], str] = OrderedDict()
+        """By program key and call ID, `Program.claimants` of programs that were not live."""
 
     def add(self, call: OpenCall, cause: Abandonment, now: float) -> None:
         """Record that `call` has no waiter. A call with a client-chosen ID is never abandoned."""
@@ -65,9 +71,26 @@ class AbandonedCalls:
         key = (program.tenant, program.program_id, record.call_id)
         if record.retry_key and key not in self._by_call:
             needs_marked_retry = cause is not Abandonment.CLIENT_LEFT or _was_previewed(call)
-            entry = AbandonedCall(*key, record.retry_key, call, cause, now, needs_marked_retry)
+            entry = AbandonedCall(
+                program, record.call_id, record.retry_key, call, cause, now, needs_marked_retry
+            )
             self._insert(entry)
-            self._open_calls[cause][entry] = call
+
+    def restore_program(
+        self, program: Program, records: list[AbandonmentRecord], now: float
+    ) -> None:
+        """Abandon the calls of a program that has a new owner. Their retry windows restart."""
+        cause = Abandonment.GATEWAY_LOST
+        for record in records:
+            call_id = record.call_id
+            call = program.open_calls.get(call_id) or decode_summary(program.history[call_id])
+            self._insert(
+                AbandonedCall(
+                    program, call_id, record.retry_key, call, cause, now, record.needs_marked_retry
+                )
+            )
+        for call in program.open_calls.values():
+            self.add(call, cause, now)
 
     def discard(self, tenant: str, program_id: str, call_id: str) -> None:
         """Forget the call, because a request receives its result or it will have none."""
@@ -76,9 +99,11 @@ class AbandonedCalls:
             self._remove(entry)
 
     def discard_program(self, program: Program) -> None:
-        """Forget the calls of a program that leaves the shard together with its results."""
+        """Forget the calls of a program that leaves the shard. An export carries their records."""
+        records = {} if program.is_deleted else dict(program.abandonments)
         for call_id in (*program.history, *program.open_calls):
             self.discard(program.tenant, program.program_id, call_id)
+        program.abandonments = records
 
     def record_sent_result(self, call: OpenCall, summary: CallSummary, commit_number: int) -> None:
         """Remember that commit `commit_number` sends the result to the only waiter of `call`."""
@@ -88,7 +113,7 @@ class AbandonedCalls:
             self._recipients[waiter.peer, waiter.request_id] = (commit_number, key)
             cause, was_previewed = Abandonment.CLIENT_LEFT, _was_previewed(call)
             self._sent_results[key] = AbandonedCall(
-                *key, call.record.retry_key, summary, cause, 0.0, was_previewed
+                program, summary.call_id, call.record.retry_key, summary, cause, 0.0, was_previewed
             )
 
     def abandon_result(self, peer: int, request_id: int, cause: Abandonment, now: float) -> None:
@@ -130,25 +155,35 @@ class AbandonedCalls:
         else:
             self._remove(entry)
 
-    def claim(self, request: Submit, now: float) -> AbandonedCall | None:
+    def find_live_program(self, tenant: str, retry_key: bytes, is_retry: bool) -> Program | None:
+        """Return the program of the call that a request would claim, if that program is live."""
+        entry = self._find_claimable(tenant, retry_key, is_retry)
+        return entry.program if entry and entry.program.is_live else None
+
+    def claim(self, request: Submit) -> AbandonedCall | None:
         """Remove and return the most recently abandoned call that `request` repeats, if any."""
-        entries = self._by_retry_key.get((request.tenant, request.retry_key))
-        if entries is None:
-            return None
-        entry = next(reversed(entries))
-        join_delay_s, _ = entry.cause.value
-        if self._get_age_s(entry, now) < join_delay_s:
-            return None
-        if entry.needs_marked_retry and not request.is_retry:
+        entry = self._find_claimable(request.tenant, request.retry_key, request.is_retry)
+        if entry is None:
             return None
         self._remove(entry)
+        if entry.program.is_live:
+            entry.program.claimants[entry.call_id] = request.call_id
+        else:
+            self._unlogged_claimants[entry.program.key, entry.call_id] = request.call_id
+            if len(self._unlogged_claimants) > MAX_UNLOGGED_CLAIM_COUNT:
+                self._unlogged_claimants.popitem(last=False)
         return entry
+
+    def get_claimant(self, program: Program, call_id: str) -> str:
+        """Return the generated call ID of the only request that may get the call's result."""
+        claimant = self._unlogged_claimants.get((program.key, call_id))
+        return claimant or program.claimants.get(call_id, call_id)
 
     def take_expired(self, now: float) -> list[OpenCall]:
         """Forget the calls that no retry has claimed in time, and return the open ones."""
         expired_calls = []
         for cause, open_calls in self._open_calls.items():
-            _, timeout_s = cause.value
+            timeout_s = cause.value
             while open_calls and self._get_age_s(entry := next(iter(open_calls)), now) >= timeout_s:
                 expired_calls.append(open_calls[entry])
                 self._remove(entry)
@@ -160,19 +195,43 @@ class AbandonedCalls:
     def _get_age_s(self, entry: AbandonedCall, now: float) -> float:
         return (now - entry.abandoned_at) / self._time_scale
 
+    def _find_claimable(
+        self, tenant: str, retry_key: bytes, is_retry: bool
+    ) -> AbandonedCall | None:
+        entries = self._by_retry_key.get((tenant, retry_key))
+        if entries is None:
+            return None
+        entry = next(reversed(entries))
+        return entry if is_retry or not entry.needs_marked_retry else None
+
     def _insert(self, entry: AbandonedCall) -> None:
-        key = (entry.tenant, entry.program_id, entry.call_id)
-        if self._by_call.setdefault(key, entry) is entry:
-            retry_key = (entry.tenant, entry.retry_key)
-            self._by_retry_key.setdefault(retry_key, OrderedDict())[entry] = None
+        program, call_id = entry.program, entry.call_id
+        if (
+            self._by_call.setdefault((program.tenant, program.program_id, call_id), entry)
+            is not entry
+        ):
+            return
+        self._by_retry_key.setdefault((program.tenant, entry.retry_key), OrderedDict())[entry] = (
+            None
+        )
+        if isinstance(entry.call, OpenCall):
+            self._open_calls[entry.cause][entry] = entry.call
+        if program.is_live:
+            record = AbandonmentRecord(call_id, entry.retry_key, entry.needs_marked_retry)
+            program.abandonments[call_id] = record
+            self._commits.mark_changed(program)
 
     def _remove(self, entry: AbandonedCall) -> None:
-        del self._by_call[entry.tenant, entry.program_id, entry.call_id]
+        program = entry.program
+        del self._by_call[program.tenant, program.program_id, entry.call_id]
         self._open_calls[entry.cause].pop(entry, None)
-        entries = self._by_retry_key[entry.tenant, entry.retry_key]
+        entries = self._by_retry_key[program.tenant, entry.retry_key]
         del entries[entry]
         if not entries:
-            del self._by_retry_key[entry.tenant, entry.retry_key]
+            del self._by_retry_key[program.tenant, entry.retry_key]
+        if program.is_live:
+            program.abandonments.pop(entry.call_id, None)
+            self._commits.mark_changed(program)
 
 
 def _was_previewed(call: OpenCall) -> bool:

@@ -393,10 +393,12 @@ class Lifecycle:
         self._programs.mark_active(program, now)
         self._count_result(result)
         self._record_usage(program, result, now)
-        if record.retry_key and not call.waiters:
-            self._abandoned.record_result(call, summary)
-        elif record.retry_key:
-            self._abandoned.record_sent_result(call, summary, self._commits.transaction.number)
+        if record.retry_key:
+            self._waiters.redirect_silent_waiters(call, now)
+            if call.waiters:
+                self._abandoned.record_sent_result(call, summary, self._commits.transaction.number)
+            else:
+                self._abandoned.record_result(call, summary)
         self._waiters.send_result(call, result)
         unblocked = []
         for dependent in call.dependents or ():

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from plas.protocol.calls import Error, ProgramRequest, Submit, Unsubscribe
 from plas.protocol.routing import build_program_key, split_program_key
+from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.call_index import CallIndex, decode_entries, list_call_keys
 from plas.scheduler.core.client_connections import ClientConnections
 from plas.scheduler.core.commits import CommitQueue
@@ -40,6 +41,7 @@ class ProgramLoader:
         programs: Programs,
         call_index: CallIndex,
         waiters: Waiters,
+        abandoned: AbandonedCalls,
         guard: SlotGuard | None,
         serve_request: Callable[[int, ProgramRequest, Program, float], None],
     ) -> None:
@@ -51,6 +53,7 @@ class ProgramLoader:
         self._programs = programs
         self._call_index = call_index
         self._waiters = waiters
+        self._abandoned = abandoned
         self._guard = guard
         self._serve_request = serve_request
         self._client_connections = ClientConnections()
@@ -90,6 +93,15 @@ class ProgramLoader:
     def _unsubscribe(self, peer: int, request: Unsubscribe, now: float) -> None:
         if (program := self._waiters.unsubscribe(peer, request.request_id, now)) is not None:
             self._programs.forget_if_unused(program)
+
+    def _can_claim_call(self, submit: Submit | None) -> bool:
+        """Such a request admits nothing, so a shard can serve it after giving its slot away."""
+        if submit is None or submit.is_lookup:
+            return False
+        program = self._abandoned.find_live_program(
+            submit.tenant, submit.retry_key, submit.is_retry
+        )
+        return program is not None
 
     def _start_load(self, key: str, requests: list[QueuedRequest]) -> None:
         if not requests:  # Their peers have disconnected during the previous read.
@@ -145,7 +157,8 @@ class ProgramLoader:
                 if request.program_id != split_program_key(key)[1]:
                     self.handle_request(peer, request, now)
                     continue
-            is_live = program is not None and program.is_live
+            submit = request if type(request) is Submit else None
+            is_live = (program is not None and program.is_live) or self._can_claim_call(submit)
             if self._guard and (
                 redirect := self._guard.find_redirect(
                     request.request_id,
@@ -153,7 +166,7 @@ class ProgramLoader:
                     call_keys,
                     is_live=is_live,
                     is_present=is_present,
-                    alias=request.alias if type(request) is Submit else b"",
+                    submit=submit,
                 )
             ):
                 self._commits.add_reply(peer, redirect)

@@ -72,6 +72,7 @@ def restore_program(
         has_ended=record.has_ended,
         session_alias=record.session_alias,
         model_names=record.model_names,
+        claimants=record.claimants,
     )
 
 
@@ -96,7 +97,7 @@ class Programs:
         """The size of the histories of `idle`."""
         self.dormant = DormantCache()
         self._deferred_retirements: dict[Program, None] = {}
-        """Programs that have ended, and stay live until a commit has capacity for them."""
+        """Programs that have ended, and stay live for a retry or until a commit has capacity."""
         self._idle_timeout_s = idle_timeout_s
         self._log = log
         self._policy = policy
@@ -137,7 +138,8 @@ class Programs:
             return
         self._waiters.end_program(program)
         # A request that deletes a program, or finishes a dormant one, has reserved the capacity.
-        if program.is_deleted or not program.is_live or self._prepare_eviction(program):
+        is_reserved = program.is_deleted or not program.is_live
+        if is_reserved or (not program.abandonments and self._prepare_eviction(program)):
             self._make_dormant(program, now)
         else:
             self._deferred_retirements[program] = None
@@ -188,6 +190,7 @@ class Programs:
     def _make_dormant(self, program: Program, now: float) -> None:
         if program.is_live:
             self._statistics.record_program_end(program)
+        program.abandonments.clear()  # A claim could not remove them from the row.
         self.unload(program, now)
 
     def unload(self, program: Program, now: float) -> None:

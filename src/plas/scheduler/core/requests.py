@@ -104,12 +104,14 @@ class RequestHandler:
             waiter.program_id = target.program_id
         call = submission.find_submitted_call(target, request)
         if call is not None:
+            if request.retry_key:
+                self._check_claimant(target, request.call_id, request.call_id)
             self._watch_call(target.tenant, target.program_id, call, waiter, now)
         elif request.is_lookup:
             raise _build_unknown_call_error(target, request.call_id)
-        elif abandoned := self._abandoned.claim(request, now):
-            waiter.program_id = abandoned.program_id
-            self._watch_call(request.tenant, abandoned.program_id, abandoned.call, waiter, now)
+        elif abandoned := self._abandoned.claim(request):
+            waiter.program_id = abandoned.program.program_id
+            self._watch_call(request.tenant, waiter.program_id, abandoned.call, waiter, now)
         elif target is not program and get_root(target.key) != get_root(program.key):
             # A resend must compute the call key of `target`, and reach its shard after a resize.
             reply = calls.Error(request.request_id, "other_program", "", 0.0, target.program_id)
@@ -120,7 +122,14 @@ class RequestHandler:
     def _get_call(self, peer: int, request: calls.GetCall, program: Program, now: float) -> None:
         waiter = Waiter(peer, request.request_id, request.wait)
         call = _require_call(program, request.call_id)
+        if request.claimant:
+            self._check_claimant(program, request.call_id, request.claimant)
         self._watch_call(program.tenant, program.program_id, call, waiter, now)
+
+    def _check_claimant(self, program: Program, call_id: str, claimant: str) -> None:
+        if claimant != self._abandoned.get_claimant(program, call_id):
+            message = f"an equal request took call {call_id!r} during an outage; repeat the request"
+            raise RequestError("call_claimed", message)
 
     def _watch_call(
         self, tenant: str, program_id: str, call: OpenCall | CallSummary, waiter: Waiter, now: float

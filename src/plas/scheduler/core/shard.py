@@ -136,7 +136,7 @@ class Shard:
                 lambda: self.policy.save_state(),
             )
         aliases = Aliases()
-        self._abandoned = abandoned = AbandonedCalls(time_scale)
+        self._abandoned = abandoned = AbandonedCalls(commits, time_scale)
         self.waiters = waiters = Waiters(commits, hosts, abandoned)
         self.volatile_prompts = prompts = VolatilePrompts(commits, abandoned, time_scale)
         attempts = Attempts(
@@ -229,6 +229,7 @@ class Shard:
             programs=programs,
             call_index=call_index,
             waiters=waiters,
+            abandoned=abandoned,
             guard=guard,
             serve_request=requests.serve_request,
         )
@@ -245,7 +246,9 @@ class Shard:
         self._guard = guard
         if guard is not None:
             self._demand_transfer = DemandTransfer(guard, policy)
-            self._exporter = Exporter(guard, commits, call_index, programs, lifecycle, aliases)
+            self._exporter = Exporter(
+                guard, commits, call_index, programs, lifecycle, aliases, abandoned
+            )
             self._importer = Importer(guard, commits, programs, takeover.take_over_program)
         if replay.snapshots:
             lifecycle.held_calls = {}

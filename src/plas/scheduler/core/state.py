@@ -6,7 +6,7 @@ import msgspec
 
 from plas.protocol.calls import PromptKey, Wait
 from plas.protocol.engines import EngineSpec, EngineStatus
-from plas.scheduler.log.records import AttemptRecord, CallRecord, CallUpdate
+from plas.scheduler.log.records import AbandonmentRecord, AttemptRecord, CallRecord, CallUpdate
 
 
 class CallPhase(Enum):
@@ -121,6 +121,10 @@ class Program(msgspec.Struct, gc=False, eq=False):
     """The requested names for which it keeps the shard's model. If empty, it does so for all."""
     unstored_call_keys: list[bytes] = []
     """Its entries in the call index that have no row yet."""
+    abandonments: dict[str, AbandonmentRecord] = {}
+    """By call ID. A program that has ended stays live while it has any."""
+    claimants: dict[str, str] = {}
+    """For each call that a retry has claimed, the generated call ID of the latest such retry."""
 
     def expects_calls(self) -> bool:
         return not (self.is_finished or (self.has_ended and self.is_inferred))

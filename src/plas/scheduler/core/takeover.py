@@ -1,6 +1,6 @@
 """Rebuilds a live program from its snapshot, after a change of owner or a move in a resize."""
 
-from plas.scheduler.core.abandoned import AbandonedCalls, Abandonment
+from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.call_index import CallIndex
 from plas.scheduler.core.commits import CommitQueue
@@ -52,7 +52,7 @@ class ProgramTakeover:
             call = OpenCall(program, call_record, runnable_at=min(call_record.admitted_at, now))
             call.wait_started_at = min(call_record.wait_started_at, now)
             self._lifecycle.open_call(call)
-            self._abandoned.add(call, Abandonment.TAKEOVER, now)
+        self._abandoned.restore_program(program, record.abandonments, now)
         # The wait since then counts towards the program's delay.
         wait_starts = (call.wait_started_at for call in program.open_calls.values())
         program.last_active_at = max(wait_starts, default=now)

@@ -3,11 +3,12 @@
 Each operation takes time in proportion to the waiters that it answers or removes.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from functools import partial
 
 from plas.protocol.calls import Admitted, AnyReply, Call, CallState, Error, Results, TextDelta, Wait
 from plas.protocol.engines import TEXT_CHANNEL, OutputDelta
+from plas.protocol.moves import Redirect
 from plas.scheduler.core.abandoned import AbandonedCalls, Abandonment
 from plas.scheduler.core.call_views import describe_open_call
 from plas.scheduler.core.commits import CommitQueue
@@ -23,6 +24,8 @@ MAX_IMMEDIATE_REPLIES = 16
 
 class Waiters:
     def __init__(self, commits: CommitQueue, hosts: HostLinks, abandoned: AbandonedCalls) -> None:
+        self.silent_peers: Container[int] = ()
+        """The driver sets this to the peers whose ping is late."""
         self._commits = commits
         self._hosts = hosts
         self._abandoned = abandoned
@@ -89,6 +92,15 @@ class Waiters:
     def send_preview(self, call: OpenCall, delta: OutputDelta) -> None:
         for waiter in call.streams:
             self._send_delta(waiter, delta)
+
+    def redirect_silent_waiters(self, call: OpenCall, now: float) -> None:
+        """Make silent gateways ask for `call` again, and keep it for a retry in case they fail.
+
+        A result that has left for a gateway can have reached the client, so no retry may claim it.
+        """
+        for waiter in self._unregister(w for w in call.waiters if w.peer in self.silent_peers):
+            self._abandon(waiter, Abandonment.GATEWAY_LOST, now)
+            self._commits.add_reply(waiter.peer, Redirect(waiter.request_id, map_version=-1))
 
     def send_result(self, call: OpenCall, result: Call) -> None:
         if len(call.waiters) == 1 and not call.polls:  # The fast path of the usual case.

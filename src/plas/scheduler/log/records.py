@@ -101,6 +101,14 @@ class AttemptRecord(Record):
     decode_tokens: int = 0
 
 
+class AbandonmentRecord(Record):
+    """A call without a client-chosen ID, open or final, that a retry can claim."""
+
+    call_id: str
+    retry_key: bytes
+    needs_marked_retry: bool
+
+
 class ProgramRecord(Record):
     """A program without its final calls. `Program` describes the fields."""
 
@@ -125,6 +133,8 @@ class ProgramRecord(Record):
     reserved: str = ""
     """Store schema 9 has a value in this position."""
     model_names: tuple[str, ...] = ()
+    abandonments: list[AbandonmentRecord] = []
+    claimants: dict[str, str] = {}
 
 
 class ProgramSnapshot(Record):

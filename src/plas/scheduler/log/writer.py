@@ -301,4 +301,6 @@ def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
         program.has_ended,
         program.session_alias,
         model_names=program.model_names,
+        abandonments=list(program.abandonments.values()),
+        claimants=program.claimants,
     )

@@ -14,6 +14,7 @@ from plas.protocol.moves import (
     PurgeProgram,
 )
 from plas.protocol.routing import build_program_key, split_program_key
+from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.call_index import CallIndex, decode_entries
 from plas.scheduler.core.commits import CommitQueue
@@ -48,6 +49,7 @@ class Exporter:
         programs: Programs,
         lifecycle: Lifecycle,
         aliases: Aliases,
+        abandoned: AbandonedCalls,
     ) -> None:
         self._guard = guard
         self._commits = commits
@@ -55,6 +57,7 @@ class Exporter:
         self._programs = programs
         self._lifecycle = lifecycle
         self._aliases = aliases
+        self._abandoned = abandoned
         self._continuable_keys: set[str] = set()
         """The inferred programs that were live until their export, and have not been purged."""
 
@@ -86,7 +89,8 @@ class Exporter:
 
         def follow_index(result: ReadResult, now: float) -> None:
             entries = decode_entries(result, move.key)
-            if key := self._call_index.find_program(move.call_keys, entries):
+            key = self._call_index.find_program(move.call_keys, entries)
+            if key := key or self._find_retried_program(move):
                 outcome = MoveOutcome(request.request_id, "other_program", key=key)
                 self._commits.add_reply(peer, outcome)
             else:
@@ -96,6 +100,15 @@ class Exporter:
             self._read(move.key, ReadProgram(move.key, list(move.call_keys)), follow_index)
         else:
             self._hand_over_program(peer, request, now)
+
+    def _find_retried_program(self, move: Move) -> str:
+        """Return the key of another program with the root of `move.key` whose call is retried."""
+        tenant, _ = split_program_key(move.key)
+        program = self._abandoned.find_live_program(tenant, move.retry_key, move.is_retry)
+        is_other = (
+            program and program.key != move.key and get_root(program.key) == get_root(move.key)
+        )
+        return program.key if program and is_other else ""
 
     def _find_aliased_program(self, move: Move) -> str:
         """Return the key that `move.alias` names, if it has the root and so the slot of the key."""

@@ -1,5 +1,6 @@
 """Decides whether a shard may serve a program that a resize can have moved."""
 
+from plas.protocol.calls import Submit
 from plas.protocol.moves import Move, MoveNeeded, Redirect
 from plas.protocol.slots import ShardAddress, SlotMapCache
 
@@ -47,7 +48,7 @@ class SlotGuard:
         *,
         is_live: bool,
         is_present: bool,
-        alias: bytes = b"",
+        submit: Submit | None = None,
     ) -> Redirect | MoveNeeded | None:
         """Return the reply to a request for `key`, unless this shard's state is authoritative.
 
@@ -70,6 +71,8 @@ class SlotGuard:
             source,
             self.address,
             call_keys,
-            b"" if is_present else alias,
+            submit.alias if submit and not is_present else b"",
+            submit.retry_key if submit else b"",
+            submit is not None and submit.is_retry,
         )
         return MoveNeeded(request_id, move)

@@ -99,6 +99,7 @@ class SchedulerServer:
         """The last ping of each peer."""
         self._round_trips: PeerRoundTrips[int] = PeerRoundTrips()
         self._slow_peers: set[int] = set()
+        self._silent_peers: set[int] = set()
         self._leaseless_hosts: set[int] = set()
         """Their engines cannot work, so shards do not hear them, and retry their calls."""
         self._unflushed_connections: set[rpc.Connection] = set()
@@ -279,7 +280,11 @@ class SchedulerServer:
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             with self._stop_on_error():
                 self._tick_shards(expires_programs=tick % EXPIRY_INTERVAL_TICKS == 0)
-            for connection in list(self._peers):
+            self._silent_peers.clear()
+            for connection, peer in list(self._peers.items()):
+                interval_s = self._pings.get(connection, _NO_PING).interval_s
+                if connection.silent_ticks * HEARTBEAT_INTERVAL_S > interval_s > 0:
+                    self._silent_peers.add(peer)
                 connection.silent_ticks += 1
                 if connection.silent_ticks > MAX_SILENT_TICKS and self._is_ping_overdue(connection):
                     connection.close()
@@ -317,6 +322,7 @@ class SchedulerServer:
         lost_hosts = self._host_registry.list_lost_hosts()
         for shard in self.shards.values():
             shard.lost_hosts = lost_hosts
+            shard.waiters.silent_peers = self._silent_peers
             shard.hosts.renews_leases = self._has_store()
             shard.hosts.mark_slow_links(self._slow_peers)
             shard.tick(now)
