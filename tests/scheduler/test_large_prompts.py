@@ -2,6 +2,8 @@
 
 from unittest.mock import Mock
 
+import pytest
+import zstandard
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -46,9 +48,10 @@ def test_each_prompt_of_a_tree_has_exactly_its_ancestors(choices):
     harness.database.close()
 
 
-def test_conversation_beyond_the_byte_limit_is_rejected(harness, monkeypatch):
+@pytest.mark.parametrize("encode", [bytes, zstandard.compress])
+def test_conversation_beyond_the_byte_limit_is_rejected(harness, monkeypatch, encode):
     monkeypatch.setattr(submission, "MAX_CONVERSATION_BYTES", 2500)
-    complete_chain(harness, 3, content=b"x" * 1000)
+    complete_chain(harness, 3, content=encode(b"x" * 1000))
     assert harness.submit("next", parent="c2")[0].code == "context_limit_exceeded"
     harness.restart()
     assert harness.submit("next", parent="c2")[0].code == "context_limit_exceeded"

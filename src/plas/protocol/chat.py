@@ -57,6 +57,12 @@ _decompress = zstandard.ZstdDecompressor().decompress
 _canonical_encoder = msgspec.json.Encoder(order="sorted")
 
 
+def measure_content(content: bytes) -> int:
+    """Return the length of `decompress_content(content)`."""
+    is_compressed = content.startswith(zstandard.FRAME_HEADER)
+    return zstandard.frame_content_size(content) if is_compressed else len(content)
+
+
 def decompress_content(content: bytes) -> bytes:
     """Return the JSON array of a `Submit.content`."""
     return _decompress(content) if content.startswith(zstandard.FRAME_HEADER) else content

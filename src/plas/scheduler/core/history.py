@@ -22,6 +22,11 @@ def measure_result(result: Call) -> int:
     return RESULT_OVERHEAD_BYTES + len(result.text) + len(result.tool_calls) + len(result.reasoning)
 
 
+def get_text_bytes(call: CallRecord | CallSummary) -> int:
+    """A record of an earlier release has only the compressed size."""
+    return call.text_bytes or call.prompt_location[-1]
+
+
 def iterate_newest_first(program: Program) -> Iterator[CallSummary]:
     return map(decode_summary, reversed(program.history.values()))
 
@@ -98,6 +103,6 @@ class ParentContexts:
             if base is not None and call.includes_parent_output:
                 self._prompt += base.output_segment
             self._prompt += call.segments
-            text_bytes += call.prompt_location[-1]
+            text_bytes += get_text_bytes(call)
             self._sizes[call.call_id] = (len(self._prompt), text_bytes)
             base = call

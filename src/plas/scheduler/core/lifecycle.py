@@ -20,7 +20,12 @@ from plas.scheduler.core.attempts import Attempts
 from plas.scheduler.core.call_views import describe_completed_call, describe_open_call
 from plas.scheduler.core.capacity import Capacity
 from plas.scheduler.core.commits import CommitQueue
-from plas.scheduler.core.history import ParentContexts, decode_summary, measure_result
+from plas.scheduler.core.history import (
+    ParentContexts,
+    decode_summary,
+    get_text_bytes,
+    measure_result,
+)
 from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.retries import (
@@ -334,7 +339,7 @@ class Lifecycle:
             call.prompt_tokens,
             output_segment,
             record.is_volatile,
-            call.parent_text_bytes + record.prompt_location[-1],
+            call.parent_text_bytes + get_text_bytes(record),
         )
         cost_model = engine.spec.cost_model if engine else DEFAULT_COST_MODEL
         alone_s = report.service_us / 1e6 + cost_model.step_overhead_s * report.decode_tokens
@@ -383,6 +388,7 @@ class Lifecycle:
             body_mac=record.body_mac,
             digest=record.digest,
             is_volatile=record.is_volatile,
+            text_bytes=record.text_bytes,
         )
         call.phase = CallPhase.FINAL
         del program.open_calls[record.call_id]

@@ -3,6 +3,7 @@
 from itertools import islice
 
 from plas.protocol.calls import Error, ErrorCode, PromptKey, Submit
+from plas.protocol.chat import measure_content
 from plas.protocol.models import RouteMode, RouteObstacle
 from plas.protocol.segments import SEGMENT_BYTES, find_context_overflow
 from plas.protocol.settings import Limits
@@ -179,6 +180,7 @@ def build_call_record(program: Program, request: Submit, limits: Limits, now: fl
         digest=get_call_digest(request),
         is_volatile=request.is_volatile,
         created_unix_s=request.created_unix_s,
+        text_bytes=0 if request.is_volatile else measure_content(request.content),
     )
     if program.open_calls:
         pending_bytes = program.pending_bytes + record.measure_parameters()

@@ -57,6 +57,8 @@ class CallRecord(Record):
     is_volatile: bool = False
     """That of `Submit`. The length in `prompt_location` is then 0."""
     created_unix_s: int = 0
+    text_bytes: int = 0
+    """The uncompressed size of the text at `prompt_location`. It is 0 before store schema 12."""
 
     def measure_parameters(self) -> int:
         """Return the size in bytes of the fields whose size the client chooses."""
@@ -162,6 +164,7 @@ class CallSummary(Record):
     body_mac: bytes = b""
     digest: bytes | None = None
     is_volatile: bool = False
+    text_bytes: int = 0
 
 
 class Entry(Record, Generic[State]):
