@@ -1,7 +1,10 @@
 """A shard's recent capacity, so that the restart of an engine causes no irreversible decision."""
 
+import math
+
 from plas.protocol.settings import Limits
 from plas.scheduler.core.hosts import HostLinks
+from plas.scheduler.log.records import ShardRecord
 
 RESTART_TIMEOUT_S = 300.0
 """Wall seconds for which an engine that has left still counts."""
@@ -33,6 +36,15 @@ class Capacity:
         self._limits = limits
         self.engine_count = RecentMaximum(RESTART_TIMEOUT_S * time_scale)
         self.context_tokens = RecentMaximum(RESTART_TIMEOUT_S * time_scale)
+
+    def restore_state(self, record: ShardRecord | None, program_count: int, now: float) -> None:
+        """Assume the previous owner's engines, which sufficed for `program_count` live programs."""
+        engine_count = math.ceil(program_count / self._limits.live_programs_per_engine)
+        self.engine_count.record_value(engine_count, now)
+        if record is not None:
+            seen_at = min(record.context_lost_at or now, now)
+            self.context_tokens.record_value(record.context_tokens, seen_at)
+            self.context_tokens.record_value(0, now)
 
     def record_engines(self, now: float) -> None:
         count = sum(1 for _ in self._hosts.iterate_usable_engines())

@@ -166,10 +166,7 @@ class Shard:
             prompts,
         )
         self._capacity = Capacity(hosts, limits, time_scale)
-        if replay.shard is not None:
-            seen_at = min(replay.shard.context_lost_at or now, now)
-            self._capacity.context_tokens.record_value(replay.shard.context_tokens, seen_at)
-            self._capacity.context_tokens.record_value(0, now)
+        self._capacity.restore_state(replay.shard, len(replay.snapshots), now)
         self.lifecycle = lifecycle = Lifecycle(
             limits=limits,
             policy=policy,
@@ -257,9 +254,7 @@ class Shard:
             if not (replay.shard and replay.shard.has_call_index):
                 id_hashes = map(hash_id, (*program.history, *program.open_calls))
                 commits.add_call_keys(key, build_migrated_keys(key, id_hashes))
-        # The previous owner had enough engines for these programs.
-        engine_count = math.ceil(len(programs.live) / limits.live_programs_per_engine)
-        self._capacity.engine_count.record_value(engine_count, now)
+        self._stale: StalePrograms | None = None
         if guard is not None:
             self._stale = StalePrograms(guard, commits, programs, lifecycle, self._exporter)
             self._stale.unload_programs(now)
@@ -288,7 +283,7 @@ class Shard:
         elif type(request) is SupplyPrompt:
             if (call := self.waiters.find_call(peer, request.request_id)) is not None:
                 self.volatile_prompts.supply_prompt(call, request.content)
-        elif not (self._guard and self._stale.live_keys and self._stale.redirect(peer, request)):
+        elif not (self._stale and self._stale.live_keys and self._stale.redirect(peer, request)):
             self._loader.handle_request(peer, request, now)
 
     def handle_usage_request(self, peer: int, request: GetUsage) -> None:
@@ -297,7 +292,7 @@ class Shard:
         self._commits.add_reply(peer, ShardUsage(request.request_id, self._usage.copy_records()))
 
     def handle_resize_request(self, peer: int, request: ResizeRequest, now: float) -> None:
-        assert self._guard is not None
+        assert self._guard is not None and self._stale is not None
         if isinstance(request, ListPrograms):
             self._exporter.list_programs(peer, request)
         elif isinstance(request, PurgeStalePrograms):
@@ -313,7 +308,8 @@ class Shard:
 
     def purge_stale_programs(self) -> None:
         """Check the next page of stored programs. The driver calls this for a restored store."""
-        self._stale.purge_page()
+        if self._stale is not None:
+            self._stale.purge_page()
 
     def handle_hello(self, peer: int, hello: Hello) -> None:
         self.hosts.handle_hello(peer, hello)
@@ -347,7 +343,7 @@ class Shard:
         for call in self.volatile_prompts.take_expired(now):
             self.lifecycle.cancel_call(call, PROMPT_LOST_CAUSE, now)
         self.statistics.tick(now)
-        if self._guard is not None:
+        if self._stale is not None:
             self._demand_transfer.apply_slot_map()
             self._stale.unload_programs(now)
         self.programs.retire_deferred(now)
@@ -380,8 +376,8 @@ class Shard:
 
     def _expire_idle_programs(self, active_before: float) -> None:
         for program in list(islice(self.programs.idle.values(), EXPIRY_BATCH_SIZE)):
-            # A finished program is about to get a row, which has the time of its end.
             readable_at = max(program.last_active_at, self._commit_stalled_at)
+            # A finished program is about to get a row, which has the time of its end.
             is_due = readable_at < active_before and program.expects_calls()
             is_due &= program.key not in self._loader.loading
             if is_due and self._commits.reserve_snapshot(program):
