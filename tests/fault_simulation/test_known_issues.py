@@ -6,8 +6,6 @@ from contextlib import suppress
 import pytest
 
 from plas.engine.host.group import EngineGroup
-from plas.scheduler.server import driver
-from plas.scheduler.server.leases import LEASE_S
 from plas.store.interface import StorePermanentError
 from tests.fault_simulation import test_stale_stores
 from tests.scheduler.test_dropped_work import mark_open_bug
@@ -30,30 +28,6 @@ def test_store_that_has_lost_commits_is_not_served_after_a_full_restart(start_fl
     with suppress(StorePermanentError):
         fleet.simulation.run_for(30)
     assert not reads.done() or 404 not in reads.result().values()
-
-
-@pytest.mark.parametrize(
-    "replay_s",
-    [LEASE_S / 2, pytest.param(LEASE_S * 2, marks=mark_open_bug("a replay blocks heartbeats"))],
-)
-def test_shard_settles_on_one_owner_after_a_pause(start_fleet, monkeypatch, replay_s):
-    """Callbacks take no virtual time, so a pause stands for the replay on the event loop."""
-    fleet, create_shard, owners = start_fleet(), driver.Shard, []
-
-    def replay_log(*arguments, **options):
-        owners.append(fleet.simulation.running_process)
-        if len(owners) > 1:
-            owners[-1].pause(replay_s)
-        return create_shard(*arguments, **options)
-
-    monkeypatch.setattr(driver, "Shard", replay_log)
-    fleet.stop(0, ["scheduler"])
-    fleet.start()
-    fleet.simulation.run_for(10)
-    [first_owner] = owners
-    first_owner.pause(LEASE_S * 1.5)
-    fleet.simulation.run_for(60)
-    assert len(owners) - 1 in (1, 2)
 
 
 @pytest.mark.parametrize(

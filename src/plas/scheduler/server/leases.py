@@ -8,6 +8,7 @@ from plas.store.interface import Membership, SchedulerRow
 SUSPICION_S = 0.5
 LEASE_S = 3.0
 REMOVAL_S = 60.0
+REPLAY_GRACE_FACTOR = 3.0
 CONNECTIVITY_DEBOUNCE_S = 2.0
 """Exceeds the skew with which schedulers see the same gateway or engine host fail or return."""
 
@@ -46,6 +47,8 @@ class LeaseTable:
         self._dead_incarnations: set[int] = set()
         self._renewed_incarnations: set[int] = set()
         self._degraded_incarnations: set[int] = set()
+        self._grace_s = 0.0
+        """No further lease expires for this long."""
         self._transitions_s: dict[int, float] = {}
         """For how long each scheduler's counts have contradicted `_degraded_incarnations`."""
 
@@ -63,8 +66,10 @@ class LeaseTable:
         self._dead_incarnations = {
             incarnation
             for incarnation, age_s in self._heartbeat_ages_s.items()
-            if age_s > LEASE_S or (age_s and incarnation in self._dead_incarnations)
+            if (age_s > LEASE_S and not self._grace_s)
+            or (age_s and incarnation in self._dead_incarnations)
         }
+        self._grace_s = max(0.0, self._grace_s - elapsed_s)
         self._renewed_incarnations = {
             row.incarnation
             for row in membership.schedulers
@@ -73,6 +78,13 @@ class LeaseTable:
         }
         self.membership = membership
         self._observe_connectivity(elapsed_s)
+
+    def observe_replay(self, duration_s: float) -> None:
+        """Record that the replay of a shard's log has blocked this scheduler's heartbeats.
+
+        A peer that has taken the shard during that silence is about to be silent for as long.
+        """
+        self._grace_s = max(self._grace_s, REPLAY_GRACE_FACTOR * duration_s)
 
     def observe_outage(self) -> None:
         self._transitions_s.clear()

@@ -132,7 +132,10 @@ class Ownership:
             logger.warning("cannot acquire shard %d yet: %s", row.shard, error)
         else:
             if acquisition is not None and row.shard < self._server.slot_maps.get_shard_count():
+                started_at = time.monotonic()
                 self._server.add_shard(row.shard, acquisition)
+                await asyncio.sleep(0)  # The callbacks that the replay has delayed count too.
+                self._leases.observe_replay(time.monotonic() - started_at)
         finally:
             del self._acquisitions[row.shard]
 
