@@ -131,7 +131,8 @@ class SchedulerNode(Node):
 
     def disconnect(self, source):
         if self.shard is not None:
-            self.shard.handle_disconnect(self.cluster.peers.index(source))
+            self.shard.handle_disconnect(peer := self.cluster.peers.index(source))
+            self.shard.hosts.confirm_close(peer)
 
     def flush(self):
         if (pending := self.shard.take_lookup()) is not None:

@@ -46,6 +46,7 @@ def test_closed_connection_shortens_the_timeout(harness):
     start_call(harness)
     other_host = harness.add_host()
     harness.shard.handle_disconnect(harness.host.peer)
+    harness.shard.hosts.confirm_close(harness.host.peer)
     harness.advance(DISCONNECTED_HOST_TIMEOUT_S + 0.25, other_host)
     assert len(other_host.take_commands(Dispatch)) == 1
 

@@ -48,6 +48,7 @@ class RecordingConnection:
     def __init__(self):
         self.error_codes = {}
         self.silent_ticks = 0
+        self.is_closed_by_peer = False
 
     def send(self, message):
         if isinstance(message, calls.Reply):

@@ -68,7 +68,10 @@ class Connection(asyncio.Protocol):
         self._peer_layout = b""
         self._buffer = bytearray()
         self._outbox: list[Any] = []
+        self._is_closed_locally = False
         self.is_open = False
+        self.is_closed_by_peer = False
+        """Unlike a reset, which a firewall can send, the end of the stream comes from the peer."""
         self.handshake_error: HandshakeError | None = None
         self.handshake_ended = asyncio.Event()
         self.closed: asyncio.Future[None] = self._loop.create_future()
@@ -84,6 +87,7 @@ class Connection(asyncio.Protocol):
         self._handshake_timer.cancel()
         self.handshake_ended.set()
         self.closed.set_result(None)
+        self.is_closed_by_peer |= exc is None and not self._is_closed_locally
         if self.is_open:
             self.is_open = False
             self._on_close(self)
@@ -111,10 +115,15 @@ class Connection(asyncio.Protocol):
         if messages and not self._transport.is_closing():
             self._write_messages(messages)
 
+    def get_client_nonce(self) -> bytes:
+        """Return a value that identifies this open connection at both of its ends."""
+        return (self._peer_nonce or b"") if self._is_server else self._nonce
+
     def get_peer_host(self) -> str:
         return str((self._transport.get_extra_info("peername") or ("unknown",))[0])
 
     def close(self) -> None:
+        self._is_closed_locally = True
         self._transport.abort()
 
     def _handle_frames(self, data: bytes | bytearray) -> int:
@@ -173,6 +182,7 @@ class Connection(asyncio.Protocol):
         logger.warning("closing connection: %s", reason)
         if self._on_rejection is not None:
             self._on_rejection(self)
+        self._is_closed_locally = True
         self._transport.close()
 
 

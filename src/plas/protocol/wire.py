@@ -51,6 +51,17 @@ class Ping(Message):
     """Equal on the connections of one node, which can know a scheduler under two addresses."""
 
 
+class WatchConnection(Message):
+    """The only message of a connection that an engine host closes together with its main one.
+
+    The exit of a process resets a connection with unread data, as a firewall does. This idle one
+    ends in order, which proves that the host no longer relies on the main connection's leases.
+    """
+
+    client_nonce: bytes
+    """That of the main connection."""
+
+
 class Announcement(Message):
     """Sent when a scheduler's shards change, and periodically or in reply to a remote `Ping`."""
 
@@ -73,5 +84,5 @@ class Announcement(Message):
 
 
 ShardRequest = ProgramRequest | GetStats | GetUsage | MergeUsage | ResizeRequest
-ToScheduler = ShardRequest | Hello | ReportFrame | Ping | SlotMap
+ToScheduler = ShardRequest | Hello | ReportFrame | Ping | WatchConnection | SlotMap
 FromScheduler = AnyReply | CommandFrame | Announcement | SlotMap

@@ -7,6 +7,7 @@ import secrets
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from contextlib import closing, suppress
 
 import msgspec
 
@@ -23,6 +24,7 @@ from plas.protocol.wire import (
     PeerRole,
     Ping,
     ShardPosition,
+    WatchConnection,
 )
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.security import build_credentials
@@ -229,6 +231,8 @@ class Directory:
             )
             self._has_connected = True
             connection.send(self._build_ping(connection))
+            if self.role == "engine_host":
+                await self._hold_watch(address, connection)
             await asyncio.wait([connection.closed])
         except rpc.HandshakeError as error:
             if not self._has_connected:
@@ -243,6 +247,15 @@ class Directory:
             self._needs_connections.set()
             if (open_connection := self._connections.pop(address)) is not None:
                 open_connection.close()
+
+    async def _hold_watch(self, address: str, connection: rpc.Connection) -> None:
+        with suppress(OSError, rpc.HandshakeError):  # The scheduler then waits for the whole lease.
+            watch = await rpc.connect(
+                address, self._credentials, FromScheduler, lambda *_: None, lambda _: None
+            )
+            with closing(watch):
+                watch.send(WatchConnection(connection.get_client_nonce()))
+                await asyncio.wait([connection.closed])
 
     def _receive(self, connection: rpc.Connection, messages: list[FromScheduler]) -> None:
         for message in messages:

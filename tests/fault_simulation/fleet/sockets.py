@@ -98,14 +98,14 @@ class Transport(asyncio.Transport):
         if data and not self._is_closing:
             self._send_segment(bytes(data))
 
-    def close(self):
+    def close(self, error=None):
         if self._is_closing:
             return
         self._is_closing = True
         del self._sockets.transports[self]
         self._send_segment(None)
         if self._protocol is not None:
-            self.process.call_later(0.0, self._protocol.connection_lost, None)
+            self.process.call_later(0.0, self._protocol.connection_lost, error)
 
     abort = close
 

@@ -39,6 +39,7 @@ class HostLink(msgspec.Struct, eq=False):
     timeout_s: float = HOST_TIMEOUT_S
     engines: dict[int, EngineHandle] = {}
     attempts: dict[int, Attempt] = {}
+    former_peer: int | None = None
 
 
 class HostLinks:
@@ -111,10 +112,20 @@ class HostLinks:
     def handle_disconnect(self, peer: int) -> None:
         for link in self.by_incarnation.values():
             if link.peer == peer:
-                link.peer = None
+                link.peer, link.former_peer = None, peer
+
+    def confirm_close(self, peer: int) -> None:
+        """The host has closed the connection too, so it has exited or shortened its lease."""
+        for link in self.by_incarnation.values():
+            if link.peer is None and link.former_peer == peer:
                 link.timeout_s = min(
                     link.timeout_s, link.heartbeat_age_s + DISCONNECTED_HOST_TIMEOUT_S
                 )
+
+    def extend_timeouts(self, duration_s: float) -> None:
+        """After a takeover, the former owner can renew the hosts' leases for `duration_s` more."""
+        for link in self.by_incarnation.values():
+            link.timeout_s += duration_s
 
     def mark_slow_links(self, slow_peers: Container[int | None]) -> None:
         for link in self.by_incarnation.values():

@@ -27,7 +27,7 @@ from plas.protocol.engines import Hello, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMap
 from plas.protocol.statistics import StoreStatus
-from plas.protocol.wire import Announcement, PeerRole, Ping, ToScheduler
+from plas.protocol.wire import Announcement, PeerRole, Ping, ToScheduler, WatchConnection
 from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
 from plas.scheduler.core.shard import Shard
@@ -98,6 +98,8 @@ class SchedulerServer:
         self._pings: dict[rpc.Connection, Ping] = {}
         """The last ping of each peer."""
         self._round_trips: PeerRoundTrips[int] = PeerRoundTrips()
+        self._watched_peers: dict[rpc.Connection, int] = {}
+        """By the connection that has sent a `WatchConnection` for the peer."""
         self._slow_peers: set[int] = set()
         self._silent_peers: set[int] = set()
         self._leaseless_hosts: set[int] = set()
@@ -122,7 +124,10 @@ class SchedulerServer:
     def _read_wall_clock(self) -> float:
         return time.monotonic() + self._clock_offset_s
 
-    def add_shard(self, index: int, acquisition: Acquisition) -> None:
+    def add_shard(
+        self, index: int, acquisition: Acquisition, remaining_lease_s: float = 0.0
+    ) -> None:
+        """`remaining_lease_s` is that of the former owner."""
         config = self._config
         self.drop_shard(index)
         self.shards[index] = Shard(
@@ -136,6 +141,7 @@ class SchedulerServer:
             usage_origin=secrets.randbits(63),
             guard=SlotGuard((self._cell, index), self.slot_maps),
         )
+        self.shards[index].hosts.extend_timeouts(remaining_lease_s)
         self._host_registry.add_lost_hosts(self.shards[index].lost_hosts)
         self._configure_shards()
         logger.info(
@@ -202,9 +208,14 @@ class SchedulerServer:
         del self._connections[peer]
         self._pings.pop(connection, None)
         self._round_trips.remove_peer(peer)
+        watched_peer = self._watched_peers.pop(connection, peer)
+        if connection.is_closed_by_peer and watched_peer in self._connections:
+            self._connections[watched_peer].is_closed_by_peer = True
         with self._stop_on_error():
             for shard in self.shards.values():
                 shard.handle_disconnect(peer)
+                if connection.is_closed_by_peer:
+                    shard.hosts.confirm_close(watched_peer)
 
     def count_responsive_peers(self, role: PeerRole) -> int:
         node_ids = {
@@ -243,6 +254,9 @@ class SchedulerServer:
             if isinstance(message, SlotMap):
                 self.slot_maps.offer(message)
                 continue
+            if isinstance(message, WatchConnection):
+                self._add_watch(connection, message.client_nonce)
+                continue
             shard = shards.get(message.shard)
             if shard is None:
                 if not isinstance(message, (ReportFrame, Hello, *FOLLOW_UP_TYPES)):
@@ -274,6 +288,11 @@ class SchedulerServer:
             else:
                 shard.handle_resize_request(peer, message, now)
 
+    def _add_watch(self, watch: rpc.Connection, client_nonce: bytes) -> None:
+        for connection, peer in self._peers.items():
+            if connection.get_client_nonce() == client_nonce:
+                self._watched_peers[watch] = peer
+
     async def run_ticks(self) -> None:
         for tick in count():
             initial_message_count = self._message_count
@@ -285,7 +304,8 @@ class SchedulerServer:
                 interval_s = self._pings.get(connection, _NO_PING).interval_s
                 if connection.silent_ticks * HEARTBEAT_INTERVAL_S > interval_s > 0:
                     self._silent_peers.add(peer)
-                connection.silent_ticks += 1
+                if self._watched_peers.get(connection) not in self._connections:
+                    connection.silent_ticks += 1
                 if connection.silent_ticks > MAX_SILENT_TICKS and self._is_ping_overdue(connection):
                     connection.close()
             self._commit_interval_s = choose_commit_interval_s(
@@ -447,6 +467,8 @@ class SchedulerServer:
     def _announce(self, includes_remote_peers: bool = True) -> None:
         announcement = self._build_announcement()
         for connection, peer in self._peers.items():
+            if connection in self._watched_peers:
+                continue
             if peer in self._slow_peers:
                 connection.send(replace(announcement, has_slow_link=True))
             elif includes_remote_peers or self._pings.get(connection, _NO_PING).role != "remote":

@@ -95,6 +95,13 @@ class LeaseTable:
         """End the lease of a silent scheduler early, because its address refuses connections."""
         self._dead_incarnations.add(incarnation)
 
+    def get_remaining_lease_s(self, incarnation: int) -> float:
+        """Return for how long a scheduler that counts as dead can run on behind a firewall."""
+        is_dead = incarnation in self._dead_incarnations
+        return (
+            max(0.0, LEASE_S - self._heartbeat_ages_s.get(incarnation, LEASE_S)) if is_dead else 0.0
+        )
+
     def list_live(self) -> list[SchedulerRow]:
         rows = self.membership.schedulers
         return [row for row in rows if row.incarnation not in self._dead_incarnations]

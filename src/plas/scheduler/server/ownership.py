@@ -133,14 +133,16 @@ class Ownership:
         else:
             if acquisition is not None and row.shard < self._server.slot_maps.get_shard_count():
                 started_at = time.monotonic()
-                self._server.add_shard(row.shard, acquisition)
-                await asyncio.sleep(0)  # The callbacks that the replay has delayed count too.
+                remaining_lease_s = self._leases.get_remaining_lease_s(row.owner_incarnation)
+                self._server.add_shard(row.shard, acquisition, remaining_lease_s)
+                # The messages that have arrived during the replay prolong its stall.
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S / 4)
                 self._leases.observe_replay(time.monotonic() - started_at)
         finally:
             del self._acquisitions[row.shard]
 
     async def _probe_scheduler(self, row: SchedulerRow) -> None:
-        """A refused connection shows that the process has ended, so its lease need not run out."""
+        """After a refused connection, the shards move without waiting for the lease."""
         try:
             async with asyncio.timeout(HEARTBEAT_INTERVAL_S):
                 _, writer = await asyncio.open_connection(*split_address(row.address))
