@@ -27,17 +27,6 @@ def receive_submit(scripted, path, body, headers=None):
 
 
 @pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="search tools are omitted, because agents always list them",
-)
-def test_search_tool_is_not_silently_omitted(scripted):
-    tools = [{"type": "function", "name": "run"}, {"type": "web_search"}]
-    submit = receive_submit(scripted, "/v1/responses", {"input": "a", "tools": tools})
-    assert b"web_search" in submit.content
-
-
-@pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="release 0.1.0 can have the call under its cache key"
 )
 def test_call_with_a_cache_key_needs_only_its_own_shard_in_an_upgraded_fleet(scripted):

@@ -279,7 +279,7 @@ def test_rejection_by_the_server_is_a_client_error(server, openai_client):
         ("chat/completions", {"priority": -5}, "priority"),
         ("chat/completions", {"tools": [{"type": "custom", "custom": {"name": "a"}}]}, "tools"),
         ("responses", {"tools": [{"type": "web_search"}]}, "tools[0]"),
-        ("responses", {"tools": [{"type": "web_search"}, {"type": "mcp"}]}, "tools[1]"),
+        ("responses", {"tools": [{"type": "function", "name": "a"}, {"type": "mcp"}]}, "tools[1]"),
         ("responses", {"background": True}, "background"),
         ("responses", {"include": ["message.output_text.logprobs"]}, "include"),
         ("responses", {"input": [{"type": "reasoning", "encrypted_content": "x"}]}, "encrypted"),

@@ -38,6 +38,8 @@ from plas.gateway.identifiers import CHAT_PATH, COMPLETION_PATHS, MESSAGES_PATH,
 from plas.gateway.prompts import PromptEncoder
 from plas.gateway.sampling import JsonObject
 
+_TRANSLATED_PATHS = (MESSAGES_PATH, RESPONSES_PATH)
+_SEARCH_TYPES = ("web_search", "tool_search")
 _HASHED_ARRAYS = ("messages", "input")
 """Their elements are hashed as bytes, so they stay encoded unless a reversion changes them."""
 _CHANGED_ITEM_TYPES = {
@@ -72,7 +74,7 @@ def find_earlier_body(path: str, data: bytes, below_version: int) -> EarlierBody
         fields, original_fields = _split_body(data), None if is_compatible else _split_body(data)
         for version, revert in _REVERSIONS.items():
             revert(path, fields)
-            is_distinct = path == RESPONSES_PATH if version == 3 else fields != original_fields
+            is_distinct = path in _TRANSLATED_PATHS if version == 3 else fields != original_fields
             if version < below_version and is_distinct:
                 colon = b":" + detect_separator(data)[1:]
                 return EarlierBody(version, _encode(fields).replace(b":", colon, 1))
@@ -114,6 +116,12 @@ def derive_earlier_roots(
             yield derive_root(tenant, request.translate_outline())
 
 
+def _revert_to_version_3(path: str, fields: JsonObject) -> None:
+    """Release 0.3.0. Its other differences are in `responses_request`."""
+    if path in _TRANSLATED_PATHS:
+        _filter_tools(fields, lambda tool: not str(tool.get("type")).startswith(_SEARCH_TYPES))
+
+
 def _revert_to_version_2(path: str, fields: JsonObject) -> None:
     """Release 0.2.0."""
     if path == MESSAGES_PATH:
@@ -148,7 +156,7 @@ def _revert_to_version_1(path: str, fields: JsonObject) -> None:
 
 
 _REVERSIONS: dict[int, Callable[[str, JsonObject], None]] = {
-    3: lambda _path, _fields: None,  # Release 0.3.0 differs only in `responses_request`.
+    3: _revert_to_version_3,
     2: _revert_to_version_2,
     1: _revert_to_version_1,
 }

@@ -87,14 +87,9 @@ def reject_vendor_fields(values: dict[str, object]) -> None:
             raise build_unsupported_error(field, "it needs a model or a service of the vendor")
 
 
-def check_vendor_tool(index: int, tool_type: str, tool_count: int) -> None:
-    """Reject `tools[index]`, which no server can offer, unless it is an optional search.
-
-    Agents list a web search and a tool search among their tools by default, and work without them.
-    """
-    if tool_count == 1 or not tool_type.startswith(("web_search", "tool_search")):
-        reason = f"a tool of type {tool_type!r} needs a model or a service of the vendor"
-        raise build_unsupported_error(f"tools[{index}]", reason)
+def build_vendor_tool_error(index: int, tool_type: str) -> HttpError:
+    reason = f"a tool of type {tool_type!r} needs a model or a service of the vendor"
+    return build_unsupported_error(f"tools[{index}]", reason)
 
 
 def _is_disabled(name: str, value: bytes) -> bool:

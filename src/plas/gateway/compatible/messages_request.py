@@ -14,7 +14,7 @@ from plas.gateway.compatible.content import (
 )
 from plas.gateway.compatible.extensions import (
     build_unsupported_error,
-    check_vendor_tool,
+    build_vendor_tool_error,
     reject_vendor_fields,
 )
 from plas.gateway.compatible.history import ASSISTANT_FIELD, HistorySearch
@@ -161,8 +161,7 @@ def translate_request(
     tools = []
     for index, tool in enumerate(request.tools or ()):
         if tool.input_schema is None:
-            check_vendor_tool(index, tool.type or "custom", len(request.tools or ()))
-            continue
+            raise build_vendor_tool_error(index, tool.type or "custom")
         function = Function(tool.name, _describe_tool(tool), tool.input_schema, tool.strict)
         tools.append(Tool("function", function))
     parameters = _build_parameters(request)

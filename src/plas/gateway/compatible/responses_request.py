@@ -19,7 +19,7 @@ from plas.gateway.compatible.custom_tools import (
 )
 from plas.gateway.compatible.extensions import (
     build_unsupported_error,
-    check_vendor_tool,
+    build_vendor_tool_error,
     reject_vendor_fields,
 )
 from plas.gateway.compatible.history import ASSISTANT_FIELD, HistorySearch
@@ -88,6 +88,14 @@ class ResponsesTool(msgspec.Struct, gc=False):
     strict: bool | None = None
     format: CustomFormat | None = None
     tools: "list[ResponsesTool]" = []
+    execution: Any = None
+    external_web_access: Any = None
+
+    def is_codex_default(self) -> bool:
+        """Codex lists these two searches unasked, and works without them."""
+        if self.type == "web_search":
+            return self.external_web_access is not None
+        return (self.type, self.execution) == ("tool_search", "client")
 
 
 class FunctionChoice(msgspec.Struct, gc=False, omit_defaults=True):
@@ -177,8 +185,9 @@ def collect_tools(
             )
         for tool in tools:
             if tool.type not in ("function", "custom"):
-                check_vendor_tool(index, tool.type, len(request.tools or ()))
-                continue
+                if tool.is_codex_default() and len(request.tools or ()) > 1:
+                    continue
+                raise build_vendor_tool_error(index, tool.type)
             name = _qualify_name(namespace, tool.name)
             if name in by_name and by_name[name].namespace != namespace and translation_version > 3:
                 raise build_request_error(f"`tools[{index}]` repeats the name {name!r}")
