@@ -13,6 +13,8 @@ from plas.scheduler.core.usage import UsageTotals
 
 ATTACH_TIMEOUT_S = 1.0
 """Wall seconds after a takeover in which a shard without engines still admits new programs."""
+ENGINE_START_TIMEOUT_S = 30.0
+"""The same after a retired model is served again, when `plas up` starts its engines."""
 
 logger = logging.getLogger(__name__)
 
@@ -40,6 +42,8 @@ class Enrolment:
         self._lifecycle = lifecycle
         self._usage = usage
         self._attach_deadline = now + ATTACH_TIMEOUT_S * time_scale if is_takeover else now
+        self._start_deadline = now
+        self._time_scale = time_scale
         usage.set_model(hosts.model)
 
     def is_attaching(self, now: float) -> bool:
@@ -48,7 +52,7 @@ class Enrolment:
 
     def expects_service(self, now: float) -> bool:
         """Return whether a new program would have an engine."""
-        return self._hosts.can_serve() or self.is_attaching(now)
+        return self._hosts.can_serve() or self.is_attaching(now) or now < self._start_deadline
 
     def iterate_engines(self) -> Iterator[EngineHandle]:
         """Yield the attached engines of every model, except those that are draining."""
@@ -73,10 +77,13 @@ class Enrolment:
 
     def apply_model_table(self, table: ModelTable, cell: int, now: float) -> None:
         """Serve the model of `cell`. While that has no name, the stored model remains."""
+        was_retired = self.model_table and self.model_table.get_cell_model(cell).is_retired
         self.model_table = table
         previous_name, model = self._hosts.model, table.get_cell_model(cell)
         if model.is_retired:
             self._cancel_open_calls(f"the model {model.name!r} is retired", now)
+        elif was_retired:
+            self._start_deadline = now + ENGINE_START_TIMEOUT_S * self._time_scale
         if model.name in ("", previous_name):
             return
         if previous_name:  # Release 0.1.0 has stored calls, and no model.
