@@ -11,8 +11,7 @@ CRC-32 of its key and values, and a mismatch stops the scheduler. A damaged inde
 stored program look new. A search that such an entry misleads ends beside it, so a key counts as absent only if
 both of its neighbors agree with their rows. A backup verifies the log before it removes deleted text from it.
 
-**Cost.** About 6 bytes and one CRC per row, and two further index searches per absent key. Rows of earlier
-releases have no checksum, because adding one would rewrite the whole database. The counters in `shards`, the
-indexes for expiry and for a program's call keys, and the structure of a page have none either.
+**Cost.** About 6 bytes and one CRC per row, and two further index searches per absent key. The
+indexes for expiry and for a program's call keys, and the structure of a page have no checksum.
 
 **Test.** `tests/store/test_sqlite_checksums.py`.

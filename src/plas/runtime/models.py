@@ -74,6 +74,23 @@ def _find_model_index(
     return indexes[0] if indexes else None
 
 
+def omit_added_models(planned: ModelTable, current: ModelTable) -> ModelTable:
+    """Return the part of `planned` that cannot wait for the end of a resize, or else `current`.
+
+    The resize waits for engines of each served model, which a retired or replaced one has lost. An
+    alias that moves to an added model keeps its model meanwhile.
+    """
+    pairs = list(zip(current.models, planned.models, strict=False))
+    if all((old.name, old.is_retired) == (new.name, new.is_retired) for old, new in pairs):
+        return current
+    added_names = {name for m in planned.models[len(pairs) :] for name in (m.name, *m.aliases)}
+    models = tuple(
+        replace(new, aliases=(*new.aliases, *sorted(added_names.intersection(old.aliases))))
+        for old, new in pairs
+    )
+    return replace(planned, models=models, model_indexes=current.model_indexes)
+
+
 def is_config_applied(slot_map: SlotMap, config: ClusterConfig) -> bool:
     """Return whether the table of `slot_map` names its models as `config` does."""
     try:

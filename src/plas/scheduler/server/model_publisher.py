@@ -5,7 +5,7 @@ from collections.abc import Collection
 
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ClusterConfig, ConfigError
-from plas.runtime.models import apply_model_table, plan_model_table
+from plas.runtime.models import apply_model_table, omit_added_models, plan_model_table
 from plas.scheduler.core.shard import Shard
 
 logger = logging.getLogger(__name__)
@@ -54,5 +54,5 @@ class ModelPublisher:
             self._pending_config = None
             return None
         if slot_map.resize is not None and len(table.models) > len(current_table.models):
-            return None
-        return apply_model_table(slot_map, table, config)
+            table = omit_added_models(table, current_table)
+        return None if table is current_table else apply_model_table(slot_map, table, config)
