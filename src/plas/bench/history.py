@@ -78,7 +78,7 @@ class CallEvent(Event):
 
 
 class Submitted(CallEvent):
-    """Written before a call is first sent. Resubmissions need no record."""
+    """Written before a call is first sent, and before its resubmission after a `Failure`."""
 
     depends_on: tuple[str, ...] = ()
     """Includes the parent."""
@@ -118,6 +118,10 @@ class Failure(CallEvent):
     http_status: int
 
 
+class Abandoned(CallEvent):
+    """The client has stopped waiting for the call, as at the end of `replay --stop-s`."""
+
+
 class Total(Event):
     """A reply to `GET /v1/programs/{program_id}`. A 404 is recorded with `service_us` 0."""
 
@@ -125,7 +129,7 @@ class Total(Event):
     service_us: int
 
 
-AnyEvent = Submitted | Pending | Result | Streamed | Failure | Total
+AnyEvent = Submitted | Pending | Result | Streamed | Failure | Abandoned | Total
 AnyRecord = Bounds | ProvedBounds | Outage | Stall | AnyEvent
 
 

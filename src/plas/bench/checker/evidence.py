@@ -1,5 +1,6 @@
 """Histories and ledgers, grouped by program, call and attempt."""
 
+import math
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -8,6 +9,7 @@ import msgspec
 from plas.bench.checker.configured_bound import ConfiguredBound
 from plas.bench.files import read_json_lines
 from plas.bench.history import (
+    Abandoned,
     AnyEvent,
     AnyRecord,
     Bounds,
@@ -65,12 +67,36 @@ class CallLog(msgspec.Struct, gc=False):
     """Each list of events is in time order."""
 
     call_id: str
-    submission: Submitted | None = None
+    submissions: list[Submitted] = []
     pendings: list[Pending] = []
     results: list[Result] = []
     streams: list[Streamed] = []
     failures: list[Failure] = []
     attempts: list[AttemptLog] = []
+    abandoned_at: float | None = None
+
+    def find_submitted_at(self) -> float | None:
+        """Return the time of the first submission after the last error reply."""
+        failed_at = self.failures[-1].at if self.failures else -math.inf
+        return next((item.at for item in self.submissions if item.at >= failed_at), None)
+
+    def find_earliest_admission(self) -> float:
+        """Return a time before which the call cannot have been admitted."""
+        replied_at = min((item.at for item in (*self.pendings, *self.results)), default=math.inf)
+        failed_at = max((item.at for item in self.failures if item.at < replied_at), default=0.0)
+        times = [item.at for item in self.submissions]
+        return next((at for at in times if at >= failed_at), min(times, default=0.0))
+
+    def can_be_admitted(self) -> bool:
+        """Return False if the replies show that the call was only ever rejected."""
+        is_resubmitted = self.find_submitted_at() is not None
+        return bool(self.pendings or self.results or not self.failures or is_resubmitted)
+
+    def is_abandoned(self) -> bool:
+        """Return whether the client stopped waiting, and no reply came later."""
+        replies = (*self.pendings, *self.results, *self.failures)
+        abandoned_at = self.abandoned_at
+        return abandoned_at is not None and all(reply.at <= abandoned_at for reply in replies)
 
     def get_acknowledged_at(self) -> float | None:
         """Return when a client first received the result."""
@@ -82,7 +108,7 @@ class CallLog(msgspec.Struct, gc=False):
         return max((result.sequence for result in self.results), default=0)
 
     def get_dependencies(self) -> tuple[str, ...]:
-        return self.submission.depends_on if self.submission else ()
+        return self.submissions[0].depends_on if self.submissions else ()
 
 
 class ProgramLog(msgspec.Struct, gc=False):
@@ -153,6 +179,7 @@ class Evidence:
         for program in self.programs.values():
             program.totals.sort(key=lambda total: total.sent_at)
             for call in program.calls.values():
+                call.submissions.sort(key=lambda submission: submission.at)
                 call.pendings.sort(key=lambda pending: pending.at)
                 call.results.sort(key=lambda result: result.at)
                 call.failures.sort(key=lambda failure: failure.at)
@@ -176,12 +203,21 @@ class Evidence:
         ]
 
     def measure_outage_s(self, start: float, end: float) -> float:
-        """Return how much of the interval is covered by at least one outage."""
+        """Return for how much of the interval an outage has stopped the service.
+
+        If probes ran, an outage that costs no engine counts only while a probe was stalled.
+        """
+        unlimited = [Stall(-math.inf, math.inf)]
+        intervals = sorted(
+            (max(outage.started_at, stall.started_at), min(outage.ended_at, stall.ended_at, end))
+            for outage in self.find_outages(start, end)
+            for stall in (unlimited if outage.lost_engine_prefixes else self.stalls or unlimited)
+        )
         covered_s = 0.0
-        for outage in self.find_outages(start, end):
-            outage_end = min(outage.ended_at, end)
-            covered_s += max(0.0, outage_end - max(outage.started_at, start))
-            start = max(start, outage_end)
+        for started_at, ended_at in intervals:
+            if ended_at > max(started_at, start):
+                covered_s += ended_at - max(started_at, start)
+                start = ended_at
         return covered_s
 
     def _add_event(self, event: AnyEvent) -> None:
@@ -203,8 +239,10 @@ class Evidence:
             call.streams.append(event)
         elif isinstance(event, Failure):
             call.failures.append(event)
-        elif call.submission is None or event.at < call.submission.at:
-            call.submission = event
+        elif isinstance(event, Abandoned):
+            call.abandoned_at = event.at
+        else:
+            call.submissions.append(event)
 
     def _add_ledger_line(self, line: LedgerLine) -> None:
         self.engine_names.add(line.engine)

@@ -38,18 +38,17 @@ def find_waits(
             if sample.decode_tokens > decode_tokens:
                 decode_tokens = sample.decode_tokens
                 token_times.append(sample.at)
+    if call.abandoned_at is not None and call.is_abandoned() and evidence.has_ledger:
+        token_times.append(call.abandoned_at)
     for start, end in pairwise(sorted(token_times)):
         yield start, end - LEDGER_INTERVAL_S - evidence.max_clock_skew_s
 
 
 def _find_runnable_time(program: ProgramLog, call: CallLog) -> float | None:
-    if call.failures or call.submission is None:
-        # A rejected call was admitted by a resubmission, whose time is not recorded.
+    if (runnable_at := call.find_submitted_at()) is None:
         if not call.pendings:
             return None
         runnable_at = call.pendings[0].at
-    else:
-        runnable_at = call.submission.at
     for dependency in call.get_dependencies():
         final_at = program.calls.get(dependency, CallLog(dependency)).get_acknowledged_at()
         if final_at is None:
@@ -153,7 +152,7 @@ def _find_cancelled_promotions(program: ProgramLog, threshold_wall_s: float) -> 
         for call in program.calls.values()
         for result in call.results[:1]
         if result.status == "cancelled"
-        and (call.submission is None or result.at - call.submission.at >= threshold_wall_s)
+        and result.at - call.find_earliest_admission() >= threshold_wall_s
     }
 
 
@@ -162,12 +161,9 @@ def _find_program_waits(
 ) -> Iterator[tuple[float, float, set[str]]]:
     """Yield each interval in which no call can have got a token, with the calls that waited."""
     spans = {
-        call_id: (
-            call.submission.at if call.submission else -math.inf,
-            call.get_acknowledged_at() or math.inf,
-        )
+        call_id: (call.find_earliest_admission(), call.get_acknowledged_at() or math.inf)
         for call_id, call in program.calls.items()
-        if call.pendings or call.results or call.streams or call.attempts or not call.failures
+        if call.streams or call.attempts or call.can_be_admitted()
     }
 
     def find_waiting_calls(interval: tuple[float, float]) -> set[str]:

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from plas.bench.checker.recording import ProgramRecorder
 from plas.bench.history import CallEvent, HistoryWriter, read_history
-from plas.client import ApiError, AsyncClient, PlasError
+from plas.client import ApiError, AsyncClient, ClusterInfo, PlasError
 from plas.runtime.config import ConfigError
 
 CONCURRENT_PROGRAM_COUNT = 64
@@ -35,6 +35,14 @@ async def reread_program(recorder: ProgramRecorder, call_ids: set[str], deadline
     await recorder.record_total()
 
 
+def _check_tenants(cluster: ClusterInfo, tenants: set[str]) -> None:
+    if cluster.auth_enabled and (others := tenants - {cluster.tenant}):
+        raise PlasError(
+            f"$PLAS_API_KEY belongs to tenant {cluster.tenant!r}, and cannot read the programs of "
+            f"tenant {min(others)!r}; check each tenant's history with its own key"
+        )
+
+
 async def reread_history(
     history_paths: Iterable[Path], urls: list[str], output_path: Path, timeout_s: float
 ) -> None:
@@ -54,6 +62,7 @@ async def reread_history(
     try:
         with HistoryWriter(output_path) as history:
             async with AsyncClient(urls) as client, asyncio.TaskGroup() as tasks:
+                _check_tenants(await client.get_cluster(), {tenant for tenant, _ in call_ids})
                 for _ in range(CONCURRENT_PROGRAM_COUNT):
                     tasks.create_task(reread_programs(client, history))
     except* PlasError as errors:

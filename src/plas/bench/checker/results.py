@@ -39,8 +39,7 @@ def check_order(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:
     known = sorted(sequence for sequence in sequences.values() if sequence)
     # A call whose sequence was never reported can fill one gap, unless it was not admitted.
     unknown_count = sum(
-        not sequences[call.call_id] and bool(call.results or call.pendings or not call.failures)
-        for call in program.calls.values()
+        not sequences[call.call_id] and call.can_be_admitted() for call in program.calls.values()
     )
     if len(set(known)) < len(known):
         yield build_violation("P2", program, "", f"sequence numbers repeat: {known}")
@@ -62,10 +61,10 @@ def check_admission(evidence: Evidence, program: ProgramLog) -> Iterator[Violati
     for call in program.calls.values():
         message = None
         last_failure = call.failures[-1] if call.failures else None
-        if call.get_acknowledged_at() is None:
+        if call.get_acknowledged_at() is None and not call.is_abandoned():
             if call.pendings:
                 message = "the call was admitted and has no result"
-            elif last_failure is None and call.submission is not None:
+            elif call.find_submitted_at() is not None:
                 message = "the call has neither a result nor a rejection"
             elif last_failure is not None and call.attempts:
                 message = f"the call got HTTP {last_failure.http_status}, but an engine ran it"
@@ -79,8 +78,8 @@ def check_admission(evidence: Evidence, program: ProgramLog) -> Iterator[Violati
             yield build_violation("P4", program, call.call_id, message)
         # A call submitted before the program was admitted can have been rejected before that too.
         if (
-            call.submission is not None
-            and call.submission.at > admitted_at
+            call.submissions
+            and call.submissions[0].at > admitted_at
             and any(
                 failure.http_status == HTTPStatus.TOO_MANY_REQUESTS for failure in call.failures
             )

@@ -49,7 +49,7 @@ def find_settled_total(evidence: Evidence, program: ProgramLog) -> Total | None:
         replies = call.results[:1] or call.failures[-1:]
         if not replies or replies[0].at > total.sent_at:
             return None
-        submitted_at = call.submission.at if call.submission else 0.0
+        submitted_at = call.find_earliest_admission()
         if any(
             outage.truncates_ledger and submitted_at <= outage.ended_at
             for outage in evidence.outages
@@ -65,7 +65,7 @@ def _find_returned_attempts(evidence: Evidence, call: CallLog) -> dict[int, tupl
     """
     returned = {}
     skew_s, bounds = evidence.max_clock_skew_s, evidence.bounds
-    waiting_since = call.submission.at - skew_s if call.submission else 0.0
+    waiting_since = call.find_earliest_admission() - skew_s
     earlier_number = 1
     for attempt in call.attempts:
         started_at = attempt.samples[0].at
@@ -135,15 +135,15 @@ def check_reruns(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]
     """An attempt runs once, and another follows only a fault of its engine or a wait timeout."""
     for call in program.calls.values():
         messages = [
-            f"the totals of attempt {attempt.number} fell, so engine {attempt.engine} ran it again"
+            f"engine {attempt.engine} ran attempt {attempt.number} again: its totals did not grow"
             for attempt in call.attempts
             if any(
-                after.service_us < before.service_us for before, after in pairwise(attempt.samples)
+                after.service_us <= before.service_us for before, after in pairwise(attempt.samples)
             )
         ]
         returned = _find_returned_attempts(evidence, call)
         if call.attempts and call.attempts[0].number > 1 and 1 not in returned:
-            submitted_at = call.submission.at if call.submission else 0.0
+            submitted_at = call.find_earliest_admission()
             started_at = call.attempts[0].samples[0].at + evidence.max_clock_skew_s
             if not evidence.find_outages(submitted_at, started_at):
                 messages.append("attempt 1 was lost without a fault")

@@ -1,12 +1,13 @@
 """One program's calls on an endpoint: their text, and the check of every answer."""
 
 import abc
+import asyncio
 import functools
 import time
 
 import msgspec
 
-from plas.bench.history import Failure, HistoryWriter, Result, Submitted, compute_digest
+from plas.bench.history import Abandoned, Failure, HistoryWriter, Result, Submitted, compute_digest
 from plas.bench.prompt_text import generate_text
 from plas.bench.workload import PrefixPart, WorkloadCall, WorkloadProgram
 from plas.client import ApiError, PlasError
@@ -80,6 +81,9 @@ class Session(abc.ABC):
             answer = await self.send_call(call, messages)
         except ApiError as error:
             history.write(Failure(time.time(), *key, error.status))
+            raise
+        except asyncio.CancelledError:
+            history.write(Abandoned(time.time(), *key))
             raise
         result = Result(
             time.time(),
