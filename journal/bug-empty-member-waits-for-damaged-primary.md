@@ -10,8 +10,7 @@ the page never completed, although the third member was intact.
 **Fix.** The primary also stops if one peer has caught up and the other is empty. It restarts as a standby with its data,
 and all three elect. Among members with equal WAL, one that has read no damage wins. The quorum rules are unchanged.
 
-**Cost.** If the damaged member has more WAL, it wins, and the election repeats at its next read of the damage. It keeps
-the damaged page as a standby, until it reads that page as the primary again.
+**Cost.** One election. [Three gaps](bug-damaged-member-keeps-winning.md) remained at first.
 
 **Test.** `test_standby_replaces_a_damaged_primary_that_an_empty_member_cannot_copy` in
 `tests/store/election_simulation/test_damaged_primary.py`.

@@ -3,9 +3,12 @@
 import asyncio
 import signal
 from collections.abc import Iterator
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import psutil
+import psycopg
 import pytest
 
 from plas.store.connect import create_store
@@ -40,6 +43,18 @@ def invert_bit(path, offset):
         [byte] = file.read(1)
         file.seek(offset)
         file.write(bytes([byte ^ 1]))
+
+
+def create_uncached_table(servers, primary):
+    """Create the table `public.damaged`, and return the path of its file on `primary`."""
+    with connect_to(servers, primary, dbname=DATABASE) as connection:
+        connection.execute("CREATE TABLE public.damaged AS SELECT 1 AS value")
+        connection.execute("GRANT SELECT ON public.damaged TO PUBLIC")
+        [(path,)] = connection.execute("SELECT pg_relation_filepath('public.damaged')")
+        connection.execute("CHECKPOINT")
+        connection.execute("CREATE EXTENSION pg_buffercache")
+        connection.execute("SELECT pg_buffercache_evict_relation('public.damaged')")
+    return get_postgres_directory(primary) / path
 
 
 @pytest.mark.parametrize("crash", ["backend", "postmaster", "all members"])
@@ -99,17 +114,11 @@ async def test_primary_with_a_damaged_page_gives_way_to_a_standby(servers, damag
     async with run_writer(create_store(servers.config, 0)) as writer:
         await writer.wait_for_commits()
         primary, *_ = await wait_for_redundancy(servers)
-        with connect_to(servers, primary, dbname=DATABASE) as connection:
-            connection.execute("CREATE TABLE public.damaged AS SELECT 1 AS value")
-            connection.execute("GRANT SELECT ON public.damaged TO PUBLIC")
-            [(path,)] = connection.execute("SELECT pg_relation_filepath('public.damaged')")
-            connection.execute("CHECKPOINT")
-            connection.execute("CREATE EXTENSION pg_buffercache")
-            connection.execute("SELECT pg_buffercache_evict_relation('public.damaged')")
-            if damage == "missing file":
-                (get_postgres_directory(primary) / path).unlink()
-            else:
-                invert_bit(get_postgres_directory(primary) / path, 8191)
+        path = create_uncached_table(servers, primary)
+        if damage == "missing file":
+            path.unlink()
+        else:
+            invert_bit(path, 8191)
 
         async def read_value():
             async with store._pool.use_connection() as connection:
@@ -120,6 +129,27 @@ async def test_primary_with_a_damaged_page_gives_way_to_a_standby(servers, damag
         await store.close()
         await writer.wait_for_commits()
         await wait_for_redundancy(servers)
+
+
+async def test_damaged_page_beside_an_empty_member_is_replaced(servers):
+    async with run_writer(create_store(servers.config, 0)) as writer:
+        damaged, _, empty = await wait_for_redundancy(servers)
+        invert_bit(create_uncached_table(servers, damaged), 8191)
+        empty.kill()
+        empty.replace_disk(None)
+        empty.start()
+
+        def has_intact_page(member):
+            with (
+                suppress(psycopg.Error),
+                connect_to(servers, member, dbname=DATABASE) as connection,
+            ):
+                return connection.execute("SELECT value FROM public.damaged").fetchall() == [(1,)]
+
+        for member in (empty, damaged):
+            await wait_until(partial(has_intact_page, member))
+        await wait_for_redundancy(servers)
+        await writer.wait_for_commits()
 
 
 async def test_damaged_primary_keeps_the_commits_that_a_standby_lacks(servers):

@@ -11,7 +11,7 @@ from plas.deploy.member.processes import build_unprivileged_command
 from plas.runtime.config import CellSettings, ClusterConfig, StoreMemberSettings
 
 
-@pytest.mark.parametrize("name", ["postgres", "pg_rewind"])
+@pytest.mark.parametrize("name", ["postgres", "pg_basebackup", "pg_rewind"])
 def test_wrapper_executes_no_file_in_the_data_directory(tmp_path, name):
     members = [
         StoreMemberSettings(name=f"db{index}", host=f"127.0.0.{index}") for index in (1, 2, 3)

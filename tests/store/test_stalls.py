@@ -25,5 +25,6 @@ def test_brief_streaming_without_progress_does_not_hide_a_stall(streaming_count)
 
     status = SimpleNamespace(database=local, is_disk_full=False)
     failover = AsyncMock(status=status, find_source=find_source, needs_fallback=lambda: False)
+    failover.can_replace_damaged_standby = lambda _primary: False
     stall = StallDetector(failover, AsyncMock()).wait_for_stall(lambda: Activity.SLEEPING)
     assert run_in_virtual_time(asyncio.wait_for(stall, 100)) is Stall.CANNOT_FOLLOW

@@ -76,6 +76,19 @@ class SimulatedDatabase:
         self.started_at = self.upstream = None
         self.is_primary = self.is_streaming = self.is_damaged = False
 
+    async def shut_down(self):
+        was_primary, self.is_primary = self.is_primary, False
+        for peer in self._member.list_peers():
+            standby, wal = peer.database, self.files.wal
+            if (
+                was_primary
+                and standby.is_streaming
+                and standby.upstream == self._member.name
+                and wal[: len(standby.files.wal)] == standby.files.wal
+            ):
+                standby.files.wal = wal
+        self.stop_server()
+
     def append_record(self, timeline):
         self.files.wal += ((timeline, next(self._cluster.numbers)),)
 
@@ -228,6 +241,8 @@ class SimulatedMember:
         is_stalled = stall.done()
         self._tasks.pop().cancel()
         self._tasks.pop().cancel()
+        if is_stalled and stall.result() is Stall.DAMAGED:
+            await stalls.send_remaining_wal()
         self.database.stop_server()
         if is_stalled:
             if stall.result().requires_copy() or (

@@ -34,6 +34,7 @@ from plas.store.postgres.replication import (
 )
 
 PROBE_TIMEOUT_S = 1.0
+SHUTDOWN_TIMEOUT_S = 30.0
 
 _STATUS_QUERY = f"""
 SELECT pg_is_in_recovery() AS is_standby,
@@ -156,9 +157,10 @@ class Database:
 
     async def shut_down(self) -> None:
         if server := self._find_server():
-            with suppress(psutil.NoSuchProcess):
+            with suppress(psutil.NoSuchProcess, TimeoutError):
                 server.send_signal(signal.SIGINT)
-            await wait_until(lambda: not self._pid_path.exists())
+                async with asyncio.timeout(SHUTDOWN_TIMEOUT_S):
+                    await wait_until(lambda: self._find_server() != server)
 
     def _find_server(self) -> psutil.Process | None:
         with suppress(OSError, ValueError, psutil.Error):

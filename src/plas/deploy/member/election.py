@@ -44,11 +44,13 @@ def is_outranked(candidate: MemberStatus, peers: Iterable[MemberStatus]) -> bool
 def is_data_redundant(member: MemberStatus, peers: list[MemberStatus]) -> bool:
     """Tell whether a primary and the third member both hold every commit that `member` holds.
 
-    Of two standbys that do not follow the primary, at most one finds its data redundant.
+    Of two standbys that do not follow the primary, at most one finds its data redundant. A damaged
+    standby never does, because the other standby can be about to replace its data too.
     """
     primaries = [peer for peer in peers if peer.database.state == "primary"]
     standbys = [peer for peer in peers if peer.database.state == "standby"]
-    if not (primaries and standbys):
+    is_damaged_standby = member.has_damaged_data and member.database.state == "standby"
+    if is_damaged_standby or not (primaries and standbys):
         return False
     [primary], [standby] = primaries, standbys
     if standby.database.is_following(primary):

@@ -97,9 +97,23 @@ class Failover:
         return self.can_peers_take_over() or (
             any(not peer.database.has_data() and not peer.database.system_id for peer in peers)
             and any(
-                peer.is_caught_up and not (peer.is_disk_full or peer.has_damaged_data)
+                peer.is_caught_up
+                and peer.database.is_following(self.status)
+                and not (peer.is_disk_full or peer.has_damaged_data)
                 for peer in peers
             )
+        )
+
+    def can_replace_damaged_standby(self, primary: MemberStatus) -> bool:
+        """Tell whether this standby is the next one to copy `primary`, whose commits continue."""
+        statuses = self.status, *self._peers.get_statuses()
+        damaged_names = [status.name for status in statuses if status.has_damaged_data]
+        return (
+            min(damaged_names, default=None) == self._name
+            and primary.name not in damaged_names
+            and self.status.database.is_following(primary)
+            and self.can_peers_take_over()
+            and primary.store.synchronous_standby_count == len(self._context.peers)
         )
 
     async def is_leader(self, name: str) -> bool:
@@ -130,7 +144,7 @@ class Failover:
     async def run_elections(self) -> None:
         while True:
             try:
-                if choose_candidate([self.status, *self._peers.get_statuses()]) == self._name:
+                if self._is_candidate():
                     await self._take_leader_key()
                 if self.status.database.state == "primary":
                     await self._update_standby_names()
@@ -152,7 +166,11 @@ class Failover:
             await self._database.set_standby_names([])
             while not reader.at_eof():
                 status = self.status
-                if can_promote(status, self._peers.get_statuses()):
+                # A damaged primary that has given way restarts with the leader key.
+                is_chosen = status.is_promoting or self._is_candidate()
+                if can_promote(status, self._peers.get_statuses()) and (
+                    is_chosen or not status.has_damaged_data
+                ):
                     logger.info("promoting at timeline and LSN %s", status.database.position)
                     self._promoting_ticks = PROMOTION_TICKS
                     self._database.record_promotion(status.database.position)
@@ -165,6 +183,9 @@ class Failover:
             logger.error("cannot prepare the promotion: %s", error)
         finally:
             writer.close()
+
+    def _is_candidate(self) -> bool:
+        return choose_candidate([self.status, *self._peers.get_statuses()]) == self._name
 
     def _build_status(self, database: DatabaseStatus, echoed_nonces: list[str]) -> MemberStatus:
         status = MemberStatus(

@@ -12,7 +12,7 @@ import msgspec
 from plas.deploy.member.context import LOOPBACK, SUPERUSER, MemberContext
 from plas.runtime.config import ConfigError
 from plas.runtime.ports import join_address
-from plas.store.postgres.replication import REPLICATION_ROLE
+from plas.store.postgres.replication import DAMAGE_REPORT_NAME, REPLICATION_ROLE
 
 SCOPE = "plas"
 LEADER_KEY = f"/service/{SCOPE}/leader"
@@ -139,6 +139,7 @@ def write_patroni_config(
             "data_dir": str(context.postgres_directory),
             "bin_dir": str(context.postgres_bin_directory),
             "bin_name": {
+                "pg_basebackup": str(_write_basebackup_script(context)),
                 "pg_rewind": str(_write_rewind_script(context, rewind_socket_name)),
                 "postgres": str(_write_postgres_script(context)),
             },
@@ -175,6 +176,23 @@ def _write_postgres_script(context: MemberContext) -> Path:
     """
     program = shlex.quote(str(context.postgres_bin_directory / "postgres"))
     return _write_script(context, "postgres", f'[ "$1" = --single ] || exec {program} "$@"\n')
+
+
+def _write_basebackup_script(context: MemberContext) -> Path:
+    """Tell the source that its data is damaged. Its statistics omit a file's only damaged page."""
+    directory = shlex.quote(str(context.postgres_bin_directory))
+    script = f"""\
+output=$({directory}/pg_basebackup "$@" 2>&1) && code=0 || code=$?
+printf '%s\\n' "$output"
+for argument; do
+    case $argument in --dbname=*) source=$argument; esac
+done
+case $output in *"checksum verification fail"* | *"ERROR:  could not read file"*)
+    PGAPPNAME={DAMAGE_REPORT_NAME} {directory}/psql -XAt "$source" -c "SELECT pg_sleep(1)"
+esac
+exit $code
+"""
+    return _write_script(context, "pg_basebackup", script)
 
 
 def _write_rewind_script(context: MemberContext, socket_name: str) -> Path:

@@ -28,11 +28,12 @@ class Stall(Enum):
     DEPOSED = "another member has become the primary; restarting Patroni"
     DISK_FULL = "the disk is full; stopping PostgreSQL until there is free space"
     DAMAGED = "the data is damaged; letting a standby take over, and copying its data"
+    DAMAGED_STANDBY = "the data is damaged; copying the primary's data"
     CANNOT_FOLLOW = "recovery makes no progress; copying the primary's data"
     UNCONFIRMED_TIMELINE = "no other member has this member's timeline; copying the primary's data"
 
     def requires_copy(self) -> bool:
-        return self in (Stall.CANNOT_FOLLOW, Stall.UNCONFIRMED_TIMELINE)
+        return self in (Stall.DAMAGED_STANDBY, Stall.CANNOT_FOLLOW, Stall.UNCONFIRMED_TIMELINE)
 
 
 class Activity(Enum):
@@ -69,6 +70,12 @@ class StallDetector:
                 and failover.can_replace_damaged_primary()
             ):
                 return Stall.DAMAGED
+            if (
+                primary
+                and failover.can_replace_damaged_standby(primary)
+                and await self.can_copy_from(primary.name)
+            ):
+                return Stall.DAMAGED_STANDBY
             if is_running := local.state in ("standby", "primary"):
                 self._restart_check_count = RESTART_CHECK_COUNT
             if primary is None:
@@ -102,6 +109,14 @@ class StallDetector:
                 if await self.can_copy_from(primary.name):
                     return Stall.UNCONFIRMED_TIMELINE if local.promoted_at else Stall.CANNOT_FOLLOW
                 idle_count = 0
+
+    async def send_remaining_wal(self) -> None:
+        """Shut a damaged primary down cleanly if the election needs its vote.
+
+        Its standby then receives all of its WAL. With more WAL, this member would win again.
+        """
+        if not self._failover.can_peers_take_over():
+            await self._database.shut_down()
 
     async def wait_for_successor(self) -> bool:
         """Tell whether a standby has taken over from this stopped primary, and can be copied.

@@ -103,6 +103,7 @@ def summarize_store(primary: MemberStatus, peers: list[MemberStatus]) -> StoreSt
     min_lsn = lsns[0] - max(primary.database.wal_keep_bytes, WAL_SEGMENT_BYTES)
     ready_count = sum(
         member.is_caught_up
+        and (member is primary or not member.has_damaged_data)
         and member.etcd.has_quorum
         and not reachable_names.intersection(member.unreachable_names)
         and member.database.position[1] >= min_lsn

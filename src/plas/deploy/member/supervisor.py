@@ -6,7 +6,7 @@ import secrets
 import subprocess
 import sys
 from collections.abc import Awaitable, Callable
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack
 
 import msgspec
 
@@ -30,7 +30,6 @@ from plas.runtime.config import ConfigError
 from plas.store.postgres.replication import choose_first_primary
 
 RESTART_DELAY_S = 0.5
-DRAIN_TIMEOUT_S = 30.0
 
 logger = logging.getLogger(__name__)
 
@@ -90,10 +89,8 @@ class MemberSupervisor:
         self._is_draining = True
         if self._patroni is not None and self._patroni.poll() is None:
             self._patroni.terminate()
-            with suppress(TimeoutError):
-                async with asyncio.timeout(DRAIN_TIMEOUT_S):
-                    # Patroni does not get to this while it waits for an etcd without quorum.
-                    await self._database.shut_down()
+            # Patroni does not get to this while it waits for an etcd without quorum.
+            await self._database.shut_down()
 
     async def _answer_rewind_hook(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
@@ -149,6 +146,8 @@ class MemberSupervisor:
             finally:
                 is_stalled = not stall.cancel()
             needs_fallback = self._failover.needs_fallback()  # While the position is known.
+            if is_stalled and stall.result() is Stall.DAMAGED:
+                await self._stalls.send_remaining_wal()
         if not is_stalled:
             raise MemberError(f"Patroni ended; see {self._context.log_directory / 'patroni.log'}")
         logger.warning("%s", stall.result().value)
