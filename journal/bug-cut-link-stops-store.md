@@ -13,8 +13,5 @@ to the member that reaches most, a candidate counts only on the voters that it r
 
 **Cost.** A cut-off primary keeps running, unable to commit, until it sees its successor.
 
-**Remaining.** etcd's own connections wait for TCP's retransmission after a partition, for up to two minutes. A failover
-that needs such a connection waits too, and `plas status` does not show that.
-
 **Test.** `tests/store/election_simulation/test_scenarios.py`, and `test_primary_commits_without_an_etcd_quorum` in
 `tests/store/test_members.py`.

@@ -81,13 +81,15 @@ class StoreProcess:
 class StoreServers(ExitStack):
     """The SQLite server, or three members. They are killed on exit."""
 
-    def __init__(self, directory: Path, is_replicated: bool, **settings: object) -> None:
+    def __init__(
+        self, directory: Path, is_replicated: bool, host: str = HOST, **settings: object
+    ) -> None:
         super().__init__()
         ports = self.enter_context(PortReservations())
         port_fields = [f for f in StoreMemberSettings.__struct_fields__ if f.endswith("_port")]
         self.members = [
             StoreMemberSettings(
-                name=name, host=HOST, **{field: ports.allocate_port(HOST) for field in port_fields}
+                name=name, host=host, **{field: ports.allocate_port(HOST) for field in port_fields}
             )
             for name in (("a", "b", "c") if is_replicated else ())
         ]

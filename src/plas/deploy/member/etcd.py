@@ -16,6 +16,7 @@ from pathlib import Path
 
 from plas.deploy.member.context import LOOPBACK, TICK_S, MemberContext, wait_until
 from plas.deploy.member.etcd_client import EtcdClient
+from plas.deploy.member.etcd_proxy import run_proxy
 from plas.deploy.member.peers import Peers
 from plas.deploy.member.processes import MemberError, run_process
 from plas.deploy.member.status import EtcdStatus, MemberStatus
@@ -62,7 +63,11 @@ class EtcdMember:
         try:
             await self._wait_for_admission()
             command = self._build_command(data_directory)
-            async with run_process(self._context, "etcd", command) as process:
+            addresses = [(peer.host, peer.etcd_peer_port) for peer in self._context.peers]
+            async with (
+                run_proxy(addresses) as proxy_url,
+                run_process(self._context, "etcd", command, proxy_url=proxy_url) as process,
+            ):
                 self.status.is_running = True
                 await self._watch_quorum(process)
         finally:

@@ -44,7 +44,11 @@ def build_unprivileged_command(command: Sequence[str | Path]) -> list[str | Path
 
 @asynccontextmanager
 async def run_process(
-    context: MemberContext, name: str, command: Sequence[str | Path], input_path: Path | None = None
+    context: MemberContext,
+    name: str,
+    command: Sequence[str | Path],
+    input_path: Path | None = None,
+    proxy_url: str = "",
 ) -> AsyncIterator[subprocess.Popen[bytes]]:
     """Run `command` with its output in the log `name`. On exit, all its descendants have ended."""
     environment = {
@@ -58,6 +62,7 @@ async def run_process(
         lines = "".join(f"{name}={value}\n" for name, value in LIBPQ_TIMEOUTS.items())
         context.write_private_file(service_path, f"[plas]\n{lines}".encode())
     environment |= {"PGSERVICEFILE": str(service_path), "PGSERVICE": "plas"}
+    environment["HTTPS_PROXY"] = proxy_url
     reaper = [sys.executable, "-P", "-m", "plas.deploy.member.reaper", str(os.getpid())]
     with (
         (context.log_directory / f"{name}.log").open("ab") as log_file,
