@@ -18,6 +18,6 @@ own recovery. A former primary whose WAL has not diverged now needs no rewind.
 on a volume mounted `noexec`. Both wrappers are now links to a launcher in the package, which passes their scripts to the
 shell. The test is `tests/store/test_member_scripts.py`.
 
-**Cost.** The crash of one backend causes an election. With one member down, it stops commits until all three run.
+**Cost.** The crash of one backend causes an election. With one member down, that needs [another proof](bug-crash-beside-lost-member.md).
 
 **Test.** `test_primary_with_damaged_wal_loses_no_commit` in `tests/store/test_member_disks.py`.

@@ -80,6 +80,23 @@ async def test_primary_with_damaged_wal_loses_no_commit(servers, crash):
         assert (await wait_for_redundancy(servers))[0] is not primary
 
 
+async def test_commits_continue_after_a_backend_crash_while_a_member_is_down(servers):
+    async with run_writer(create_store(servers.config, 0)) as writer:
+        primary, _, stopped = await wait_for_redundancy(servers)
+        log_offset = len(primary.log_path.read_text())
+        stopped.kill()
+        await wait_until(lambda: "the sole standby" in primary.log_path.read_text()[log_offset:])
+        await writer.wait_for_commits()
+        with connect_to(servers, primary) as connection:
+            backend = psutil.Process(connection.info.backend_pid)
+            server = backend.parent()
+            backend.kill()
+        await wait_until(lambda: not server.is_running())
+        await writer.wait_for_commits()
+        stopped.start()
+        await wait_for_redundancy(servers)
+
+
 async def test_loss_of_the_source_of_a_rewind_loses_no_commit(servers):
     async with run_writer(create_store(servers.config, 0)) as writer:
         rewound, source, lagging = await wait_for_redundancy(servers)

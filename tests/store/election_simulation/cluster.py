@@ -195,11 +195,11 @@ class SimulatedCluster:
         member.flush_s -= 1
 
 
-def find_violation(seed):
+def find_violation(seed, scenario=SimulatedCluster.inject_random_faults):
     """Return the events and the violation of a run with random faults, or None."""
     cluster = SimulatedCluster(seed)
     try:
-        run_in_virtual_time(cluster.run(cluster.inject_random_faults))
+        run_in_virtual_time(cluster.run(lambda: scenario(cluster)))
     except* AssertionError as errors:
         cluster.events.append(f"seed {seed}: {errors.exceptions[0]}")
     else:

@@ -77,17 +77,15 @@ class SimulatedDatabase:
         self.is_primary = self.is_streaming = self.is_damaged = False
 
     async def shut_down(self):
-        was_primary, self.is_primary = self.is_primary, False
-        for peer in self._member.list_peers():
-            standby, wal = peer.database, self.files.wal
-            if (
-                was_primary
-                and standby.is_streaming
-                and standby.upstream == self._member.name
-                and wal[: len(standby.files.wal)] == standby.files.wal
-            ):
-                standby.files.wal = wal
+        for files in (peer.database.files for peer in self._list_connected_peers()):
+            if self.is_primary and self.files.wal[: len(files.wal)] == files.wal:
+                files.wal = self.files.wal
+        self.is_primary = False
         self.stop_server()
+
+    def _list_connected_peers(self):
+        peers = [peer for peer in self._member.list_peers() if peer.database.is_streaming]
+        return [peer for peer in peers if peer.database.upstream == self._member.name]
 
     def append_record(self, timeline):
         self.files.wal += ((timeline, next(self._cluster.numbers)),)
@@ -144,6 +142,7 @@ class SimulatedDatabase:
                 is_streaming=self.is_streaming,
                 started_at=self.started_at,
                 is_damaged=self.is_damaged,
+                connected_names=tuple(peer.name for peer in self._list_connected_peers()),
                 standby_names=format_standby_names(self.files.standby_names),
             )
         await self._cluster.sleep_randomly()

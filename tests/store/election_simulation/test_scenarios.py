@@ -114,8 +114,8 @@ def test_commits_continue_after_a_restart_while_another_member_is_down():
     run_in_virtual_time(cluster.run(restart_second_member))
 
 
-@pytest.mark.xfail(strict=True, reason="A crash can have shortened the WAL, so the member waits")
-def test_commits_continue_after_a_crash_of_postgres_while_another_member_is_down():
+@pytest.mark.xfail(strict=True, reason="Only the lost member can hold the last commits")
+def test_commits_continue_after_a_crash_of_postgres_just_as_another_member_is_lost():
     cluster = SimulatedCluster(0)
 
     async def crash_primary():

@@ -87,10 +87,22 @@ def _get_rank(status: MemberStatus) -> Position:
     return status.database.promoted_at or status.database.position
 
 
+def _are_former_commits_intact(member: MemberStatus, voters: list[MemberStatus]) -> bool:
+    """Tell whether `voters` hold every commit of the crashed primary `member`, whatever it lost."""
+    sole_standby = member.former_sole_standby
+    return (
+        sole_standby is not None
+        and any(voter.name == sole_standby.name and voter.is_caught_up for voter in voters)
+        and max(map(_get_rank, voters)) >= sole_standby.position
+    )
+
+
 def _list_eligible_names(voters: list[MemberStatus]) -> list[str]:
     standbys = [voter for voter in voters if voter.database.has_data()]
     intact_count = sum(
-        standby.is_caught_up and standby.database.promoted_at is None for standby in standbys
+        (standby.is_caught_up or _are_former_commits_intact(standby, standbys))
+        and standby.database.promoted_at is None
+        for standby in standbys
     )
     if intact_count < QUORUM_SIZE and len(voters) < MEMBER_COUNT:
         return []

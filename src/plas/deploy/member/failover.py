@@ -20,7 +20,13 @@ from plas.deploy.member.etcd_client import EtcdClient
 from plas.deploy.member.patroni import LEADER_KEY, format_standby_names
 from plas.deploy.member.peers import Peers
 from plas.deploy.member.processes import MemberError
-from plas.deploy.member.status import DatabaseStatus, MemberStatus, Position, summarize_store
+from plas.deploy.member.status import (
+    DatabaseStatus,
+    MemberStatus,
+    Position,
+    SoleStandby,
+    summarize_store,
+)
 
 # Counted in ticks, so that a pause of this process does not look like a lost primary.
 FAILOVER_TICKS = 20
@@ -64,6 +70,10 @@ class Failover:
         self._started_at: float | None = None
         self._standby_session_ids: dict[str, str] = {}
         """The members that may acknowledge this primary's commits, until they restart."""
+        self._written_standby_names: list[str] | None = None
+        """A new list after each change of `synchronous_standby_names`, and `None` during one."""
+        self._sole_standby: SoleStandby | None = None
+        self._former_sole_standby: SoleStandby | None = None
         self.status = self._build_status(database.read_file_status(), [])
 
     def find_primary(self) -> MemberStatus | None:
@@ -92,10 +102,14 @@ class Failover:
         return sum(p.is_caught_up and not p.is_disk_full for p in peers) == len(self._context.peers)
 
     def can_replace_damaged_primary(self) -> bool:
-        """An empty peer cannot copy damaged data, but it votes in an election of all three."""
+        """One intact standby suffices if this member can vote for it after its restart.
+
+        An empty peer cannot copy damaged data, but it votes in an election of all three.
+        """
         peers = self._peers.get_statuses()
+        has_empty_peer = any(not p.database.has_data() and not p.database.system_id for p in peers)
         return self.can_peers_take_over() or (
-            any(not peer.database.has_data() and not peer.database.system_id for peer in peers)
+            (has_empty_peer or (self._sole_standby is not None and self.status.etcd.has_quorum))
             and any(
                 peer.is_caught_up
                 and peer.database.is_following(self.status)
@@ -125,12 +139,17 @@ class Failover:
     async def publish_statuses(self) -> None:
         while True:
             echoed_nonces = self._peers.get_nonces()
+            written_names = self._written_standby_names
             database = await self._database.read_status()
             self._count_ticks(database)
             if not database.has_data() or database.started_at not in (None, self._started_at):
                 # While PostgreSQL was down, its files can have been replaced or partly rewound.
                 self._started_at = database.started_at
                 self._is_caught_up, self._catch_up_position = False, None
+                self._former_sole_standby = self._sole_standby
+                self._sole_standby = self._written_standby_names = None
+            if written_names and written_names is self._written_standby_names:
+                self._record_sole_standby(database, written_names)
             self._has_damaged_data = database.is_damaged or (
                 self._has_damaged_data and self._database.read_directory_status().has_data()
             )
@@ -163,7 +182,7 @@ class Failover:
         self._peers.renew_nonce()
         self._standby_session_ids.clear()
         try:
-            await self._database.set_standby_names([])
+            await self._set_standby_names([])
             while not reader.at_eof():
                 status = self.status
                 # A damaged primary that has given way restarts with the leader key.
@@ -196,6 +215,7 @@ class Failover:
             etcd=self._etcd.status,
             is_caught_up=self._is_caught_up,
             has_damaged_data=self._has_damaged_data,
+            former_sole_standby=self._former_sole_standby,
             is_promoting=self._promoting_ticks > 0,
             lacks_primary=(
                 self._primary_age_ticks >= FAILOVER_TICKS
@@ -270,10 +290,39 @@ class Failover:
                 self._standby_session_ids[peer.name] = peer.etcd.session_id
             elif self._standby_session_ids.get(peer.name) != peer.etcd.session_id:
                 self._standby_session_ids.pop(peer.name, None)
+        self._remove_lost_standby()
         if self._standby_session_ids and self.status.database.promoted_at is not None:
             self._database.confirm_promotion()
         if self.status.database.standby_names != format_standby_names(self._standby_session_ids):
-            await self._database.set_standby_names(self._standby_session_ids)
+            await self._set_standby_names(list(self._standby_session_ids))
+
+    def _remove_lost_standby(self) -> None:
+        """Leave a sole standby, so that no election after a crash needs the lost one."""
+        names = self._standby_session_ids
+        lost_names = [name for name in names if not self._peers.is_reachable(name)]
+        if len(lost_names) < len(names):
+            for name in set(lost_names).difference(self.status.database.connected_names):
+                del names[name]
+
+    async def _set_standby_names(self, names: list[str]) -> None:
+        self._written_standby_names = None
+        if names:
+            self._sole_standby = None
+        await self._database.set_standby_names(names)
+        self._written_standby_names = names
+
+    def _record_sole_standby(self, database: DatabaseStatus, names: list[str]) -> None:
+        # A WAL sender that is still connected can have an earlier list of names.
+        other_names = {peer.name for peer in self._context.peers}.difference(names)
+        if (
+            self._sole_standby is None
+            and len(names) == 1
+            and database.is_confirmed_primary()
+            and database.standby_names == format_standby_names(names)
+            and other_names.isdisjoint(database.connected_names)
+        ):
+            logger.info("%s is the sole standby from %s", names[0], database.position)
+            self._sole_standby = SoleStandby(names[0], database.position)
 
     async def _check_catch_up(self) -> None:
         database, primary = self.status.database, self.find_primary()

@@ -28,6 +28,8 @@ class DatabaseStatus(msgspec.Struct, frozen=True):
     """Identifies one run of PostgreSQL."""
     standby_names: str = ""
     """The setting `synchronous_standby_names`."""
+    connected_names: tuple[str, ...] = ()
+    """The `application_name` of each replication connection to this member."""
     promoted_at: Position | None = None
     """Where a promotion left the old timeline, until a peer is known to have the new one.
 
@@ -68,6 +70,13 @@ class EtcdStatus(msgspec.Struct):
     """By member name, the last session that this member has added as a seed member."""
 
 
+class SoleStandby(msgspec.Struct, frozen=True):
+    """Beyond `position`, only the member `name` can acknowledge a primary's commits."""
+
+    name: str
+    position: Position
+
+
 class MemberStatus(msgspec.Struct, frozen=True):
     name: str
     nonce: str
@@ -90,6 +99,8 @@ class MemberStatus(msgspec.Struct, frozen=True):
     """The peers from which no status arrives."""
     has_damaged_data: bool = False
     """Since the member started, some run of PostgreSQL has read damage in its current data."""
+    former_sole_standby: SoleStandby | None = None
+    """Set if the previous run of PostgreSQL ended as a primary with a sole standby."""
 
 
 def summarize_store(primary: MemberStatus, peers: list[MemberStatus]) -> StoreStatus:
