@@ -204,6 +204,8 @@ def test_outage_of_one_model_delays_no_other(fleet, stopped_name):
     with pause_cells(fleet, stopped_name):
         assert fleet.get_answering_model(alias, headers={"X-Call-Id": "key"}) == name
         assert fleet.client.run_call("p", "c0", build_call(alias)).model == name
+        assert fleet.client.get_call("p", "c0").model == name
+        assert fleet.client.cancel_call("p", "c0").model == name
         assert fleet.http.get(f"/v1/programs/p/calls/c0?model={alias}").json()["model"] == name
         assert fleet.http.post(f"/v1/programs/p/finish?model={alias}").status_code == 200
         assert fleet.list_models() == ["large", "small"]

@@ -17,7 +17,7 @@ from plas.client.connection import parse_endpoint
 from plas.client.errors import ApiError
 from plas.client.models import Call, CallRequest, ClusterInfo, Program, ResultPage
 from plas.client.router import Router
-from plas.client.submissions import OpenSubmissions
+from plas.client.submissions import CallModels, OpenSubmissions
 from plas.protocol.multiplex import CompressedSpan
 
 DEFAULT_URL = "http://127.0.0.1:8000"
@@ -72,6 +72,8 @@ class AsyncClient:
         self._router = Router(endpoints, api_key, tls_context, retry_timeout_s)
         self._encoder = CallEncoder()
         self._open_submissions = OpenSubmissions()
+        self._call_models = CallModels()
+        self._model = model
         self._tenant = tenant or ""
         self._model_query = "" if model is None else f"model={_quote_id(model)}"
 
@@ -94,7 +96,7 @@ class AsyncClient:
     def with_model(self, model: str) -> Self:
         """Return a client for `model` that shares this client's connections."""
         client = copy.copy(self)
-        client._model_query = f"model={_quote_id(model)}"
+        client._model, client._model_query = model, f"model={_quote_id(model)}"
         return client
 
     async def submit_call(
@@ -107,6 +109,8 @@ class AsyncClient:
         except (TypeError, ValueError, RecursionError) as error:
             raise _build_encoding_error("request", error) from error
         submissions, tenant = self._open_submissions, self._tenant
+        if model := request.model or self._model:
+            self._call_models.record_model((tenant, program_id, call_id), model)
         earlier_dependencies = {
             dependency_id: futures
             for dependency_id in (request.parent, *(request.depends_on or ()))
@@ -150,7 +154,7 @@ class AsyncClient:
 
     async def get_call(self, program_id: str, call_id: str, wait_s: float = 0.0) -> Call:
         path = f"/calls/{_quote_id(call_id)}?wait_s={wait_s:g}"
-        return _decode_call(await self._request("GET", program_id, path, wait_s=wait_s))
+        return await self._request_call("GET", program_id, call_id, path, wait_s)
 
     async def wait_for_call(self, program_id: str, call_id: str) -> Call:
         """Return an admitted call once it is final."""
@@ -161,7 +165,7 @@ class AsyncClient:
     async def cancel_call(self, program_id: str, call_id: str) -> Call:
         """Cancel a call and its dependents. A call that is already final does not change."""
         path = f"/calls/{_quote_id(call_id)}/cancel"
-        return _decode_call(await self._request("POST", program_id, path))
+        return await self._request_call("POST", program_id, call_id, path)
 
     async def get_results(self, program_id: str, after: int = 0, wait_s: float = 0.0) -> list[Call]:
         """Return one page of the final calls whose sequence number exceeds `after`, in order."""
@@ -186,6 +190,20 @@ class AsyncClient:
 
     async def get_cluster(self) -> ClusterInfo:
         return await self._router.get_cluster()
+
+    async def _request_call(
+        self, method: str, program_id: str, call_id: str, path: str, wait_s: float = 0.0
+    ) -> Call:
+        """Without a model, ask first the one to which this client has submitted the call."""
+        model = self._call_models.get_model((self._tenant, program_id, call_id))
+        if model and self._model is None:
+            try:
+                client = self.with_model(model)
+                return await client._request_call(method, program_id, call_id, path, wait_s)
+            except ApiError as error:
+                if error.status not in (400, 404):  # The submission can have been rejected.
+                    raise
+        return _decode_call(await self._request(method, program_id, path, wait_s=wait_s))
 
     async def _request(
         self,

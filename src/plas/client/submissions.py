@@ -1,11 +1,30 @@
 """What a client remembers of the calls that it has submitted."""
 
 import asyncio
+from collections import OrderedDict
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+MAX_CALL_MODEL_COUNT = 50_000
+
 CallKey = tuple[str, str, str]
 """A tenant, a program ID and a call ID."""
+
+
+class CallModels:
+    """The models of recent calls, so that a read of one needs no other model's cell."""
+
+    def __init__(self) -> None:
+        self._models: OrderedDict[CallKey, str | None] = OrderedDict()
+
+    def record_model(self, key: CallKey, model: str) -> None:
+        """A call ID that is used with several models has none."""
+        self._models[key] = model if self._models.get(key, model) == model else None
+        if len(self._models) > MAX_CALL_MODEL_COUNT:
+            self._models.popitem(last=False)
+
+    def get_model(self, key: CallKey) -> str | None:
+        return self._models.get(key)
 
 
 class OpenSubmissions:
