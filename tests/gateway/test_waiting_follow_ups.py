@@ -5,6 +5,7 @@ import pytest
 from plas.gateway.compatible.responses_chain import ResponseId
 from plas.protocol import calls
 from plas.runtime.config import GatewaySettings
+from tests.http.background import wait_until
 
 KEEP_ALIVE = ": keep-alive"
 
@@ -14,10 +15,12 @@ def scripted(start_scripted):
     return start_scripted(gateway=GatewaySettings(keep_alive_interval_s=0.01))
 
 
-def start_follow_up(scripted):
+def start_follow_up(scripted, headers=None):
     parent_id = ResponseId("p", "parent", is_stored=True).encode()
     body = {"input": "b", "instructions": "new", "previous_response_id": parent_id, "stream": True}
-    stream = scripted.send("POST", "/v1/responses", body)
+    stream = scripted.send("POST", "/v1/responses", body, headers)
+    if headers:
+        scripted.owner.send_error(scripted.owner.receive(calls.Submit), "call_not_found")
     read = scripted.owner.receive(calls.GetCall)
     scripted.owner.send_call(read, "running")
     assert [stream.read_event() for _ in range(2)] == [KEEP_ALIVE] * 2
@@ -56,3 +59,14 @@ def test_error_after_a_keep_alive_is_an_event(scripted, is_submitted):
     request = receive_submit(scripted, read) if is_submitted else read
     scripted.owner.send_error(request, "program_deleted")
     assert read_event_names(stream) == ["failed"]
+
+
+@pytest.mark.parametrize("headers", [{"X-Call-Id": "c"}, None])
+def test_only_a_follow_up_with_an_id_outlives_its_client(scripted, headers):
+    stream, read = start_follow_up(scripted, headers)
+    stream.response.close()
+    stream.close()
+    wait_until(lambda: not scripted.loop.call(scripted.gateway.server.has_open_request))
+    if headers:
+        scripted.owner.send_call(receive_submit(scripted, read))
+    wait_until(lambda: scripted.gateway.owners.pending_count == 0)

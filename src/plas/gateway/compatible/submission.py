@@ -465,6 +465,8 @@ class _Submission(msgspec.Struct):
             operation = ParentRead(self.gateway, self.exchange, self.renderer)
             operation.child, operation.on_reply = submit, on_reply
             self._start_operation(operation, read, parent.model_index, on_error)
+            if not (self.has_generated_id or self.rejection):  # The call outlives its client.
+                self.exchange.on_disconnect = None
 
         if not 0 <= parent.model_index < len(self.gateway.owners.slot_map.model_table.models):
             self.gateway.check_model_table()
