@@ -76,6 +76,27 @@ def test_program_outlives_the_deletion_of_its_part_in_a_retired_model(fleet):
     assert fleet.count_calls_by_model() == {"large": 2, "small": 3}
 
 
+def test_retired_name_selects_its_own_part_although_an_alias_matches_it(fleet):
+    def list_results(program_id):
+        response = fleet.http.get(f"/v1/programs/{program_id}/results?model=large")
+        return [call["call_id"] for call in response.raise_for_status().json()["results"]]
+
+    fleet.start(ALIASES)
+    submit_call(fleet, "both", "old", "large").raise_for_status()
+    settings = '[models.small]\naliases = ["l*"]\n[models.large]\nretired = true'
+    assert fleet.reload(settings).returncode == 0
+    for program_id in ("both", "later"):
+        submit_call(fleet, program_id, "new", "large").raise_for_status()
+    assert (list_results("both"), list_results("later")) == (["old"], ["new"])
+    fleet.http.post("/v1/programs/both/finish?model=large").raise_for_status()
+    for program_id in ("both", "later"):
+        target = f"/v1/programs/{program_id}?model=large"
+        assert [fleet.http.delete(target).status_code for _ in range(2)] == [200, 410]
+    submit_call(fleet, "both", "last", "large").raise_for_status()
+    assert list_results("both") == ["new", "last"]
+    assert fleet.http.get("/v1/programs/both/calls/new?model=large").status_code == 200
+
+
 def test_finished_program_stays_finished_after_its_model_retires(fleet):
     fleet.start(ALIASES)
     result = submit_call(fleet, "p", "c0").raise_for_status().json()

@@ -90,6 +90,10 @@ class ModelRoutes:
             return sorted({step.model_index for step in route})
         raise self.build_unknown_model_error(requested_name)
 
+    def find_retired_model(self, name: str) -> int | None:
+        models = enumerate(self.table.models)
+        return next((i for i, model in models if model.is_retired and model.name == name), None)
+
     def build_unknown_model_error(self, requested_name: str) -> HttpError:
         cause = (
             f"no model or alias matches {requested_name[:256]!r}"
