@@ -35,6 +35,7 @@ class LargeBodyPacer:
 
     def dispatch(self, handler: Handler, exchange: Exchange) -> Coroutine[Any, Any, None] | None:
         """Call `handler`, after a delay if the body is large and follows another of its tenant."""
+        self._gateway.authenticator.get_tenant(exchange)  # The router counts tasks by tenant.
         cost_bytes = max(len(exchange.body), BYTES_PER_VALUE * self._count_values(exchange))
         if cost_bytes <= MAX_UNPACED_BYTES:
             return handler(exchange)

@@ -2,7 +2,7 @@
 
 import asyncio
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Coroutine
 from typing import Any
 from urllib.parse import unquote
@@ -12,7 +12,8 @@ from plas.gateway.http.exchange import Exchange, HttpError, convert_exception, s
 Handler = Callable[..., Coroutine[Any, Any, None] | None]
 ErrorSender = Callable[[Exchange, HttpError], None]
 
-MAX_TASKS_PER_ROUTE = 2048
+MAX_TASKS_PER_ROUTE = 4096
+"""A tenant's own tasks count twice, so it leaves half of what the others do not use."""
 
 
 class Router:
@@ -23,6 +24,8 @@ class Router:
         """By method and path: the routes without a parameter, which need no pattern match."""
         self._tasks: defaultdict[str, set[asyncio.Task[None]]] = defaultdict(set)
         """The running coroutines of each route."""
+        self._tenant_task_counts: Counter[tuple[str, str]] = Counter()
+        """By route and tenant."""
 
     def add(self, method: str, template: str, handler: Handler) -> None:
         """`handler` gets the exchange, then the value of each `{parameter}` in `template`.
@@ -54,14 +57,16 @@ class Router:
 
     def start_task(self, exchange: Exchange, coroutine: Coroutine[Any, Any, None]) -> None:
         """Run `coroutine` until it ends or the client leaves. Its exception is the response."""
-        if len(self._tasks[exchange.route]) >= MAX_TASKS_PER_ROUTE:
+        key = (exchange.route, exchange.tenant)
+        if len(self._tasks[exchange.route]) + self._tenant_task_counts[key] >= MAX_TASKS_PER_ROUTE:
             coroutine.close()
-            message = f"the gateway is at its limit of {MAX_TASKS_PER_ROUTE} requests to this route"
+            message = "the gateway is at its limit on the tenant's requests to this route"
             self._send_error(exchange, HttpError(503, "gateway_overloaded", message, 1.0))
         else:
             task = asyncio.create_task(coroutine)
             self._tasks[exchange.route].add(task)
-            task.add_done_callback(lambda _: self._finish_task(exchange, task))
+            self._tenant_task_counts[key] += 1
+            task.add_done_callback(lambda _: self._finish_task(exchange, task, key))
             exchange.on_disconnect = task.cancel
 
     def _call_matching_handler(self, exchange: Exchange) -> Coroutine[Any, Any, None] | None:
@@ -86,7 +91,12 @@ class Router:
             headers=f"Allow: {allowed_methods}\r\n".encode(),
         )
 
-    def _finish_task(self, exchange: Exchange, task: asyncio.Task[None]) -> None:
+    def _finish_task(
+        self, exchange: Exchange, task: asyncio.Task[None], key: tuple[str, str]
+    ) -> None:
+        self._tenant_task_counts[key] -= 1
+        if not self._tenant_task_counts[key]:
+            del self._tenant_task_counts[key]
         self._tasks[exchange.route].discard(task)
         if not task.cancelled() and (error := task.exception()) is not None:
             self._send_error(exchange, convert_exception(error, _describe_request(exchange)))
