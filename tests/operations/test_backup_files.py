@@ -52,13 +52,20 @@ def test_sqlite_backup_has_no_unused_space_from_before_its_redaction(
     assert b"secret-marker" not in (copy_dir / DATABASE_FILE_NAME).read_bytes()
 
 
-@pytest.mark.xfail(strict=True, reason="a deletion leaves its tenant's rows in these tables")
-@pytest.mark.parametrize("table", ["log WHERE instr(prompts, 'step 0')", "programs"])
+@pytest.mark.parametrize(
+    "table",
+    [
+        "log WHERE instr(prompts, 'step 0')",
+        pytest.param("programs", marks=pytest.mark.xfail(strict=True, reason="tombstones remain")),
+    ],
+)
 def test_deleted_tenant_leaves_no_text_and_no_tombstone(start_cluster, table):
     cluster = start_cluster(*ARGUMENTS)
     create_programs(cluster.url, "p")
     url = f"{cluster.url}/v1/tenants/default"
     assert httpx.delete(url, timeout=TIMEOUT_S, trust_env=False).json()["deleted_program_count"]
+    while httpx.delete(url, timeout=TIMEOUT_S, trust_env=False).status_code == 202:
+        pass
     cluster.stop()
     with closing(sqlite3.connect(cluster.data_dir / "store-0" / DATABASE_FILE_NAME)) as store:
         assert store.execute(f"SELECT count(*) FROM {table}").fetchall() == [(0,)]

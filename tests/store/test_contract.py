@@ -164,6 +164,25 @@ async def test_heartbeats_remove_the_log_of_an_idle_shard(
             await asyncio.sleep(0.1)
 
 
+async def test_purge_removes_the_log_before_its_start_and_keeps_archived_prompts(
+    store: Store, request: pytest.FixtureRequest, tmp_path: Path
+) -> None:
+    references = [("p", 1, 1, 0, 4)]
+    for number in range(1, 4):
+        await store.commit([build_batch(number, prompts=b"text")])
+    assert await store.purge_log(0) == 1
+    await store.commit([build_batch(4, log_start=3, replay_start=3, archived_prompts=references)])
+    async with asyncio.timeout(WAIT_TIMEOUT_S):
+        while await store.purge_log(0) < 3:
+            await store.send_heartbeat(SchedulerRow("s", 1, "h:1", False))
+    assert read_rows(store, request, tmp_path, "SELECT DISTINCT number FROM log ORDER BY 1") == [
+        (3,),
+        (4,),
+    ]
+    batch = build_batch(5, log_start=3, replay_start=3, reads=[ReadPrompts(references)])
+    assert (await store.commit([batch]))[0].reads == [ReadResult(values=[b"text"])]
+
+
 async def test_prompt_that_is_not_in_the_log_cannot_be_archived(store: Store) -> None:
     with pytest.raises(StorePermanentError):
         await store.commit([build_batch(1, archived_prompts=[("p", 1, 7, 0, 1)])])

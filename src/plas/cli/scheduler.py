@@ -156,6 +156,7 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
             server.run_commits(),
             server.run_pacing(),
             server.poll_store_status(),
+            server.purge_logs(),
             position_file.run_updates(),
         )
         tasks += map(asyncio.create_task, coroutines)

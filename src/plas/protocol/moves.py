@@ -127,5 +127,23 @@ class PurgeStalePrograms(Message):
     map_version: int
 
 
-ResizeRequest = ExportProgram | ImportProgram | PurgeProgram | ListPrograms | PurgeStalePrograms
+class PurgeTenantText(Message):
+    """Continue to remove the log's commits before `commit_number`, or if 0, up to the tenant's
+    last deletion. The reply is a `MoveOutcome` whose `offset` is the next `commit_number`.
+    """
+
+    request_id: int
+    shard: int
+    tenant: str
+    commit_number: int
+
+
+ResizeRequest = (
+    PurgeTenantText
+    | ExportProgram
+    | ImportProgram
+    | PurgeProgram
+    | ListPrograms
+    | PurgeStalePrograms
+)
 ResizeReply = Redirect | MoveNeeded | MoveOutcome | ProgramPage | ProgramKeys

@@ -11,6 +11,7 @@ from plas.protocol.statistics import StoreStatus
 SCHEMA_VERSION = 13
 LOG_PAGE_BYTES = 8 << 20
 """A takeover reads the log in pages, each of which ends once it has this size."""
+MAX_PURGED_ROW_COUNT = 256
 MAX_READ_BYTES = 4 << 20
 """Reads share commits, so a batch starts no further read once it has read this much."""
 
@@ -254,6 +255,9 @@ class Store(Protocol):
 
         Heartbeats also drive the removal of dropped prompts, and of logs before `log_start`.
         """
+
+    async def purge_log(self, shard: int) -> int:
+        """Remove some commits before `log_start`. Return the first number left, or 0 for none."""
 
     async def remove_scheduler(self, name: str, incarnation: int) -> None: ...
 

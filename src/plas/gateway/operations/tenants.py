@@ -8,7 +8,7 @@ from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import check_id
 from plas.protocol.calls import DeleteProgram
-from plas.protocol.moves import ListPrograms, ProgramKeys
+from plas.protocol.moves import ListPrograms, MoveOutcome, ProgramKeys, PurgeTenantText
 from plas.protocol.routing import split_program_key
 from plas.protocol.slots import ShardAddress, list_shards
 
@@ -16,6 +16,7 @@ TENANT_PATH = "/v1/tenants/{tenant}"
 PASS_TIMEOUT_S = 20.0
 """The response is sent before proxies time out. A repetition skips what is already deleted."""
 CONCURRENT_DELETIONS_PER_SHARD = 32
+PURGE_POLL_INTERVAL_S = 0.1
 
 
 class TenantDeletion(msgspec.Struct):
@@ -26,7 +27,7 @@ class TenantDeletion(msgspec.Struct):
 
 
 async def delete_tenant(gateway: Gateway, exchange: Exchange, tenant: str) -> None:
-    """Answer with 200 if no program from before the request is left, and otherwise with 202."""
+    """Answer with 200 if no program or text from before the request is left, or else with 202."""
     gateway.authenticator.check_operator(exchange)
     gateway.check_model_table()
     deletion, slot_map = TenantDeletion(check_id(tenant, "tenant")), gateway.owners.slot_map
@@ -75,4 +76,20 @@ async def _sweep_shard(gateway: Gateway, deletion: TenantDeletion, address: Shar
         groups = (page.keys[index::stride] for index in range(min(stride, len(page.keys))))
         is_complete &= all(await asyncio.gather(*map(delete_programs, groups)))
         if (after_key := page.last_key) is None:
-            return is_complete
+            return is_complete and await _purge_log(gateway, deletion.tenant, address)
+
+
+async def _purge_log(gateway: Gateway, tenant: str, address: ShardAddress) -> bool:
+    """Return true once the text of the tenant's deleted programs has left the shard's log."""
+    (cell, shard), commit_number = address, 0
+    while True:
+        request = PurgeTenantText(0, shard, tenant, commit_number)
+        try:
+            outcome = await gateway.owners.fetch(cell, request, PASS_TIMEOUT_S)
+        except HttpError:
+            return False
+        assert isinstance(outcome, MoveOutcome)
+        if outcome.status == "done":
+            return True
+        commit_number = outcome.offset
+        await asyncio.sleep(PURGE_POLL_INTERVAL_S)

@@ -47,6 +47,7 @@ from plas.scheduler.core.submission import find_prompt_overflow
 from plas.scheduler.core.tenant_limits import TenantLimits
 from plas.scheduler.core.usage import UsageTotals
 from plas.scheduler.core.waiters import Waiters
+from plas.scheduler.log.purge import LogPurge
 from plas.scheduler.log.records import CallSummary
 
 MAX_AVOIDED_ENGINES = 4
@@ -69,6 +70,7 @@ class Lifecycle:
         aliases: Aliases,
         abandoned: AbandonedCalls,
         capacity: Capacity,
+        log_purge: LogPurge,
         promotion_threshold_s: float,
     ) -> None:
         self.held_calls: dict[OpenCall, None] | None = None
@@ -79,6 +81,7 @@ class Lifecycle:
         self._recovered_at = 0.0
         self._parent_contexts = ParentContexts()
         self._capacity = capacity
+        self._log_purge = log_purge
         self._promotion_threshold_s = promotion_threshold_s
         self._limits = limits
         self._policy = policy
@@ -179,6 +182,7 @@ class Lifecycle:
             program.deleted_id_hashes = b"".join(map(hash_id, call_ids))
         self._waiters.end_program(program)
         self._abandoned.discard_program(program)
+        self._log_purge.record_deletion(program.tenant)
         for call in program.open_calls.values():
             self._record_usage(program, describe_open_call(call, now), now)
             self._withdraw(call, now)

@@ -28,6 +28,7 @@ from plas.protocol.moves import (
     ListPrograms,
     MoveOutcome,
     PurgeStalePrograms,
+    PurgeTenantText,
     ResizeRequest,
 )
 from plas.protocol.settings import Limits, PolicySettings, TenantSettings
@@ -55,6 +56,7 @@ from plas.scheduler.core.usage import UsageTotals
 from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.log.compaction import LogLimits
+from plas.scheduler.log.purge import LogPurge
 from plas.scheduler.log.records import LostHost, ShardRecord
 from plas.scheduler.log.replay import Replay
 from plas.scheduler.log.writer import LogWriter
@@ -135,6 +137,7 @@ class Shard:
                 now / time_scale,
                 lambda: self.policy.save_state(),
             )
+        self.log_purge = LogPurge(commits, self._log)
         aliases = Aliases()
         self._abandoned = abandoned = AbandonedCalls(commits, time_scale)
         self.waiters = waiters = Waiters(commits, hosts, abandoned)
@@ -182,6 +185,7 @@ class Shard:
             aliases=aliases,
             abandoned=abandoned,
             capacity=self._capacity,
+            log_purge=self.log_purge,
             promotion_threshold_s=settings.promotion_threshold_s,
         )
         self._enrolment = Enrolment(
@@ -244,7 +248,7 @@ class Shard:
         if guard is not None:
             self._demand_transfer = DemandTransfer(guard, policy)
             self._exporter = Exporter(
-                guard, commits, call_index, programs, lifecycle, aliases, abandoned
+                guard, commits, call_index, programs, lifecycle, aliases, abandoned, self.log_purge
             )
             self._importer = Importer(guard, commits, programs, takeover.take_over_program)
         if replay.snapshots:
@@ -295,6 +299,8 @@ class Shard:
         assert self._guard is not None and self._stale is not None
         if isinstance(request, ListPrograms):
             self._exporter.list_programs(peer, request)
+        elif isinstance(request, PurgeTenantText):
+            self.log_purge.handle_request(peer, request)
         elif isinstance(request, PurgeStalePrograms):
             self._stale.handle_request(peer, request)
         elif not self._guard.accepts_move(request.move):

@@ -46,6 +46,8 @@ class Compaction:
         now: float,
     ) -> None:
         self.log_start = self.next_log_start = log_start
+        self.required_log_start = 0
+        """While this exceeds `log_start`, the next compaction is due and retains no commit."""
         self.replay_start = replay_start
         self.starts = starts
         """The candidates for `log_start`. They are logged, so that ages survive a takeover."""
@@ -61,7 +63,8 @@ class Compaction:
 
     def needs_commit(self, now: float) -> bool:
         if self._remaining_keys is None:
-            return now - self._started_at >= self._limits.compaction_interval_s
+            is_due = now - self._started_at >= self._limits.compaction_interval_s
+            return is_due or self.required_log_start > self.log_start
         return now - self._committed_at >= IDLE_COMMIT_INTERVAL_S
 
     def start_if_due(self, commit_number: int, keys: Iterable[CompactionKey], now: float) -> bool:
@@ -76,6 +79,8 @@ class Compaction:
                 or self._log_bytes - start.log_bytes >= self._limits.retained_bytes
             ):
                 self.next_log_start = start.commit_number
+        if self.required_log_start > self.next_log_start:
+            self.next_log_start = commit_number
         self.starts.append(CompactionStart(commit_number, now, self._log_bytes))
         self._remaining_keys = list(keys)
         self._started_at, self._entry_bytes = now, 0

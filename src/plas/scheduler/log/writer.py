@@ -81,6 +81,10 @@ class LogWriter:
         is_save_due = now >= self._next_save_at and bool(self._live_keys)
         return is_save_due or self._evicted_bytes > 0 or self._compaction.needs_commit(now)
 
+    def require_log_start(self, commit_number: int) -> None:
+        """Compact the log at once, so that it needs no commit before `commit_number`."""
+        self._compaction.required_log_start = commit_number
+
     def prepare_eviction(self, program: Program) -> bool:
         """Archive or drop the program's prompts. Return whether its row fits the next commit."""
         needs_prompts = program.retains_prompts or program.open_calls

@@ -22,6 +22,7 @@ from plas.scheduler.core.history import decode_summary
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs, decode_snapshot
 from plas.scheduler.core.reads import PendingRead
+from plas.scheduler.log.purge import LogPurge
 from plas.scheduler.log.records import CallRecord, CallSummary
 from plas.scheduler.resize.slot_guard import SlotGuard
 from plas.store.interface import (
@@ -50,6 +51,7 @@ class Exporter:
         lifecycle: Lifecycle,
         aliases: Aliases,
         abandoned: AbandonedCalls,
+        log_purge: LogPurge,
     ) -> None:
         self._guard = guard
         self._commits = commits
@@ -58,6 +60,7 @@ class Exporter:
         self._lifecycle = lifecycle
         self._aliases = aliases
         self._abandoned = abandoned
+        self._log_purge = log_purge
         self._continuable_keys: set[str] = set()
         """The inferred programs that were live until their export, and have not been purged."""
 
@@ -147,6 +150,7 @@ class Exporter:
         """Delete the stored program that `row` has, with no tombstone."""
         self._programs.dormant.discard(key)
         self._continuable_keys.discard(key)
+        self._log_purge.record_deletion(split_program_key(key)[0])
         rows = self._commits.get_moved_rows()
         for stored in row.programs:
             rows.dropped_keys.append(key)

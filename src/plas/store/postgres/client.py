@@ -15,6 +15,7 @@ import msgspec
 from plas.protocol.statistics import StoreStatus
 from plas.store.interface import (
     LOG_PAGE_BYTES,
+    MAX_PURGED_ROW_COUNT,
     MAX_READ_BYTES,
     Acquisition,
     Batch,
@@ -174,6 +175,17 @@ class PostgresStore:
             rows = [r for r in membership.shards if r.is_maintained_by(scheduler.incarnation)]
             self._maintenance = asyncio.create_task(self._maintain_logs(rows))
         return membership
+
+    async def purge_log(self, shard: int) -> int:
+        """Unlike `trim_log`, this does not wait for the other shards of a segment."""
+        rows = """log WHERE shard = $1
+                  AND segment BETWEEN get_first_segment($1) AND get_last_segment($1)"""
+        deletion = f"""DELETE FROM {rows}
+            AND number < (SELECT log_start FROM archive_positions WHERE shard = $1)
+            AND number < (SELECT min(number) FROM {rows}) + {MAX_PURGED_ROW_COUNT}"""
+        async with self._use_schema() as connection:
+            await connection.execute(deletion, shard)
+            return int(await connection.fetchval(f"SELECT min(number) FROM {rows}", shard) or 0)
 
     async def remove_scheduler(self, name: str, incarnation: int) -> None:
         async with self._use_schema() as connection:

@@ -30,6 +30,7 @@ from plas.store.sqlite.messages import (
     LookUpKeys,
     Open,
     Operation,
+    PurgeLog,
     RaiseEpoch,
     ReadLog,
     ReadPendingMigration,
@@ -72,6 +73,9 @@ class SqliteClient:
         membership = (await self._call(SendHeartbeat(scheduler))).membership
         assert membership is not None
         return membership
+
+    async def purge_log(self, shard: int) -> int:
+        return (await self._call(PurgeLog(shard))).first_number
 
     async def remove_scheduler(self, name: str, incarnation: int) -> None:
         await self._call(RemoveScheduler(name, incarnation))

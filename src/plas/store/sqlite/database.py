@@ -14,6 +14,7 @@ from plas.protocol.call_keys import CALL_KEY_BYTES, split_bytes
 from plas.protocol.statistics import StoreStatus
 from plas.store.interface import (
     LOG_PAGE_BYTES,
+    MAX_PURGED_ROW_COUNT,
     SCHEMA_VERSION,
     Acquisition,
     Batch,
@@ -200,6 +201,12 @@ class SqliteDatabase:
                     self._trim_log(row.shard, _TRIMMED_ROWS_PER_HEARTBEAT)
             [(map_version,)] = self._execute("SELECT map_version FROM layout")
             return Membership(schedulers, shards, map_version, *read_restore(self._connection))
+
+    def purge_log(self, shard: int) -> int:
+        with self.transaction():
+            self._trim_log(shard, MAX_PURGED_ROW_COUNT)
+            [(number,)] = self._execute("SELECT min(number) FROM log WHERE shard = ?", (shard,))
+            return int(number or 0)
 
     def remove_scheduler(self, name: str, incarnation: int) -> None:
         with self.transaction():

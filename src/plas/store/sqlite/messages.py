@@ -38,6 +38,10 @@ class SendHeartbeat(Message):
     scheduler: SchedulerRow
 
 
+class PurgeLog(Message):
+    shard: int
+
+
 class RemoveScheduler(Message):
     name: str
     incarnation: int
@@ -88,6 +92,7 @@ Operation = (
     | ReadStatus
     | LookUpKeys
     | AcceptRestore
+    | PurgeLog
 )
 
 
@@ -109,6 +114,7 @@ class Success(Message):
     status: StoreStatus | None = None
     pending_migration: PendingMigration | None = None
     are_keys_absent: bool = False
+    first_number: int = 0
 
 
 class Failure(Message):

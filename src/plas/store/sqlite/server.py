@@ -27,6 +27,7 @@ from plas.store.sqlite.messages import (
     Failure,
     LookUpKeys,
     Open,
+    PurgeLog,
     RaiseEpoch,
     ReadLog,
     ReadPendingMigration,
@@ -152,6 +153,8 @@ class SqliteServer:
                 return lambda reader: Success(
                     request_id, records=reader.read_log(shard, epoch, first_number)
                 )
+            case PurgeLog(shard):
+                return Success(request_id, first_number=writer.purge_log(shard))
             case RemoveScheduler(name, incarnation):
                 writer.remove_scheduler(name, incarnation)
             case ExchangeSlotMap(version, body, shard_count):
