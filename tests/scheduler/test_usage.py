@@ -66,3 +66,12 @@ def test_cancelled_call_counts_the_prompt_tokens_without_prefill_as_cached(harne
     harness.host.report(Progress(0, dispatch.attempt_id, 10, 2, 2, 0, "abcdefgh"))
     assert harness.send(calls.CancelCall, "c0")[0].call.cached_tokens == 98
     assert sum_usage(harness.get_usage_records())["t"].cached_tokens == 98
+
+
+def test_call_that_is_cancelled_on_a_server_counts_the_estimated_cached_tokens(harness):
+    harness.submit("c0", token_count=100)
+    [dispatch] = harness.host.take_commands(Dispatch)
+    work = (0, dispatch.attempt_id, 0, 0, 2)
+    harness.host.report(Progress(*work, 0, "", output_tokens=2, cached_tokens=98))
+    assert harness.send(calls.CancelCall, "c0")[0].call.cached_tokens == 98
+    assert sum_usage(harness.get_usage_records())["t"].cached_tokens == 98

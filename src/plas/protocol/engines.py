@@ -227,6 +227,8 @@ class Progress(Work):
     """Follows `text`, for streaming attempts only. `Stream` and a snapshot repeat it from 0."""
     output_tokens: int | None = None
     """Tokens of the output so far. None stands for the resumed tokens plus `decode_tokens`."""
+    cached_tokens: int = 0
+    """An estimate for the open request of a real server, which reports it only at the end."""
 
 
 CONTEXT_OVERFLOW_PREFIX = "context_limit_exceeded: "

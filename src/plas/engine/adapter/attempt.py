@@ -53,6 +53,8 @@ class Attempt:
         self.has_requested_limit = True
         """The client has chosen a `max_tokens`."""
         self.was_rejected = False
+        self.cached_share = 0.0
+        """The estimated cached part of the current request's prompt."""
         self.output = Output(dispatch)
         self.arrived_at = self.queued_at = self.reported_at = now
         self.progressed_at = now - dispatch.waited_s
@@ -108,17 +110,16 @@ class Attempt:
             self._max_wait_s = now - self.progressed_at
         self.progressed_at = now
 
-    def settle_request(self, extent: WorkExtent, cached_share: float, elapsed_us: int) -> None:
+    def settle_request(self, extent: WorkExtent, elapsed_us: int) -> None:
         """Add the request to the totals.
 
-        `cached_share` estimates the cached part of the prompt, in case the server reports none.
         `elapsed_us` is the service that the whole server could give while the request was open.
         """
         completion = self.output.completion
         usage, token_count = completion.usage, completion.token_count
         prompt_tokens = usage.prompt_tokens if usage else self.dispatch.prompt_tokens
         reported_tokens = usage.get_cached_tokens() if usage else None
-        estimated_tokens = int(cached_share * prompt_tokens)
+        estimated_tokens = int(self.cached_share * prompt_tokens)
         cached_tokens = estimated_tokens if reported_tokens is None else reported_tokens
         if usage is None:
             bound_us = self._bound_us
@@ -129,7 +130,9 @@ class Attempt:
         service_us = 0
         if token_count or extent == "complete":
             service_us = compute_call_service_us(prompt_tokens, cached_tokens, token_count)
-            self._prefill_tokens += prompt_tokens - (reported_tokens or 0)
+            # An incomplete request has had no chance to report its cached tokens.
+            skipped_tokens = (reported_tokens or 0) if extent == "complete" else cached_tokens
+            self._prefill_tokens += prompt_tokens - skipped_tokens
         elif extent == "rejected":
             bound_us = min(bound_us, elapsed_us - self._step_overhead_us)  # Any work needs a step.
         elif extent != "unknown":
@@ -156,6 +159,8 @@ class Attempt:
         progress = Progress(*self._get_totals(), 0, "", output_tokens=output_tokens)
         self._reported_tokens, self.reported_at = progress.decode_tokens, now
         progress.waited_s = now - self.progressed_at
+        if output_tokens:
+            progress.cached_tokens = int(self.cached_share * self.dispatch.prompt_tokens)
         if self.is_streaming:
             progress.deltas = output.take_deltas() or None
         if self.needs_grant():

@@ -357,8 +357,7 @@ class ServerEngine:
 
     def _settle_request(self, request: OpenRequest, extent: WorkExtent, now: float) -> None:
         elapsed_us = math.ceil((now - request.sent_at) * max(self.spec.speed, 1.0) * 1e6)
-        cached_share = request.cached_tokens / request.prompt_tokens
-        request.attempt.settle_request(extent, cached_share, elapsed_us)
+        request.attempt.settle_request(extent, elapsed_us)
 
     def _close_request(self, request: OpenRequest, extent: WorkExtent, now: float) -> None:
         """End an incomplete request."""

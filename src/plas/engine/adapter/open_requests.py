@@ -107,6 +107,7 @@ class OpenRequests:
             is_opaque=is_opaque,
             mark=self.calibration.build_mark(0, now),
         )
+        attempt.cached_share = request.cached_tokens / prompt_tokens
         if is_opaque:
             previous = next(reversed(self._predicted.values()), None)
             started_at = now if previous is None else previous.first_token_at

@@ -17,12 +17,13 @@ def describe_open_call(call: OpenCall, now: float) -> Call:
         timing.shard_queue_s += now - call.queued_at
     # Output follows the whole prefill, so the rest of the prompt came from the cache.
     has_prefill = record.output_tokens and record.prefill_tokens
+    skipped_tokens = max(0, call.prompt_tokens - record.prefill_tokens) if has_prefill else 0
     return Call(
         record.call_id,
         "waiting" if attempt is None else "running",
         sequence=0,
         prompt_tokens=call.prompt_tokens,
-        cached_tokens=max(0, call.prompt_tokens - record.prefill_tokens) if has_prefill else 0,
+        cached_tokens=call.cached_tokens or skipped_tokens,
         output_tokens=record.output_tokens,
         prefill_tokens=record.prefill_tokens,
         attempt_count=record.attempt_count,

@@ -115,7 +115,7 @@ class ReportHandler:
         call = attempt.call
         if call is None:
             return
-        record = call.record
+        record, call.cached_tokens = call.record, progress.cached_tokens
         offset = len(record.text)
         new_text = progress.text[offset - progress.text_offset :]
         if new_text or progress.output_tokens is not None:

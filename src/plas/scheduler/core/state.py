@@ -175,6 +175,8 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     """The call needs an engine whose `context_tokens` exceeds this."""
     known_prompt_tokens: int = 0
     """While its parent is open, the size of its prompt without the outputs that are not final."""
+    cached_tokens: int = 0
+    """That of its latest `Progress`."""
 
     def record_dequeue(self, now: float) -> None:
         assert self.queued_at is not None

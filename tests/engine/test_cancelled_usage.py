@@ -1,4 +1,4 @@
-"""An open bug in the usage of a call on a real server."""
+"""The usage of a cancelled call on a real server."""
 
 import pytest
 
@@ -6,15 +6,11 @@ from plas.engine.adapter.chunks import Usage
 from plas.protocol.engines import Abort
 from plas.protocol.segments import pack_segment
 from tests.engine.server_harness import Harness
-from tests.scheduler.test_dropped_work import mark_open_bug
 
 PROMPT_TOKENS = 50_000
 
 
-@pytest.mark.parametrize(
-    "is_cancelled",
-    [False, pytest.param(True, marks=mark_open_bug("only the last chunk has `cached_tokens`"))],
-)
+@pytest.mark.parametrize("is_cancelled", [False, True])
 def test_cached_prompt_does_not_count_as_prefill(is_cancelled):
     """`/v1/usage` counts the prompt tokens of a cancelled call without prefill as cached."""
     harness, prompt = Harness(), pack_segment(1, PROMPT_TOKENS)
@@ -24,6 +20,8 @@ def test_cached_prompt_does_not_count_as_prefill(is_cancelled):
     harness.complete_request(1, Usage(PROMPT_TOKENS, 5, {"cached_tokens": 0}))
     harness.dispatch_call(2, prompt=prompt, program_id="p")
     harness.generate_tokens(2, 5)
+    [progress] = harness.engine.snapshot_attempts(harness.now)
+    assert progress.cached_tokens > 0.9 * PROMPT_TOKENS
     if is_cancelled:
         harness.engine.handle_command(Abort(0, 2), harness.now)
     else:
