@@ -7,11 +7,11 @@
 **Cause:** Expiry read only stored rows, and an idle program gets its row after
 `policy.idle_timeout_s`.
 
-**Fix:** Expiry also deletes idle programs in memory. Still open: a program that is evicted first
-counts its retention from the eviction, and a takeover restarts the time of an idle one. Both only
-delay a deletion. A model that tested this fix lost a result in a store outage longer than
+**Fix:** Expiry also deletes idle programs in memory. An eviction gives its row the time of the last
+activity. A takeover still restarts the time of an idle program in memory, which only delays its
+deletion. A model that tested this fix lost a result in a store outage longer than
 `retention_s`, so a commit that takes over 1 s now restarts the period.
 
 **Cost:** With `retention_s`, up to 200 idle programs are checked per expiry round.
 
-**Test:** `tests/scheduler/test_retention.py`, whose expected failure shows the open part.
+**Test:** `tests/scheduler/test_retention.py`.

@@ -14,10 +14,7 @@ def advance_with_retention(harness, duration_s):
         harness.commit()
 
 
-LATE_ROW = pytest.mark.xfail(strict=True, reason="an evicted row has the time of its eviction")
-
-
-@pytest.mark.parametrize("idle_timeout_s", [1000, pytest.param(10, marks=LATE_ROW)])
+@pytest.mark.parametrize("idle_timeout_s", [1000, 10])
 def test_idle_program_is_deleted_after_its_retention(build_harness, idle_timeout_s):
     harness = build_harness(idle_timeout_s=idle_timeout_s)
     harness.submit("c0")
@@ -32,8 +29,9 @@ def test_idle_program_is_deleted_after_its_retention(build_harness, idle_timeout
         harness.restart()
 
 
-def test_result_is_retained_from_the_end_of_a_store_outage(build_harness):
-    harness = build_harness(idle_timeout_s=1000)
+@pytest.mark.parametrize("idle_timeout_s", [1000, 10, 45])
+def test_result_is_retained_from_the_end_of_a_store_outage(build_harness, idle_timeout_s):
+    harness = build_harness(idle_timeout_s=idle_timeout_s)
     harness.submit("c0")
     commit, harness.commit = harness.commit, lambda: None
     harness.host.complete_next()

@@ -183,6 +183,17 @@ async def test_purge_removes_the_log_before_its_start_and_keeps_archived_prompts
     assert (await store.commit([batch]))[0].reads == [ReadResult(values=[b"text"])]
 
 
+async def test_idle_duration_counts_towards_the_expiry_of_a_row(store: Store) -> None:
+    batch = build_batch(
+        1,
+        programs=[("0", DORMANT, b""), ("fresh", DORMANT, b"")],
+        idle_durations_s={"0": 7200.5},
+        reads=[ReadExpired(int(time.time()) - 3600, 10)],
+    )
+    [outcome] = await store.commit([batch])
+    assert [program.key for program in outcome.reads[0].programs] == ["0"]
+
+
 async def test_prompt_that_is_not_in_the_log_cannot_be_archived(store: Store) -> None:
     with pytest.raises(StorePermanentError):
         await store.commit([build_batch(1, archived_prompts=[("p", 1, 7, 0, 1)])])

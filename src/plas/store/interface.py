@@ -133,6 +133,8 @@ class Batch(Row):
     """Programs whose rows and call index entries are deleted, with no tombstone."""
     call_keys: list[tuple[str, bytes]] = []
     """Program keys with their concatenated call keys. A call key keeps its first program."""
+    idle_durations_s: dict[str, float] = {}
+    """By key in `programs`, the wall seconds by which `updated_at` precedes this commit."""
 
 
 class CommitStatus(IntEnum):

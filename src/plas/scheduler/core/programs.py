@@ -150,8 +150,11 @@ class Programs:
             if program.is_live:
                 self.retire_if_done(program, now)
 
-    def evict_idle(self, max_live_count: float, now: float) -> None:
-        """Evict idle programs, least recently used first, after their timeout or above capacity."""
+    def evict_idle(self, max_live_count: float, commit_stalled_at: float, now: float) -> None:
+        """Evict idle programs, least recently used first, after their timeout or above capacity.
+
+        Their retention counts from their last activity, or from `commit_stalled_at` if later.
+        """
         while self.idle:
             program = next(iter(self.idle.values()))
             is_due = (
@@ -165,6 +168,9 @@ class Programs:
             if not (is_due and self._prepare_eviction(program)):
                 return
             self._make_dormant(program, now)
+            if program.expects_calls():
+                idle_s = now - max(program.last_active_at, commit_stalled_at)
+                self._commits.transaction.idle_durations_s[program.key] = idle_s
 
     def prepare_export(self, program: Program) -> bool:
         """Return whether the next commit can make `program` dormant with all text that it needs."""

@@ -357,7 +357,9 @@ class Shard:
         engine_count = self._capacity.engine_count.get_maximum()
         max_live_count = self.limits.live_programs_per_engine * max(engine_count, 1)
         is_attaching = self._enrolment.is_attaching(now)
-        self.programs.evict_idle(math.inf if is_attaching else max_live_count, now)
+        self.programs.evict_idle(
+            math.inf if is_attaching else max_live_count, self._commit_stalled_at, now
+        )
 
     def expire_programs(self, updated_before_unix_s: int) -> None:
         """Delete some of the idle and dormant programs last changed before the given time."""

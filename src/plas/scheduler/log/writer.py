@@ -148,6 +148,8 @@ class LogWriter:
             if not program.is_live:
                 self._live_keys.pop(key, None)
                 _write_dormant_program(batch, program)
+                if idle_s := transaction.idle_durations_s.get(key):
+                    batch.idle_durations_s[key] = idle_s / self._time_scale
                 # The summaries locate this commit's prompts, which a backup must keep.
                 summaries = [] if program.is_finished else transaction.summaries.get(key) or []
                 entries.append(Entry(key, None, False, summaries))

@@ -147,8 +147,9 @@ BEGIN
     END IF;
     IF batch['programs'] <> '[]' THEN
         INSERT INTO programs
-        SELECT date_part('epoch', now()), batch_shard, (item -> 3)::smallint, item ->> 2,
-            get_slice(data, item)
+        SELECT date_part('epoch', now())
+                - coalesce((batch['idle_durations_s'] -> (item ->> 2))::double precision, 0),
+            batch_shard, (item -> 3)::smallint, item ->> 2, get_slice(data, item)
         FROM jsonb_array_elements(batch['programs']) AS item
         ON CONFLICT (shard, key) DO UPDATE SET
             updated_at = excluded.updated_at, status = excluded.status, state = excluded.state;

@@ -313,7 +313,10 @@ class SqliteDatabase:
         )
         self._insert_rows(
             "REPLACE INTO programs VALUES (?, ?, ?, ?, ?, ?)",
-            [(key, shard, int(status), now, state) for key, status, state in batch.programs],
+            [
+                (key, shard, int(status), now - batch.idle_durations_s.get(key, 0.0), state)
+                for key, status, state in batch.programs
+            ],
         )
         self._insert_rows(
             "INSERT INTO archived_prompts VALUES (?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
