@@ -4,7 +4,9 @@ import re
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
+import httpx
 from playwright.sync_api import expect
 
 from plas.client import Client
@@ -83,14 +85,48 @@ def test_an_incident_persists_across_a_takeover_a_gateway_restart_and_a_reload(
         expect(page.locator("#load-chart rect.unknown")).to_have_count(1)
     expect(health).to_have_text("All shards serving")
     page.get_by_label("Find a tenant").fill("tenant-99")
-    expect(get_cells(page, "tenants", "tenant-99").nth(4)).to_have_text("1")
+    expect(get_cells(page, "tenants", "tenant-99").nth(4)).to_have_text("≥ 1")
 
     signal_process(cluster, "gateway", signal.SIGKILL)
     for _ in range(2):
         expect(events.get_by_text("A gateway started")).to_have_count(2)
         expect(events.get_by_text("1 of its engines stopped serving")).to_have_count(1)
-        expect(get_total(page, "Programs rejected")).to_have_text("210")
+        expect(get_total(page, "Programs rejected")).to_have_text("≥ 210")
         page.reload()
+
+
+def test_rejected_programs_count_once_across_restarts(start_cluster, tmp_path, page):
+    settings = write_settings(tmp_path, "[tenants.default]\nconcurrent_programs = 1\n")
+    cluster = start_cluster("--engines", 1, "--config", settings)
+
+    def reject_programs(count):
+        for index in range(count):
+            assert submit_call(cluster.url, f"p{index}").status_code == 429
+
+    def has_restarted():
+        with suppress(httpx.TransportError):
+            return read_overview(cluster.url)["started_unix_s"] > killed_at
+
+    def expect_count(text):
+        expect(get_total(page, "Programs rejected")).to_have_text(text)
+        expect(get_cells(page, "tenants", "default").nth(4)).to_have_text(text)
+
+    assert submit_call(cluster.url, "long", output_tokens=30_000).is_success
+    reject_programs(3)
+    signal_process(cluster, "scheduler", signal.SIGSTOP)
+    killed_at = time.time()
+    signal_process(cluster, "gateway", signal.SIGKILL)
+    wait_until(has_restarted)
+    page.goto(cluster.url)
+    expect(get_total(page, "Programs rejected")).to_have_text("unknown")
+    expect(page.locator("#tenant-window")).to_contain_text("unknown had rejections")
+    signal_process(cluster, "scheduler", signal.SIGCONT)
+    expect_count(re.compile("^(≥ )?3$"))
+
+    signal_process(cluster, "scheduler", signal.SIGKILL)
+    reject_programs(4)
+    expect(get_cells(page, "tenants", "default").nth(5)).to_have_text("≥ 7")
+    expect_count("≥ 4")
 
 
 @needs_llama_cpp

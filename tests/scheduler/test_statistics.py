@@ -2,9 +2,9 @@
 
 import pytest
 
+from plas.gateway.operations.shard_states import compute_utilization
 from plas.protocol import calls
 from plas.protocol.routing import build_program_key
-from plas.protocol.statistics import TenantRejections
 from plas.scheduler.core import statistics
 from plas.scheduler.core.state import Program
 from plas.scheduler.server.stats_reply import build_stats
@@ -49,20 +49,21 @@ def test_an_overload_ends_when_the_rejections_do(harness):
     assert (load.state, load.rejection_counts) == ("serving", {"backlog": 1})
 
 
-def test_rejections_stay_listed_for_thirty_minutes(harness):
-    def advance_clock(duration_s):
-        for _ in range(duration_s // 5):
-            harness.now += 5
-            harness.shard.statistics.tick(harness.now)
-
+def test_a_rejected_program_leaves_the_slowdown_window(harness):
     reject_program(harness, "t")
-    rejected_at = harness.now
-    advance_clock(1790)
+    harness.advance(310, harness.host)
     activity = read_stats(harness).activity
-    assert activity.rejections == {"t": TenantRejections(1, {"backlog": 1}, rejected_at)}
-    assert activity.unadmitted_program_count == 0
-    advance_clock(80)
-    assert read_stats(harness).activity.rejections == {}
+    assert (activity.unadmitted_program_count, activity.rejected_tenants) == (0, ["t"])
+
+
+@pytest.mark.parametrize(("service_s", "expected"), [(20, 0.5), (60, 1.0)])
+def test_utilization_refers_to_the_engines_of_its_window(harness, service_s, expected):
+    """Three of four engines have just left. A report can include work from before the window."""
+    harness.restart()
+    harness.now += 10
+    harness.shard.statistics.tick(harness.now, 4.0)
+    harness.shard.counters.service_us += service_s * 1_000_000
+    assert compute_utilization([read_stats(harness)]) == pytest.approx(expected, rel=0.05)
 
 
 def test_a_rejected_program_counts_once_until_its_admission(harness):
@@ -80,14 +81,6 @@ def test_a_waiting_program_counts_with_its_delay_so_far(harness):
     harness.advance(460, harness.host)  # The engine reports no progress.
     [slowdown] = read_stats(harness).activity.slowdown_counts[0]
     assert slowdown == pytest.approx(460 / statistics.MAX_REPORT_INTERVAL_S, rel=0.05)
-
-
-def test_a_flood_of_tenants_is_counted_in_a_bounded_table(harness):
-    for index in range(5000):
-        reject_program(harness, f"t{index}")
-    tenants = read_stats(harness).activity.rejections
-    assert len(tenants) == statistics.MAX_TENANTS_PER_INTERVAL + 1
-    assert sum(stats.program_count for stats in tenants.values()) == 5000
 
 
 def test_calls_are_recorded_only_while_a_recorder_polls(harness):

@@ -20,6 +20,7 @@ from plas.protocol.statistics import (
     EngineStats,
     Histograms,
     RecordedCalls,
+    RejectionCursor,
     ShardActivity,
     ShardLoad,
 )
@@ -232,6 +233,8 @@ class GetStats(Message):
     """The prompt size for which `worst_case_bound_s` holds. None means the context limit."""
     recording_offset: int | None = None
     """If set, the shard records completed calls, and returns those from this offset on."""
+    rejection_cursor: RejectionCursor | None = None
+    """If set, the reply has the rejections from this position on."""
 
 
 class GetUsage(Message):

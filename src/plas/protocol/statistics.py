@@ -5,7 +5,8 @@ None of it is durable, and none of it contains prompt or output text.
 
 import math
 from bisect import bisect_left
-from typing import Literal, Self
+from collections.abc import Callable
+from typing import Literal, Self, TypeVar
 
 import msgspec
 
@@ -13,7 +14,7 @@ from plas.protocol.engines import EngineSpec, EngineStatus
 
 # All windows are in wall seconds.
 LOAD_WINDOW_S = 15
-"""For the service rate, and for the rejections that make a shard count as overloaded."""
+"""For the utilization, and for the rejections that make a shard count as overloaded."""
 TENANT_WINDOW_S = 60
 SLOWDOWN_WINDOW_S = 300
 REJECTION_WINDOW_S = 1800
@@ -22,10 +23,23 @@ CALL_COUNT_BOUNDS = (5, 20, 99)
 CALL_COUNT_LABELS = ("1-5", "6-20", "21-99", "100+")
 """Programs are grouped by their number of calls. The last group has no upper bound."""
 SLOWDOWN_RESOLUTION = 1.02
+MAX_TRACKED_TENANTS = 1024
+"""Clients choose their tenants if authentication is off, so each table of tenants has a limit."""
 OTHER_TENANTS = ""
-"""The key under which a shard sums the tenants beyond its limit on tracked tenants."""
+"""The key under which a table sums the tenants beyond `MAX_TRACKED_TENANTS`."""
 
 ShardState = Literal["serving", "overloaded", "no_engines", "store_unavailable"]
+
+T = TypeVar("T")
+
+
+def get_tenant_entry(entries: dict[str, T], tenant: str, create_entry: Callable[[], T]) -> T:
+    """Return the entry of `tenant`, or that of `OTHER_TENANTS` if `entries` is at its limit."""
+    entry = entries.get(tenant)
+    if entry is None:
+        key = tenant if len(entries) < MAX_TRACKED_TENANTS else OTHER_TENANTS
+        entry = entries.setdefault(key, create_entry())
+    return entry
 
 
 def round_slowdown(slowdown: float) -> float:
@@ -89,6 +103,7 @@ class HostStats(msgspec.Struct, array_like=True, gc=False):
     incarnation: int
     engine_names: list[str]
     """The host's engines in the shard that can serve now."""
+    unresponsive_engine_count: int = 0
 
 
 class TenantStats(msgspec.Struct, gc=False):
@@ -123,6 +138,32 @@ class TenantRejections(msgspec.Struct, gc=False):
             self.request_counts[reason] = self.request_counts.get(reason, 0) + count
 
 
+class RejectionCursor(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """The epoch and the time of the last `RejectionReport` that a gateway has of a shard."""
+
+    epoch: int = 0
+    unix_s: float = 0.0
+
+
+class FirstRejection(msgspec.Struct, array_like=True, gc=False):
+    """A program's first rejection by one owner of its shard."""
+
+    unix_s: float
+    tenant: str
+    program_hash: int
+
+
+class RejectionReport(msgspec.Struct, gc=False):
+    """The rejections of the last `REJECTION_WINDOW_S`, from a `RejectionCursor` to `unix_s`."""
+
+    unix_s: float
+    first_rejections: list[FirstRejection]
+    intervals: list[tuple[float, dict[str, TenantRejections]]]
+    """The start of each interval that has changed, and all of its rejected requests by tenant."""
+    missing_before_unix_s: float
+    """Earlier rejections can be missing, because another owner made them or they were too many."""
+
+
 class ProgramSummary(msgspec.Struct, gc=False):
     tenant: str
     program_id: str
@@ -138,13 +179,14 @@ class ShardLoad(msgspec.Struct, gc=False):
     """The most frequent reason of recent rejections that no tenant's own limit caused."""
     capacity: float = 0.0
     """Seconds of service per wall second that the serving engines can give."""
-    service_rate: float = 0.0
-    """Seconds of service per wall second over the last `LOAD_WINDOW_S`."""
+    utilization: float = 0.0
+    """The service of the last `LOAD_WINDOW_S` over the mean capacity in that time."""
     desired_engine_count: float = 0.0
     rejection_counts: dict[str, int] = {}
     """Rejected requests by reason since the last takeover, retries included."""
     rejected_program_count: int = 0
     """Programs that were rejected at least once since the last takeover."""
+    rejections: RejectionReport | None = None
     hosts: list[HostStats] = []
     store: StoreStatus | None = None
     store_age_s: float = 0.0
@@ -161,8 +203,8 @@ class ShardActivity(msgspec.Struct, gc=False):
     """The statistics that take a pass over a shard's live programs."""
 
     tenants: dict[str, TenantStats]
-    rejections: dict[str, TenantRejections]
-    """By tenant, over the last `REJECTION_WINDOW_S`."""
+    rejected_tenants: list[str]
+    """Those with a rejection in the last `REJECTION_WINDOW_S`."""
     slowdown_counts: list[dict[float, int]]
     """For each of `CALL_COUNT_LABELS`, the number of programs with each rounded slowdown, among
     the programs that have an open call or completed one within `SLOWDOWN_WINDOW_S`."""

@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from plas.gateway.operations.redundancy import merge_missing_engines
+from plas.gateway.operations.redundancy import count_unresponsive_engines, merge_missing_engines
 from plas.gateway.operations.shard_states import (
     STATE_DESCRIPTIONS,
     ObservedShard,
@@ -62,6 +62,9 @@ class CellObserver:
         for host in hosts:
             incarnations[host.name].add(host.incarnation)
         previous = incarnations if self._incarnations is None else self._incarnations
+        # A hung host has not left, and counts as missing only after `HOST_TIMEOUT_S`.
+        for name in previous.keys() & count_unresponsive_engines(answers).keys():
+            incarnations[name] |= previous[name]
         for name in sorted({*incarnations, *previous, *missing_counts}):
             lost_count = missing_counts[name] - previous_counts[name]
             is_new = bool(incarnations.get(name, set()) - previous.get(name, set()))

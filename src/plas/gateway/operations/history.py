@@ -7,13 +7,16 @@ show. An open page keeps what is older than the gateway that answers it.
 import asyncio
 import time
 from collections import Counter, defaultdict, deque
-from typing import NamedTuple
+from collections.abc import Iterable
+from typing import NamedTuple, cast
 
 import msgspec
+from msgspec.structs import replace
 
 from plas.gateway.context import Gateway
-from plas.gateway.operations.collection import collect_stats, list_cell_shards
+from plas.gateway.operations.collection import StatsByShard, list_cell_shards, query_shards
 from plas.gateway.operations.events import CellObserver
+from plas.gateway.operations.rejections import RejectionHistory
 from plas.gateway.operations.scopes import Scope, map_scopes_to_cells
 from plas.gateway.operations.shard_states import (
     ObservedShard,
@@ -96,10 +99,10 @@ def build_sample(
     )
 
 
-def _read_counters(stats: ShardStats) -> Counter[str]:
-    return Counter(
-        dict(stats.counters, distinct_programs_rejected=stats.load.rejected_program_count)
-    )
+class _Answer(NamedTuple):
+    received_at: float
+    stats: ShardStats
+    rejected_program_count: int
 
 
 class FleetHistory:
@@ -110,10 +113,11 @@ class FleetHistory:
         )
         self.events = deque([Event(self.started_at, gateway.cell, "A gateway started")], MAX_EVENTS)
         self.observers: defaultdict[int, CellObserver] = defaultdict(CellObserver)
+        self.rejections = RejectionHistory()
         self.watched_at = 0.0
         """The time of the last dashboard request. Times are Unix seconds."""
         self._gateway = gateway
-        self._last_answers: dict[ShardAddress, tuple[float, ShardStats]] = {}
+        self._last_answers: dict[ShardAddress, _Answer] = {}
         self._was_resizing = False
 
     async def run(self) -> None:
@@ -123,11 +127,24 @@ class FleetHistory:
             is_small = len(list_cell_shards(self._gateway, None)) <= MAX_UNWATCHED_SHARDS
             is_watched = time.time() - self.watched_at < HISTORY_S
             sampled_cell = None if is_small or is_watched else self._gateway.cell
-            stats_by_shard = await collect_stats(self._gateway, sampled_cell, GetStats(0, 0))
+            addresses = list_cell_shards(self._gateway, sampled_cell)
+            stats_by_shard = await self.fetch_stats((item, GetStats(0, 0)) for item in addresses)
             shards, now = observe_shards(self._gateway.owners.slot_map, stats_by_shard), time.time()
             self._add_samples(shards, now)
             self._add_events(shards, now)
             await asyncio.sleep(SAMPLE_INTERVAL_S)
+
+    async def fetch_stats(self, requests: Iterable[tuple[ShardAddress, GetStats]]) -> StatsByShard:
+        """Return the replies to `requests`, and bring `rejections` up to date with them."""
+        gateway, rejections = self._gateway, self.rejections
+        requests = [
+            (address, replace(request, rejection_cursor=rejections.get_cursor(address)))
+            for address, request in requests
+        ]
+        stats_by_shard = cast(StatsByShard, await query_shards(gateway, requests))
+        slot_map = gateway.owners.slot_map
+        rejections.add_reports(slot_map, observe_shards(slot_map, stats_by_shard), time.time())
+        return stats_by_shard
 
     def _add_samples(self, shards: list[ObservedShard], now: float) -> None:
         shards_by_cell, increases = group_by_cell(shards), self._measure_increases(shards, now)
@@ -148,13 +165,15 @@ class FleetHistory:
         last_answers, self._last_answers = self._last_answers, {}
         for cell, index, _, stats in shards:
             last_answer = last_answers.get((cell, index))
-            if answer := (now, stats) if stats else last_answer:
+            rejected_count = self.rejections.program_counts[cell, index]
+            if answer := _Answer(now, stats, rejected_count) if stats else last_answer:
                 self._last_answers[cell, index] = answer
             if stats and last_answer:
-                answered_at, previous = last_answer
-                counts = _read_counters(stats)
+                answered_at, previous, previous_rejected_count = last_answer
+                counts = Counter(stats.counters)
                 if previous.epoch == stats.epoch:  # A new owner counts from 0.
-                    counts -= _read_counters(previous)
+                    counts -= Counter(previous.counters)
+                counts["distinct_programs_rejected"] = rejected_count - previous_rejected_count
                 elapsed_s = max(SAMPLE_INTERVAL_S, now - answered_at)
                 increases[cell].append(CounterIncrease(counts, elapsed_s))
         return increases

@@ -2,19 +2,12 @@
 
 import asyncio
 import time
-from typing import cast
 
 import msgspec
 
 from plas.gateway.context import Gateway
 from plas.gateway.operations.cluster_status import build_cluster_status
-from plas.gateway.operations.collection import (
-    StatsByShard,
-    UsageByShard,
-    collect_usage,
-    list_cell_shards,
-    query_shards,
-)
+from plas.gateway.operations.collection import UsageByShard, collect_usage, list_cell_shards
 from plas.gateway.operations.history import HISTORY_S, FleetHistory
 from plas.gateway.operations.scopes import FLEET, Scope, map_scopes_to_cells
 from plas.gateway.operations.shard_states import (
@@ -32,12 +25,7 @@ from plas.gateway.operations.tables import (
 )
 from plas.protocol.calls import GetStats, ShardUsage
 from plas.protocol.slots import ShardAddress, SlotMap
-from plas.protocol.statistics import (
-    REJECTION_WINDOW_S,
-    SLOWDOWN_WINDOW_S,
-    TENANT_WINDOW_S,
-    TenantRejections,
-)
+from plas.protocol.statistics import REJECTION_WINDOW_S, SLOWDOWN_WINDOW_S, TENANT_WINDOW_S
 from plas.protocol.usage import sum_usage
 
 MAX_RECENT_PROGRAMS = 12
@@ -76,8 +64,6 @@ class OverviewBuilder:
         self._history = history
         self._last_usage: dict[ShardAddress, ShardUsage] = {}
         """Used for a shard that does not answer, so that the totals never decrease."""
-        self._rejections: dict[tuple[int, int, int], dict[str, TenantRejections]] = {}
-        """The last answer by cell, shard and epoch, which is kept after a takeover or a resize."""
 
     async def build_overview(self, scope: Scope) -> JsonObject:
         gateway, history = self._gateway, self._history
@@ -88,20 +74,19 @@ class OverviewBuilder:
             (address, detailed_request if address[0] in cells else GetStats(0, 0))
             for address in list_cell_shards(gateway, None)
         ]
-        replies, usage = await asyncio.gather(
-            query_shards(gateway, requests),
+        stats_by_shard, usage = await asyncio.gather(
+            history.fetch_stats(requests),
             collect_usage(gateway, scope.number if scope.kind == "cell" else None),
         )
-        slot_map, stats_by_shard = gateway.owners.slot_map, cast(StatsByShard, replies)
+        slot_map, now = gateway.owners.slot_map, time.time()
         fleet_shards = observe_shards(slot_map, stats_by_shard)
         shards = [shard for shard in fleet_shards if shard.cell in cells]
         activities = [stats.activity for stats in list_answers(shards) if stats.activity]
         programs = [program for activity in activities for program in activity.recent_programs]
         programs.sort(key=lambda program: program.service_us, reverse=True)
-        self._update_rejections(shards)
-        rejections = (item for key, item in self._rejections.items() if key[0] in cells)
+        rejections = history.rejections.sum_by_tenant(None if scope == FLEET else cells, now)
         return {
-            "time_unix_s": time.time(),
+            "time_unix_s": now,
             "started_unix_s": history.started_at,
             "state_descriptions": STATE_DESCRIPTIONS,
             "windows_s": WINDOWS_S,
@@ -117,24 +102,10 @@ class OverviewBuilder:
             "samples": list(history.samples.get(scope, ())),
             "slowdowns": summarize_slowdowns(activities),
             "unadmitted_program_count": sum(item.unadmitted_program_count for item in activities),
-            "tenants": summarize_tenants(
-                activities,
-                self._rejections.values() if scope == FLEET else rejections,
-                gateway.config.tenants,
-            ),
+            "tenants": summarize_tenants(activities, rejections, gateway.config.tenants),
+            "has_gaps": history.rejections.has_gaps(shards, now),
             "engines": summarize_engines(shards, history.observers),
             "programs": programs[:MAX_RECENT_PROGRAMS],
-        }
-
-    def _update_rejections(self, shards: list[ObservedShard]) -> None:
-        for cell, index, _, stats in shards:
-            if stats is not None and stats.activity is not None:
-                self._rejections[cell, index, stats.epoch] = stats.activity.rejections
-        start = time.time() - REJECTION_WINDOW_S
-        self._rejections = {
-            key: recent
-            for key, tenants in self._rejections.items()
-            if (recent := {name: row for name, row in tenants.items() if row.last_unix_s > start})
         }
 
     def _count_calls(self, scope: Scope, usage: UsageByShard) -> int | None:

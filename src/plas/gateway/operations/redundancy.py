@@ -25,6 +25,15 @@ def merge_missing_engines(answers: Iterable[ShardStats]) -> Counter[str]:
     return counts
 
 
+def count_unresponsive_engines(answers: list[ShardStats]) -> Counter[str]:
+    """Return, by host, the engines of one cell that do not respond and are not missing yet."""
+    counts, missing_counts = Counter[str](), merge_missing_engines(answers)
+    for host in (host for stats in answers for host in stats.load.hosts):
+        if host.unresponsive_engine_count and host.name not in missing_counts:
+            counts[host.name] += host.unresponsive_engine_count
+    return counts
+
+
 def merge_missing_servers(answers: Iterable[ShardStats]) -> dict[str, list[str]]:
     """Return, by responsive host, the URLs of its servers that do not serve."""
     return {

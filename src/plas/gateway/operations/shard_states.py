@@ -8,7 +8,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from plas.gateway.operations.collection import StatsByShard
-from plas.gateway.operations.redundancy import merge_missing_engines
+from plas.gateway.operations.redundancy import count_unresponsive_engines, merge_missing_engines
 from plas.protocol.calls import ShardStats
 from plas.protocol.slots import SlotMap
 from plas.protocol.statistics import ShardState
@@ -47,6 +47,7 @@ class Summary(msgspec.Struct, kw_only=True):
     unreachable_shard_count: int
     engine_count: int | None
     missing_engine_count: int | None
+    unresponsive_engine_count: int
     desired_engine_count: int | None
     """None while any shard is unreachable: a partial sum would make an autoscaler scale in."""
     utilization: float | None
@@ -88,7 +89,8 @@ def group_by_cell(shards: Iterable[ObservedShard]) -> dict[int, list[ObservedSha
 
 def compute_utilization(answers: list[ShardStats]) -> float | None:
     capacity = sum(stats.load.capacity for stats in answers)
-    return sum(stats.load.service_rate for stats in answers) / capacity if capacity else None
+    used_capacity = sum(stats.load.capacity * stats.load.utilization for stats in answers)
+    return used_capacity / capacity if capacity else None
 
 
 def summarize_shards(shards: list[ObservedShard]) -> Summary:
@@ -113,6 +115,7 @@ def summarize_shards(shards: list[ObservedShard]) -> Summary:
         unreachable_shard_count=states["unreachable"],
         engine_count=sum_known(stats.engine_count for stats in answers),
         missing_engine_count=sum_known(merge_missing_engines(cell).total() for cell in cells),
+        unresponsive_engine_count=sum(count_unresponsive_engines(cell).total() for cell in cells),
         desired_engine_count=None if states["unreachable"] else desired_count,
         utilization=compute_utilization(answers),
         live_program_count=sum_known(stats.live_program_count for stats in answers),

@@ -3,7 +3,7 @@
 import heapq
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from itertools import accumulate
 from typing import Any
 
@@ -126,7 +126,7 @@ def summarize_engines(
 
 def summarize_tenants(
     activities: list[ShardActivity],
-    shard_rejections: Iterable[Mapping[str, TenantRejections]],
+    tenant_rejections: Mapping[str, TenantRejections],
     settings: dict[str, TenantSettings],
 ) -> list[JsonObject]:
     """Return all tenants: those with the most rejected programs, then with the most service."""
@@ -134,10 +134,7 @@ def summarize_tenants(
     for activity in activities:
         for tenant, stats in activity.tenants.items():
             totals[tenant].add(stats)
-    rejections: defaultdict[str, TenantRejections] = defaultdict(TenantRejections)
-    for tenants in shard_rejections:
-        for tenant, item in tenants.items():
-            rejections[tenant].add(item)
+    rejections = defaultdict(TenantRejections, tenant_rejections)
     total_service_us = sum(stats.service_us for stats in totals.values()) or 1
     ranked = sorted(
         {*totals, *rejections},

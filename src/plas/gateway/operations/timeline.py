@@ -93,7 +93,8 @@ async def _list_known_tenants(gateway: Gateway) -> list[str]:
         collect_usage(gateway, None),
     )
     activities = [reply.activity for reply in stats.values() if reply and reply.activity]
-    tenants = [name for item in activities for name in (*item.tenants, *item.rejections) if name]
+    names = (name for item in activities for name in (*item.tenants, *item.rejected_tenants))
+    tenants = list(filter(None, names))
     tenants += (record.tenant for reply in usage.values() if reply for record in reply.records)
     tenants += (*gateway.config.auth.api_keys.values(), DEFAULT_TENANT)
     return list(dict.fromkeys(tenants))[:MAX_SEARCHED_TENANTS]

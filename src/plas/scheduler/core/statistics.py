@@ -2,8 +2,6 @@
 
 from bisect import bisect_left
 from collections import Counter, OrderedDict, deque
-from collections.abc import Callable
-from typing import TypeVar
 
 import msgspec
 
@@ -12,17 +10,16 @@ from plas.protocol.engines import Finished
 from plas.protocol.statistics import (
     CALL_COUNT_BOUNDS,
     CALL_COUNT_LABELS,
-    OTHER_TENANTS,
-    REJECTION_WINDOW_S,
     SLOWDOWN_WINDOW_S,
     Histogram,
     Histograms,
-    TenantRejections,
     TenantStats,
+    get_tenant_entry,
     is_quota,
     round_slowdown,
 )
 from plas.scheduler.core.call_recorder import CallRecorder
+from plas.scheduler.core.rejection_log import RejectionLog
 from plas.scheduler.core.state import CallPhase, OpenCall, Program
 
 # By default, a wait ends in a promotion after 450 s, and the progress bound is 900 s.
@@ -33,24 +30,10 @@ CALL_BOUNDS_S = (
 COMMIT_BOUNDS_S = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
 SLOWDOWN_BOUNDS = (1.1, 1.25, 1.5, 2, 2.5, 3, 4, 6, 10, 20, 50, 100, 300, 1000)
 INTERVAL_S = 5.0
-REJECTION_INTERVAL_S = 60.0
 MAX_REPORT_INTERVAL_S = 60.0
 """Model seconds within which a call that generates tokens reports its progress."""
-# Clients choose program IDs, and tenants if authentication is off, so both tables have a limit.
-MAX_TENANTS_PER_INTERVAL = 1024
 MAX_REJECTED_PROGRAMS = 50_000
-
-
-T = TypeVar("T")
-
-
-def get_tenant_entry(entries: dict[str, T], tenant: str, create_entry: Callable[[], T]) -> T:
-    """Return the entry of `tenant`, or that of `OTHER_TENANTS` if `entries` is at its limit."""
-    entry = entries.get(tenant)
-    if entry is None:
-        key = tenant if len(entries) < MAX_TENANTS_PER_INTERVAL else OTHER_TENANTS
-        entry = entries.setdefault(key, create_entry())
-    return entry
+"""Clients choose program IDs, so each table of rejected programs has a limit."""
 
 
 class Interval(msgspec.Struct):
@@ -59,6 +42,8 @@ class Interval(msgspec.Struct):
     started_at: float
     initial_service_us: int
     """`Counters.service_us` at `started_at`."""
+    capacity_s: float = 0.0
+    """The service that the shard's engines could have given."""
     tenants: dict[str, TenantStats] = {}
     slowdown_counts: Counter[tuple[int, float]] = msgspec.field(default_factory=Counter)
     """Programs that left memory, by the index of their size group and their rounded slowdown."""
@@ -128,24 +113,23 @@ class Statistics:
         self.commit_started_at: float | None = None
         """Set while a commit is in flight."""
         self.recorder = CallRecorder(time_scale)
+        self.rejection_log = RejectionLog(now / time_scale, MAX_REJECTED_PROGRAMS)
         self.mean_call_s = 1.0
         """A moving average of the time for which a completed call ran on its engine."""
         self._counters = counters
+        self._ticked_at = now
         self._interval_index = 0
-        self._rejections: deque[tuple[float, dict[str, TenantRejections]]] = deque(
-            [(now, {})], maxlen=round(REJECTION_WINDOW_S / REJECTION_INTERVAL_S) + 1
-        )
-        """The start of each `REJECTION_INTERVAL_S`, and its rejections by tenant."""
         self._intervals = deque([Interval(now, 0)], maxlen=round(SLOWDOWN_WINDOW_S / INTERVAL_S))
         self._rejected_programs: OrderedDict[int, RejectedProgram] = OrderedDict()
         """By the hash of the program's key. The least recently rejected program is first."""
 
-    def tick(self, now: float) -> None:
+    def tick(self, now: float, total_speed: float) -> None:
+        """`total_speed` is the sum of the speeds of the shard's engines."""
+        self._intervals[-1].capacity_s += total_speed * (now - self._ticked_at)
+        self._ticked_at = now
         if now - self._intervals[-1].started_at >= INTERVAL_S * self.time_scale:
             self._intervals.append(Interval(now, self._counters.service_us))
             self._interval_index += 1
-        if now - self._rejections[-1][0] >= REJECTION_INTERVAL_S * self.time_scale:
-            self._rejections.append((now, {}))
         self.recorder.tick(now)
 
     def list_intervals(self, window_s: float, now: float) -> list[Interval]:
@@ -154,23 +138,12 @@ class Statistics:
         intervals = [interval for interval in self._intervals if interval.started_at >= start]
         return intervals or [self._intervals[-1]]
 
-    def sum_rejections(self) -> dict[str, TenantRejections]:
-        """Return each tenant's rejections of the last `REJECTION_WINDOW_S`."""
-        totals: dict[str, TenantRejections] = {}
-        for _, tenants in reversed(self._rejections):
-            for tenant, rejections in tenants.items():
-                get_tenant_entry(totals, tenant, TenantRejections).add(rejections)
-        return totals
-
     def record_rejection(self, program: Program, reason: str, now: float) -> None:
-        tenant = get_tenant_entry(self._rejections[-1][1], program.tenant, TenantRejections)
-        tenant.request_counts[reason] = tenant.request_counts.get(reason, 0) + 1
-        tenant.last_unix_s = now / self.time_scale
         self.rejection_counts[reason] += 1
         rejected = self._pop_rejected_program(program)
+        self.rejection_log.add_request(program, reason, rejected is None, now / self.time_scale)
         if rejected is None:
             rejected = RejectedProgram(now)
-            tenant.program_count += 1
             self.rejected_program_count += 1
             if len(self._rejected_programs) >= MAX_REJECTED_PROGRAMS:
                 self._rejected_programs.popitem(last=False)

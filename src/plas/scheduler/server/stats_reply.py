@@ -56,11 +56,15 @@ def build_stats(
     has_store = max(store_heartbeat_age_s, commit_age_s) < STORE_TIMEOUT_S
     load = _measure_load(shard, now)
     load.store = store_status
+    if (cursor := request.rejection_cursor) is not None:
+        unix_s = now / statistics.time_scale
+        load.rejections = statistics.rejection_log.build_report(cursor, shard.epoch, unix_s)
     engines = []
     for link in links:
         engines += (host_engines := _list_engines(link))
         names = [engine.spec.name for engine in host_engines if engine.state == "serving"]
-        load.hosts.append(HostStats(link.host, link.incarnation, names))
+        unresponsive_count = sum(engine.state == "unresponsive" for engine in host_engines)
+        load.hosts.append(HostStats(link.host, link.incarnation, names, unresponsive_count))
     # Every dispatch and every result waits for a commit, so no engine serves without the store.
     serving_engines = [engine for engine in engines if engine.state == "serving" and has_store]
     load.capacity = statistics.time_scale * sum(engine.spec.speed for engine in serving_engines)
@@ -113,12 +117,13 @@ def _measure_load(shard: Shard, now: float) -> ShardLoad:
     statistics = shard.statistics
     intervals = statistics.list_intervals(LOAD_WINDOW_S, now)
     reasons = sum((interval.overload_counts for interval in intervals), Counter[str]())
-    elapsed_s = max(1.0, (now - intervals[0].started_at) / statistics.time_scale)
-    service_us = shard.counters.service_us - intervals[0].initial_service_us
+    service_s = (shard.counters.service_us - intervals[0].initial_service_us) / 1e6
+    capacity_s = sum(interval.capacity_s for interval in intervals)
     return ShardLoad(
         state="overloaded" if reasons else "serving",
         overload_reason=max(reasons, key=reasons.__getitem__, default=None),
-        service_rate=service_us / 1e6 / elapsed_s,
+        # A report can include work from before the window.
+        utilization=min(1.0, service_s / capacity_s) if capacity_s else 0.0,
         desired_engine_count=shard.policy.get_desired_engine_count(),
         rejection_counts=dict(statistics.rejection_counts),
         rejected_program_count=statistics.rejected_program_count,
@@ -135,10 +140,11 @@ def _collect_activity(shard: Shard, now: float) -> ShardActivity:
         ProgramSummary(p.tenant, p.program_id, p.call_count, p.attained_service_us)
         for p in islice(reversed(shard.programs.live.values()), RECENT_PROGRAM_COUNT)
     ]
-    intervals = shard.statistics.list_intervals(SLOWDOWN_WINDOW_S, now)
+    statistics = shard.statistics
+    intervals = statistics.list_intervals(SLOWDOWN_WINDOW_S, now)
     return ShardActivity(
         tenants=_sum_tenants(shard, now),
-        rejections=shard.statistics.sum_rejections(),
+        rejected_tenants=statistics.rejection_log.list_tenants(now / statistics.time_scale),
         slowdown_counts=_count_slowdowns(shard, intervals, now),
         unadmitted_program_count=sum(item.unadmitted_program_count for item in intervals),
         recent_programs=recent_programs,

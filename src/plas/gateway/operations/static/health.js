@@ -41,6 +41,11 @@ export function listNotices({ cells, models, cluster, resize_step: resizeStep, s
     const counts = `${formatCount(missingCount)} of ${formatCount(missingCount + sumCells("engine_count"))}`;
     notices.push([`${counts} engines missing${nameLocation(incomplete)}`, "warning"]);
   }
+  const unresponsive = cells.filter((cell) => cell.unresponsive_engine_count);
+  if (unresponsive.length) {
+    const count = formatCount(sumCells("unresponsive_engine_count"));
+    notices.push([`Engines that do not respond${nameLocation(unresponsive)}: ${count}`, "warning"]);
+  }
   const degraded = cells.filter((cell) =>
     cluster.replicated_stores.some((store) => store.unready_member_count && cell.cells.includes(store.cell)));
   if (degraded.length) notices.push([`A store member is not ready for a failover${nameLocation(degraded)}`, "warning"]);

@@ -4,7 +4,7 @@ import {
   UNKNOWN, createElement, drawSlowdowns, drawTimeSeries, getElement, formatCount, formatDuration, formatPercent,
 } from "./charts.js";
 import { drawHealth, listNotices } from "./health.js";
-import { drawEngines, drawEvents, drawParts, drawPrograms, drawTenants, formatTotal } from "./tables.js";
+import { drawEngines, drawEvents, drawParts, drawPrograms, drawTenants, formatPeriodCount, formatTotal } from "./tables.js";
 
 function drawHeader(overview) {
   const { cells, models, cluster } = overview;
@@ -32,10 +32,21 @@ function describeHeadroom({ engine_count: engineCount, desired_engine_count: des
   return desiredCount > engineCount ? `${desiredCount - engineCount} too few` : `${engineCount - desiredCount} spare`;
 }
 
-function drawTotals({ summary, samples, call_count: callCount }) {
-  const sumSamples = (key) => samples.reduce((total, sample) => total + sample[key], 0);
-  // The first sample has no predecessor, and so no increase.
-  const formatIncrease = (key) => formatCount(samples.length > 1 ? sumSamples(key) : null);
+const sumField = (items, key) => items.reduce((total, item) => total + item[key], 0);
+
+/** After a takeover and a gateway's restart, only the page's earlier samples have the former owner's programs. */
+function countRejectedPrograms({ tenants, samples, has_gaps: hasGaps, started_unix_s: startedS }) {
+  const earlierSamples = samples.filter((sample) => hasGaps && sample.time_unix_s < startedS);
+  return Math.max(
+    sumField(tenants.map((row) => row.rejections), "program_count"), sumField(earlierSamples, "rejected_program_count"));
+}
+
+function drawTotals(overview) {
+  const { summary, samples, call_count: callCount, windows_s: windows } = overview;
+  const sumSamples = (key) => sumField(samples, key);
+  // A gateway's first sample has no predecessor, and so no increase.
+  const lostCount = samples.length > 1 ? sumSamples("lost_attempt_count") : null;
+  const hasSampleGaps = overview.has_gaps || samples.slice(1).some((sample) => sample.calls_per_s === null);
   const period = `last ${formatDuration(samples.length ? samples.at(-1).time_unix_s - samples[0].time_unix_s : 0)}`;
   const promptTokens = sumSamples("prompt_tokens");
   const missing = summary.missing_engine_count ? `, ${summary.missing_engine_count} missing` : "";
@@ -46,8 +57,9 @@ function drawTotals({ summary, samples, call_count: callCount }) {
     ["Calls per second", formatTotal(summary, samples.at(-1)?.calls_per_s ?? null), "completed"],
     ["Calls completed", formatCount(callCount), "all time"],
     ["Cache hit rate", formatPercent(promptTokens ? sumSamples("cached_tokens") / promptTokens : null), period],
-    ["Programs rejected", formatIncrease("rejected_program_count"), period],
-    ["Attempts lost", formatIncrease("lost_attempt_count"), period],
+    ["Programs rejected", formatPeriodCount(overview, countRejectedPrograms(overview)),
+      `last ${formatDuration(windows.rejections)}`],
+    ["Attempts lost", formatPeriodCount({ summary, has_gaps: hasSampleGaps }, lostCount), period],
   ];
   getElement("totals").replaceChildren(...totals.map(([label, value, note]) => createElement("div", {},
     createElement("dt", {}, label), createElement("dd", {}, value), createElement("small", {}, note))));

@@ -16,6 +16,12 @@ export function formatTotal(summary, value) {
   return summary.engine_count === null || value === null ? UNKNOWN : `≥ ${formatCount(value)}`;
 }
 
+/** Formats a count over a period, which lacks what a former or unreachable owner has not reported. */
+export function formatPeriodCount({ summary, has_gaps: hasGaps }, value) {
+  if (!hasGaps || value === null) return formatCount(value);
+  return summary.engine_count === null && !value ? UNKNOWN : `≥ ${formatCount(value)}`;
+}
+
 /** `columns` maps each heading to its cell of a row. A heading that starts with # is numeric. */
 function drawTable(id, rows, columns, getRowClass = () => "") {
   const createRow = (tag, className, getContent) => createElement("tr", { class: className },
@@ -26,21 +32,22 @@ function drawTable(id, rows, columns, getRowClass = () => "") {
     ...rows.map((row) => createRow("td", getRowClass(row), (_, getCell) => getCell(row))));
 }
 
-export function drawTenants({ tenants, summary, time_unix_s: nowS, windows_s: windows }) {
+export function drawTenants(overview) {
+  const { tenants, summary, time_unix_s: nowS, windows_s: windows } = overview;
   const filter = getElement("tenant-filter").value.toLowerCase();
   const rows = tenants.filter((row) => row.tenant.toLowerCase().includes(filter)).slice(0, MAX_TENANT_ROWS);
   const listReasons = (row) => Object.entries(row.rejections.request_counts).sort((a, b) => b[1] - a[1]);
   const affectedCount = tenants.filter((row) => listReasons(row).length).length;
   getElement("tenant-window").textContent = `${rows.length} of ${tenants.length} shown; `
-    + `${affectedCount} had rejections in the last ${formatDuration(windows.rejections)}; `
+    + `${formatPeriodCount(overview, affectedCount)} had rejections in the last ${formatDuration(windows.rejections)}; `
     + `service and admissions cover ${formatDuration(windows.tenants)}`;
   drawTable("tenants", rows, {
     "Tenant": (row) => row.tenant || "(others)",
     "#Weight": (row) => row.weight,
     "#Service": (row) => (summary.engine_count === null ? UNKNOWN : formatPercent(row.service_share)),
     "#Admitted programs": (row) => formatTotal(summary, row.admitted_program_count),
-    "#Rejected programs": (row) => formatCount(row.rejections.program_count),
-    "#Rejected requests": (row) => formatCount(listReasons(row).reduce((total, item) => total + item[1], 0)),
+    "#Rejected programs": (row) => formatPeriodCount(overview, row.rejections.program_count),
+    "#Rejected requests": (row) => formatPeriodCount(overview, listReasons(row).reduce((total, item) => total + item[1], 0)),
     "#Last rejection": ({ rejections: { last_unix_s: lastS } }) =>
       (lastS ? `${formatDuration(Math.max(0, nowS - lastS))} ago` : ""),
     "Main reason": (row) => describeReason(listReasons(row)[0]?.[0] ?? ""),
@@ -55,7 +62,7 @@ export function drawParts({ models, cells, cluster, scope_cells: scopeCells, sta
     "State": (row) => (row.state === "serving" && row.missing_engine_count ? "engines missing" : descriptions[row.state]),
     "#Shards up": (row) => `${row.shard_count - row.unavailable_shard_count} of ${row.shard_count}`,
     "#Engines": (row) => formatTotal(row, row.engine_count),
-    "#Missing": (row) => formatCount(row.missing_engine_count),
+    "#Missing": (row) => formatTotal(row, row.missing_engine_count),
     "#Needed": (row) => formatCount(row.desired_engine_count),
     "#Utilization": (row) => formatPercent(row.utilization),
   };
