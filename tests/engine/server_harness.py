@@ -57,8 +57,9 @@ class Harness:
 
     def dispatch_call(self, attempt_id: int, service_us: int = 0, **fields: Any) -> None:
         prompt = fields.pop("prompt", pack_segment(attempt_id, PROMPT_TOKENS))
+        engine = fields.pop("guest", self.engine)
         command = Dispatch(
-            engine=0,
+            engine=engine.spec.engine,
             attempt_id=attempt_id,
             tenant="t",
             program_id=f"p{attempt_id}",
@@ -72,8 +73,8 @@ class Harness:
             waited_s=0.0,
             is_streaming=True,
         )
-        self.engine.handle_command(msgspec.structs.replace(command, **fields), self.now)
-        dispatch = self._loading.pop(attempt_id)
+        engine.handle_command(msgspec.structs.replace(command, **fields), self.now)
+        attempt_id, dispatch = self._loading.popitem()
         conversation = assemble_conversation(self.prompt_parts, dispatch.sampling.options)
         self.engine.accept_conversation(attempt_id, conversation, self.now)
 

@@ -51,3 +51,14 @@ class PromptCounter(Protocol):
 
     def count_prompt(self, command: CountPrompt) -> None:
         """Report `PromptCounted` later."""
+
+
+@runtime_checkable
+class SharedEngine(Engine, Protocol):
+    """An engine that can also run the calls of further shards."""
+
+    def create_guest(self, index: int) -> Engine:
+        """Return an engine with `EngineSpec.is_guest`, whose attempts run on this one."""
+
+    def remove_guest(self, index: int) -> None:
+        """The guest's attempts must have ended."""

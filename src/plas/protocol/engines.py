@@ -16,6 +16,8 @@ from plas.protocol.cost_model import DEFAULT_COST_MODEL, MAX_NUM_SEQS, CostModel
 from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
 
 SIMULATED_MODEL = "simulated"
+UNKNOWN_CONTEXT_TOKENS = 1 << 31
+"""In comparisons, this stands for an `EngineSpec.context_tokens` of None."""
 
 
 class Sampling(msgspec.Struct, array_like=True, gc=False):
@@ -63,6 +65,8 @@ class EngineSpec(msgspec.Struct, array_like=True, gc=False):
     """A call displaces those of lower priority. A real server cannot do that."""
     confidence: float = 1.0
     """A step takes at least this share of its predicted time. It is 0 for an unmeasured server."""
+    is_guest: bool = False
+    """The server belongs to another shard, and gets only calls that overflow this one's engines."""
 
 
 class Command(Message):
@@ -393,6 +397,8 @@ class CommandFrame(Message):
     echoed_sent_at: float | None
     """`sent_at` of the last frame that the owner received. The host's lease counts from it."""
     commands: list[HostCommand]
+    context_tokens: int = 0
+    """The longest context of the shard's own engines, or 0 if it has none."""
 
 
 class ReportFrame(Message):

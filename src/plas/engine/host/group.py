@@ -94,6 +94,10 @@ class EngineGroup:
             engine.suspend(now)
         self.collect_reports(engine)
 
+    def list_movable_engines(self) -> list[int]:
+        indexes = self.engines.keys() - self.draining
+        return [index for index in indexes if not self.engines[index].spec.is_guest]
+
     def drain_engine(self, index: int, is_rebalancing: bool = False) -> None:
         """Move the engine to `drained` once the owner has settled its attempts."""
         self.draining.add(index)

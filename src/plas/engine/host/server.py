@@ -12,6 +12,7 @@ from pathlib import Path
 
 from plas.engine.clock import STREAM_INTERVAL_S, Alarm, ModelClock
 from plas.engine.host.group import EngineGroup
+from plas.engine.host.guests import Guests
 from plas.engine.host.ledger import LEDGER_INTERVAL_S, Ledger
 from plas.engine.host.rebalancing import (
     CHECK_INTERVAL_S,
@@ -69,6 +70,7 @@ class EngineHost:
             EngineGroup, host=name, incarnation=incarnation, time_scale=config.time_scale
         )
         self._group_by_engine: dict[int, EngineGroup] = {}
+        self._guests = Guests(self._group_by_engine, engine_count)
         self._ledger = (
             Ledger(ledger_directory, name, incarnation, self.clock) if ledger_directory else None
         )
@@ -122,12 +124,15 @@ class EngineHost:
         group = self._group_by_engine[engine.spec.engine] = self._get_group(shard)
         if self._ledger is not None:
             self._ledger.engine_names[engine.spec.engine] = engine.spec.name
+        self._guests.add_server(engine)
         group.add_engine(engine, self.clock.get_time())
         self._send_summary()
         self._schedule_flush()
 
     def remove_engine(self, engine: Engine, reason: str) -> int:
         """Remove an engine that has failed, and return the shard that it was in."""
+        for guest in self._guests.remove_engine(engine):
+            self.remove_engine(guest, reason)
         group = self._group_by_engine.pop(engine.spec.engine)
         if engine in group.drained:
             group.drained.remove(engine)
@@ -142,7 +147,8 @@ class EngineHost:
 
     def count_cell_engines(self) -> int:
         announced_count = sum(owner.engine_count for owner in self._directory.owners)
-        return max(announced_count, len(self._group_by_engine))  # Announcements lag.
+        local_count = len(self._group_by_engine) - len(self._guests.server_by_guest)
+        return max(announced_count, local_count)  # Announcements lag.
 
     def get_cell_model(self) -> str:
         """Return the name of the cell's model, or "" if it is not known yet."""
@@ -152,6 +158,7 @@ class EngineHost:
     def update_engine(self, engine: Engine, update: Callable[[float], None]) -> None:
         """Call `update(now)`, which changes `engine`, and send the reports that result."""
         group, now = self._group_by_engine[engine.spec.engine], self.clock.get_time()
+        self._guests.advance_groups(now)
         group.advance(now)  # This suspends the engine if the lease has expired.
         update(now)
         group.collect_reports(engine)
@@ -185,7 +192,13 @@ class EngineHost:
 
     def _handle_message(self, message: AnyReply | CommandFrame) -> None:
         if isinstance(message, CommandFrame):
-            self._get_group(message.shard).handle_frame(message, self.clock.get_time())
+            group, now = self._get_group(message.shard), self.clock.get_time()
+            self._guests.advance_groups(now)
+            group.handle_frame(message, now)
+            if not self.is_draining and (
+                guest := self._guests.create_guest(group, message.context_tokens)
+            ):
+                self.add_engine(guest, group.shard)
             self._schedule_flush()
         elif message.request_id in self._pending_replies:
             _, future = self._pending_replies[message.request_id]
@@ -216,6 +229,7 @@ class EngineHost:
         self._alarm.bring_forward(self.clock.get_time())
 
     def _advance_groups(self, now: float) -> None:
+        self._guests.advance_groups(now)
         for group in self._groups.values():
             group.advance(now)
             group.flush(now)
@@ -253,7 +267,7 @@ class EngineHost:
         for shard, engine_count in drains.items():
             group = self._groups[shard]
             attempt_counts = Counter(dispatch.engine for dispatch in group.dispatches.values())
-            indexes = sorted(group.engines.keys() - group.draining, key=attempt_counts.__getitem__)
+            indexes = sorted(group.list_movable_engines(), key=attempt_counts.__getitem__)
             for index in indexes[:engine_count]:
                 logger.info("draining %s from shard %d", group.engines[index].spec.name, shard)
                 group.drain_engine(index, is_rebalancing=True)
@@ -261,6 +275,9 @@ class EngineHost:
                     group.abort_attempts(index, now)
 
     def _reassign_drained_engines(self, _now: float) -> None:
+        for guest in list(self._guests.server_by_guest):
+            if guest in self._group_by_engine[guest.spec.engine].drained:
+                self.remove_engine(guest, "drained")
         engines = [engine for group in self._groups.values() for engine in group.drained]
         if self.is_draining or not engines:
             return
@@ -282,7 +299,7 @@ class EngineHost:
                 epoch=owner.epoch,
                 engine_count=owner.engine_count,
                 draining_count=owner.draining_count,
-                local_count=len(group.engines) - len(group.draining),
+                local_count=len(group.list_movable_engines()),
                 slot_count=slot_counts[self._cell, shard],
             )
             loads.append(load if group.is_attached else None)

@@ -1,0 +1,36 @@
+"""A guest's attempts share a server with those of its own shard, but no report or lease."""
+
+import pytest
+
+from plas.protocol.engines import Abort, Finished, Grant
+from tests.engine.server_harness import LARGE_CEILING_US, Harness
+
+
+@pytest.fixture
+def harness():
+    harness = Harness(max_num_seqs=2)
+    harness.guest = harness.engine.create_guest(1)
+    harness.dispatch_call(7)
+    return harness
+
+
+def test_equal_attempt_ids_of_two_shards_stay_apart(harness):
+    harness.dispatch_call(7, guest=harness.guest)
+    for engine in (harness.engine, harness.guest):
+        for (report,) in (engine.get_work(0.0), engine.snapshot_attempts(0.0)):
+            assert (report.engine, report.attempt_id) == (engine.spec.engine, 7)
+    harness.dispatch_call(8)
+    assert 8 not in harness.open_requests
+    harness.guest.handle_command(Abort(1, 7), 0.0)
+    assert [(item.attempt_id, item.outcome) for item in harness.guest.reports] == [(7, "aborted")]
+    assert (list(harness.open_requests), harness.list_reports(Finished)) == ([7, 8], [])
+
+
+def test_request_of_a_guest_waits_for_its_own_grant_and_lease(harness):
+    harness.dispatch_call(7, guest=harness.guest, ceiling_us=1000)
+    assert harness.guest.reports[0].needs_grant
+    harness.guest.suspend(0.0)
+    harness.guest.handle_command(Grant(1, 7, LARGE_CEILING_US), 0.0)
+    assert len(harness.open_requests) == 1
+    harness.guest.resume(0.0)
+    assert len(harness.open_requests) == 2
