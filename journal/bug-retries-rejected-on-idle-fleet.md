@@ -8,9 +8,10 @@ once got 429 for 200 s, while every first request was admitted.
 **Cause.** Retries are paced by the expected service of recently admitted programs, less the service given. The expectation is the
 tenant's mean, and nothing removed the rest when a program turned out to be short.
 
-**Fix.** A scheduling pass that finds fewer calls than engines resets that difference.
+**Fix.** A scheduling pass that finds fewer calls than engines resets that difference. So does each measurement that finds no
+backlog, and foreground calls on less than a quarter of the engines' time.
 
-**Cost.** Retries enter faster while an engine is idle. On a fleet with a call for every engine, an overestimate still delays them
+**Cost.** Retries enter faster under such a light load. On a busier fleet, an overestimate still delays them
 until the tenant's mean has adapted.
 
-**Test.** `test_overestimated_programs_do_not_delay_retries_on_an_idle_fleet` in `tests/policy/test_admission.py`.
+**Test.** `test_overestimated_programs_do_not_delay_retries_on_an_idle_fleet` and its variant for a light load, in `tests/policy/test_admission.py`.

@@ -202,3 +202,15 @@ def test_overestimated_programs_do_not_delay_retries_on_an_idle_fleet():
         fleet.serve_program(f"short{index}", "t", 1000)
     fleet.run_pass(305)
     assert get_reason(fleet, "t", is_retry=True) is None
+
+
+def test_overestimated_programs_do_not_delay_retries_on_a_lightly_loaded_fleet():
+    fleet = PlasFleet(1)
+    fleet.serve_program("long", "t", 10 * LONG_PROGRAM_US)
+    fleet.run_pass(300)
+    fleet.submit_call("running", 100)
+    for index in range(5):
+        get_reason(fleet, "t")
+        fleet.serve_program(f"short{index}", "t", 1000)
+    fleet.run_pass(305)
+    assert get_reason(fleet, "t", is_retry=True) is None

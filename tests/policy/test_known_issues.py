@@ -2,9 +2,8 @@
 
 import pytest
 
-from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.settings import Limits
-from tests.policy.policy_harness import LONG_PROGRAM_US, THRESHOLD_S, PlasFleet
+from tests.policy.policy_harness import LONG_PROGRAM_US, THRESHOLD_S
 from tests.policy.test_admission import get_reason
 from tests.policy.test_promotion import build_blocked_fleet, run_until
 
@@ -24,18 +23,6 @@ def test_bound_does_not_rise_when_engines_are_lost():
     assert fleet.policy.get_worst_case_bound_s() <= 1.1 * bound_s
 
 
-@mark_open_bug("the bound divides the work by all engines, also if only one can hold the prompts")
-def test_bound_covers_prompts_that_fit_only_one_engine():
-    fleet, prompt_tokens, program_count = PlasFleet(0), 30_000, 4000
-    spec = fleet.add_engine(0, ENGINE_PRESETS["small-cache"]).spec
-    for index in range(1, 8):
-        fleet.add_engine(index, ENGINE_PRESETS["small-cache"], context_tokens=8192)
-    for index in range(program_count):
-        fleet.submit_call(f"p{index}", prompt_tokens, service_us=LONG_PROGRAM_US)
-    prefills_s = program_count * spec.cost_model.compute_prefill_us(0, prompt_tokens) / 1e6
-    assert fleet.policy.get_worst_case_bound_s(prompt_tokens) >= prefills_s
-
-
 @mark_open_bug("a tenant that floods gets one promotion per program and threshold")
 def test_every_call_of_a_flooding_tenant_is_promoted_at_the_threshold():
     fleet = build_blocked_fleet()
@@ -45,16 +32,3 @@ def test_every_call_of_a_flooding_tenant_is_promoted_at_the_threshold():
     calls = [fleet.submit_call("wide", 30_000, service_us=LONG_PROGRAM_US) for _ in range(64)]
     bound_at = run_until(fleet, 2 * THRESHOLD_S)  # Their promotions take the engine about 40 s.
     assert all(call in bound_at for call in calls)
-
-
-@mark_open_bug("retries are paced by the tenant's mean service while every engine has a call")
-def test_overestimated_programs_do_not_delay_retries_on_a_lightly_loaded_fleet():
-    fleet = PlasFleet(1)
-    fleet.serve_program("long", "t", 10 * LONG_PROGRAM_US)
-    fleet.run_pass(300)
-    fleet.submit_call("running", 100)
-    for index in range(5):
-        get_reason(fleet, "t")
-        fleet.serve_program(f"short{index}", "t", 1000)
-    fleet.run_pass(305)
-    assert get_reason(fleet, "t", is_retry=True) is None

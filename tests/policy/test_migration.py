@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from plas.protocol.cost_model import CostModel
+from plas.protocol.cost_model import PS_PER_S, CostModel
 from plas.protocol.engines import EngineStatus, ReturnCalls
 from tests.policy.policy_harness import PlasFleet
 
@@ -96,3 +96,21 @@ def test_sibling_does_not_follow_its_fan_out_to_a_slow_server():
     fleet.add_engine(1)
     fleet.run_pass(1)
     assert fleet.get_engine_index(fleet.submit_call("p", 100, parent)) == 1
+
+
+@pytest.mark.parametrize("confidence", [0.0, 0.1, 0.9])
+@pytest.mark.parametrize("idle_overhead_s", [0.001, 0.099])
+@pytest.mark.parametrize("busy_overhead_s", [0.001, 0.099])
+def test_call_stays_among_equal_servers_whose_fits_split_the_step_differently(
+    busy_overhead_s, idle_overhead_s, confidence
+):
+    def add_server(index, overhead_s, **fields):
+        model = CostModel(overhead_s, decode_sequence_ps=int((0.1 - overhead_s) * PS_PER_S))
+        fleet.add_engine(index, cost_model=model, can_preempt=False, max_num_seqs=1, **fields)
+
+    fleet = PlasFleet(0)
+    add_server(0, busy_overhead_s, confidence=0.9)
+    submit_calls(fleet, 1)
+    add_server(1, idle_overhead_s, confidence=confidence)
+    fleet.run_pass(1)
+    assert not fleet.commands

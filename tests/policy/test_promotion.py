@@ -197,3 +197,14 @@ def test_promoted_call_avoids_a_server_that_can_preempt_nothing(blocked_index):
     call = fleet.submit_call("p", 1000, service_us=LONG_PROGRAM_US)
     fleet.run_pass(THRESHOLD_S + 1)
     assert fleet.get_engine_index(call) == 1 - blocked_index
+
+
+def test_bound_covers_prompts_that_fit_only_one_engine():
+    fleet, prompt_tokens, program_count = PlasFleet(0), 30_000, 4000
+    spec = fleet.add_engine(0, ENGINE_PRESETS["small-cache"]).spec
+    for index in range(1, 8):
+        fleet.add_engine(index, ENGINE_PRESETS["small-cache"], context_tokens=8192)
+    for index in range(program_count):
+        fleet.submit_call(f"p{index}", prompt_tokens, service_us=LONG_PROGRAM_US)
+    prefills_s = program_count * spec.cost_model.compute_prefill_us(0, prompt_tokens) / 1e6
+    assert fleet.policy.get_worst_case_bound_s(prompt_tokens) >= prefills_s

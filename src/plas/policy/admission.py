@@ -22,6 +22,8 @@ MIN_RETRY_QUEUE_LOAD = 0.02
 """The least limit for a retry, so that retries get the capacity that first requests leave."""
 BACKLOG_PER_SERVICE = 0.3
 """The backlog that admitting programs adds, per second of their expected service."""
+LIGHT_FOREGROUND_LOAD = 0.25
+"""Below this share of the engines' time, and without a queue, estimates delay no retry for long."""
 USAGE_EXPONENT = 2
 """A tenant's load includes the heaviest tenant's, times this power of the ratio of their usage."""
 
@@ -69,6 +71,11 @@ class Admission:
             self.peak_foreground_rate = 0.0
         foreground_rate = total.foreground_us / 1e6 / RECENT_S
         self.peak_foreground_rate = max(self.peak_foreground_rate, foreground_rate)
+
+    def has_light_load(self) -> bool:
+        foreground_rate = self._tenants.total.foreground_us / 1e6 / RECENT_S
+        is_light = foreground_rate < LIGHT_FOREGROUND_LOAD * self.total_speed
+        return is_light and self.queue_load <= MIN_RETRY_QUEUE_LOAD
 
     def compute_limit(self) -> float:
         """Return the highest forecast queue load at which a first request is admitted."""

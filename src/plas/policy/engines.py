@@ -1,7 +1,7 @@
 """The load of a shard's engines."""
 
 import math
-from operator import attrgetter
+from operator import attrgetter, mul
 
 import msgspec
 
@@ -98,6 +98,7 @@ class EnginePool:
         self.call_count = self.prompt_tokens = 0
         """The totals of the shard's queued and bound calls."""
         self._min_context_tokens = 0
+        self._measured_terms: list[StepTerms] = []
         self._cursor = 0
 
     @staticmethod
@@ -141,6 +142,16 @@ class EnginePool:
         )
         return max(waits_s, default=0.0)
 
+    def predict_step_s(self, load: EngineLoad, context_tokens: int) -> float:
+        """Return the step time of `load` with one more call, which has `context_tokens`.
+
+        Fits of equal servers can split a step differently, and their least terms add up to a
+        faster engine than any that was measured.
+        """
+        amounts = (1, load.call_count + 1, load.context_tokens + context_tokens)
+        fastest_s = min(sum(map(mul, terms, amounts)) for terms in self._measured_terms)
+        return max(fastest_s, load.step_s + load.sequence_s + context_tokens * load.context_token_s)
+
     def is_eligible(self, call: OpenCall, load: EngineLoad) -> bool:
         return not self._is_restricted(call) or load in self.list_eligible(call)
 
@@ -180,6 +191,7 @@ class EnginePool:
         specs = [load.spec for load in self.loads]
         self._min_context_tokens = min(map(get_context_limit, specs), default=0)
         measured_specs = [spec for spec in specs if spec.confidence] or specs
-        fastest_terms = tuple(map(min, zip(*map(_compute_step_terms, measured_specs), strict=True)))
+        self._measured_terms = list(map(_compute_step_terms, measured_specs))
+        fastest_terms = tuple(map(min, zip(*self._measured_terms, strict=True)))
         for load in self.loads:
             load.estimate_terms(fastest_terms)

@@ -44,7 +44,8 @@ def plan_returns(
         capacity = min(target.slot_count - target.call_count, int(free_tokens / mean_tokens))
         call_count = -(-capacity // len(sources))
         slot_wait_s = source.call_count // source.slot_count * source.overhead_s
-        if source.step_s - slot_wait_s <= SLOW_ENGINE_RATIO * target.step_s:
+        target_step_s = pool.predict_step_s(target, mean_tokens)
+        if source.step_s - slot_wait_s <= SLOW_ENGINE_RATIO * target_step_s:
             # The server only lacks slots, so the calls that have one stay.
             call_count = min(call_count, source.call_count - source.slot_count)
         if call_count > 0:

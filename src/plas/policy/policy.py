@@ -380,6 +380,8 @@ class PlasPolicy:
 
     def _measure_load(self, now: float) -> None:
         self._monitor.measure_load(sum(map(estimate_overflow_us, self._pool.loads)), now)
+        if not self._queue.call_count and self._admission.has_light_load():
+            self._tenants.clear_pending_service()
         self._contexts.decay_counts(self._monitor.update_scale(now))
         self._placement.queued_count = self._queue.call_count
 

@@ -4,6 +4,7 @@ docs/scheduling.md has the proof. Costs are seconds on an engine of speed 1.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 import msgspec
@@ -88,6 +89,9 @@ class PromotionCosts:
         self._context_tokens = context_tokens
         self._min_speed = min(spec.speed for spec in specs)
         self.total_speed = sum(spec.speed for spec in specs)
+        self._speed_by_context: dict[int, float] = defaultdict(float)
+        for spec in specs:
+            self._speed_by_context[min(context_tokens, get_context_limit(spec))] += spec.speed
         self._small_cost_s = self.compute_cost_s(SMALL_CALL_TOKENS)
         # The cost per slot is highest at one end of the range of sizes, except that
         # `compute_cost_s` rounds two step counts up.
@@ -127,7 +131,10 @@ class PromotionCosts:
         threshold_s = settings.promotion_threshold_s
         max_cost_s = self.compute_cost_s(self._context_tokens)
         slot_count = (1 + OUTPUT_ALLOWANCE) * slots.get_limit() + count_slots(self._context_tokens)
-        all_calls_s = max(slot_count, slots.used_count) * self.slot_cost_s / self.total_speed
+        # All of the calls ahead can need the engines that hold this prompt.
+        min_tokens = min(prompt_tokens + 1, max(self._speed_by_context))
+        speed = sum(item for tokens, item in self._speed_by_context.items() if tokens >= min_tokens)
+        all_calls_s = max(slot_count, slots.used_count) * self.slot_cost_s / speed
         program_count = slots.get_max_programs()
         small_calls_s = program_count * self._small_cost_s / self.total_speed
         overtaking_wait_s = self.compute_overtaking_wait_s(threshold_s, program_count)
