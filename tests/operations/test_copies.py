@@ -133,15 +133,15 @@ def test_cell_stops_if_its_backup_predates_a_resize_into_it(start_cluster, tmp_p
     cluster, backup_dir = start_cluster(*ARGUMENTS, "--cells", 2, "--shards", 1), tmp_path / "b"
     create_programs(cluster.url, "p")
     run_plas("backup", "--data-dir", cluster.data_dir, backup_dir).check_returncode()
-    resize_cluster(cluster.data_dir, "--shards", 2)
+    resize_cluster(cluster.data_dir, "--cells", 1)
     cluster.stop()
-    shutil.rmtree(cluster.data_dir / "store-1")
+    shutil.rmtree(cluster.data_dir / "store-0")
     source_dir = tmp_path / "copy" if is_restored else backup_dir
     if is_restored:
         run_plas("restore", backup_dir, "--data-dir", source_dir).check_returncode()
-    (source_dir / "store-1").rename(cluster.data_dir / "store-1")
+    (source_dir / "store-0").rename(cluster.data_dir / "store-0")
     arguments = (*ARGUMENTS, "--data-dir", cluster.data_dir, "--clear-rollback")
-    expected = "cell 1 is older than a resize"
+    expected = "cell 0 is older than a resize"
     with pytest.raises(ConfigError, match=expected if is_restored else "lost acknowledged commit"):
         cluster.start()
     if not is_restored:  # Clearing the first stop marks the store as restored.
@@ -149,3 +149,19 @@ def test_cell_stops_if_its_backup_predates_a_resize_into_it(start_cluster, tmp_p
             start_cluster(*arguments)
     cluster = start_cluster(*arguments)
     assert list_statuses(cluster.url, create_programs(cluster.url, "new")) == {200}
+
+
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_cell_serves_a_backup_with_another_shard_count(start_cluster, tmp_path, is_restored):
+    cluster, backup_dir = start_cluster(*ARGUMENTS, "--cells", 2, "--shards", 1), tmp_path / "b"
+    programs = create_programs(cluster.url, "p")
+    run_plas("backup", "--data-dir", cluster.data_dir, backup_dir).check_returncode()
+    resize_cluster(cluster.data_dir, "--shards", 2)
+    cluster.stop()
+    shutil.rmtree(cluster.data_dir / "store-1")
+    run_plas("restore", backup_dir, "--data-dir", tmp_path / "copy").check_returncode()
+    source_dir = tmp_path / "copy" if is_restored else backup_dir
+    (source_dir / "store-1").rename(cluster.data_dir / "store-1")
+    options = [] if is_restored else ["--clear-rollback"]
+    cluster = start_cluster(*ARGUMENTS, "--data-dir", cluster.data_dir, *options)
+    assert list_statuses(cluster.url, programs) == {200}

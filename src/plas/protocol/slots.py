@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import accumulate, pairwise
 
 import msgspec
+from msgspec.structs import replace
 
 from plas.protocol.base import Message
 from plas.protocol.models import ModelTable
@@ -197,6 +198,32 @@ def interpolate_assignment(source: Assignment, target: Assignment, progress: flo
         middle = start + round((end - start) * progress)
         ranges += [(start, middle, target.get_shard(start)), (middle, end, source.get_shard(start))]
     return _merge_ranges(ranges)
+
+
+def revert_shards(current: SlotMap, former: SlotMap, cell: int) -> SlotMap | None:
+    """Return the successor of `current` in which the slots of `cell` have their `former` shards.
+
+    Return None if one of them was another cell's, or if a resize is open.
+    """
+    if current.resize or former.resize or cell not in current.cells.keys() & former.cells.keys():
+        return None
+    ranges: list[SlotRange] = []
+    new, old = current.assignment, former.assignment
+    for start, end in pairwise(sorted({*new.boundaries, *old.boundaries})):
+        if (shard := new.get_shard(start))[0] == cell and (
+            start >= old.boundaries[-1] or (shard := old.get_shard(start))[0] != cell
+        ):
+            return None
+        ranges.append((start, end, shard))
+        if end == new.boundaries[-1]:
+            break
+    entry = replace(current.cells[cell], shard_count=former.get_shard_count(cell))
+    return replace(
+        current,
+        version=current.version + 1,
+        cells=current.cells | {cell: entry},
+        assignment=_merge_ranges(ranges),
+    )
 
 
 def _merge_ranges(ranges: Iterable[SlotRange]) -> Assignment:

@@ -52,7 +52,9 @@ class Ownership:
             while True:
                 try:
                     membership = await self._send_heartbeat()
-                    if offers is None and await self._check.poll(membership):
+                    if offers and membership.is_restore_pending:  # A serving cell was cleared.
+                        await self._store.accept_restore()
+                    elif offers is None and await self._check.poll(membership):
                         self._check.close()
                         offers = tasks.create_task(self._server.slot_maps.store_offers())
                 except StoreUnavailableError:

@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
-from plas.protocol.slots import Assignment, CellEntry, SlotMap, SlotMapCache
+from plas.protocol.slots import Assignment, CellEntry, SlotMap, SlotMapCache, revert_shards
 from plas.runtime.config import ClusterConfig
 from plas.store.interface import SlotMapRow, StoreUnavailableError
 from plas.store.rollback import RollbackDetector
@@ -76,6 +76,12 @@ def has_missed_resize(
         for slot in {*stored.assignment.boundaries, *assignment.boundaries}
         if slot < slot_count
     )
+
+
+def plan_reverted_map(restored: SlotMap, latest: SlotMap, cell: int) -> SlotMap | None:
+    """Return a successor of `latest` for a restored store that can serve it, but not `latest`."""
+    is_needed = has_missed_resize(restored, latest, cell, allows_lost_slots=True)
+    return revert_shards(latest, restored, cell) if is_needed else None
 
 
 class StoredSlotMap(SlotMapCache):

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from plas.protocol.slots import SlotMapCache
 from plas.runtime.config import ClusterConfig
 from plas.runtime.directory import Directory, MapRequest
-from plas.scheduler.server.slot_maps import StoredSlotMap
+from plas.scheduler.server.slot_maps import StoredSlotMap, plan_reverted_map
 from plas.store.interface import Membership
 from plas.store.rollback import RollbackDetector
 
@@ -100,6 +100,8 @@ class StoreCheck:
 
         The deciding cell then gives the stores' map a version above those that gateways and engine
         hosts remember, which replaces theirs. The other restored cells wait until it serves.
+
+        If a resize has only moved slots between this cell's shards, the deciding cell undoes that.
         """
         latest, has_serving_cell = self._answered_maps.current, self._has_serving_cell()
         deciding_cell = latest.get_deciding_cell()
@@ -109,7 +111,14 @@ class StoreCheck:
         timeout_s = LATER_CELL_TIMEOUT_S if has_silent_link else OPTIONAL_ANSWER_TIMEOUT_S
         if not (has_serving_cell or (can_decide and self._has_waited(timeout_s))):
             return self._wait("has been restored")
-        if not has_serving_cell and deciding_cell == self._cell:
+        reverted = plan_reverted_map(self._slot_maps.current, latest, self._cell)
+        if reverted and deciding_cell != self._cell:
+            if self._is_serving(deciding_cell):
+                self._links[deciding_cell].send_slot_map(reverted)
+            if self._is_serving(deciding_cell) or not is_forced:
+                return self._wait("has been restored with other shards")
+        elif deciding_cell == self._cell and (reverted or not has_serving_cell):
+            latest = reverted or latest
             latest = replace(latest, version=max(latest.version, restored_at_ms))
         await self._slot_maps.adopt_map(latest, allows_lost_slots=True)
         await self._store.accept_restore()
@@ -151,10 +160,11 @@ class StoreCheck:
 
     def _has_serving_cell(self) -> bool:
         """A cell that serves has passed this check, and has taken part in every resize."""
-        return any(
-            link.has_current_map() and any(owner.connection for owner in link.owners)
-            for link in self._links.values()
-        )
+        return any(map(self._is_serving, self._links))
+
+    def _is_serving(self, cell: int) -> bool:
+        link = self._links.get(cell)
+        return bool(link and link.has_current_map() and any(o.connection for o in link.owners))
 
     def _has_required_answers(self) -> bool:
         return self._has_serving_cell() or not self._list_silent_cells()

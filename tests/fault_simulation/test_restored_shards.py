@@ -1,0 +1,45 @@
+"""Restores that keep a cell's programs, in whole fleets on virtual time."""
+
+import pytest
+
+from tests.fault_simulation import test_stale_stores
+from tests.fault_simulation.test_stale_stores import SeparateRolesFleet
+
+start_fleet = test_stale_stores.start_fleet
+
+
+@pytest.mark.parametrize("role", ["gateway", "engine"])
+def test_node_reconnects_after_a_serving_cell_has_been_cleared(start_fleet, role):
+    fleet = start_fleet()
+    results = fleet.run_calls()
+    fleet.clear_stop(0)
+    fleet.simulation.run_for(5)
+    for process in fleet.list_processes(role):
+        process.pause(10)
+    fleet.simulation.run_for(20)
+    assert fleet.run_calls() == results
+    assert {type(text) for text in fleet.run_calls("new").values()} == {str}
+
+
+@pytest.mark.parametrize("restored_cells", [[0], [1], [1, 2], [0, 1]])
+@pytest.mark.parametrize(("old_count", "new_count"), [(1, 2), (2, 1)])
+def test_cell_from_before_a_change_of_its_shard_count_keeps_its_programs(
+    start_fleet, restored_cells, old_count, new_count
+):
+    fleet = start_fleet(3, SeparateRolesFleet)
+    fleet.resize(3, old_count)
+    results = fleet.run_calls()
+    backup_paths = {cell: fleet.back_up(cell) for cell in restored_cells}
+    fleet.start_resize(3, new_count, 6)
+    fleet.simulation.run_until(fleet.resize_process.main_task.done, 200, "no resize")
+    for cell, path in backup_paths.items():
+        fleet.stop(cell, ["store", "scheduler"])
+        fleet.restore(cell, path)
+    fleet.start()
+    assert fleet.send_requests("GET", "/calls/c0") == results
+    later_results = fleet.run_calls("c1")
+    assert {type(text) for text in later_results.values()} == {str}
+    fleet.stop()
+    fleet.start()
+    fleet.resize(3, new_count)
+    assert (fleet.run_calls(), fleet.run_calls("c1")) == (results, later_results)
