@@ -103,6 +103,8 @@ class StoreCheck:
 
         If a resize has only moved slots between this cell's shards, the deciding cell undoes that.
         """
+        if self._has_removed_cell():  # The fleet cannot return to a map that gives it slots.
+            self._answered_maps.update(self._slot_maps.offered)
         latest, has_serving_cell = self._answered_maps.current, self._has_serving_cell()
         deciding_cell = latest.get_deciding_cell()
         is_deciding = deciding_cell not in self._list_required_cells()
@@ -124,6 +126,11 @@ class StoreCheck:
         await self._store.accept_restore()
         logger.info("accepted the restored store, with slot map version %d", latest.version)
         return True
+
+    def _has_removed_cell(self) -> bool:
+        """Return whether the stores' map has a cell that is gone from the configuration."""
+        entries, offered = self._answered_maps.current.cells, self._slot_maps.offered
+        return any(not entries[cell].schedulers for cell in entries.keys() - offered.cells.keys())
 
     def _list_required_cells(self) -> set[int]:
         """Return the other cells that have shards, except those of a copy's original fleet.
