@@ -56,14 +56,8 @@ def create_back_end(config: ClusterConfig, cell: int) -> Store:
 async def clear_rollback(config: ClusterConfig, cell: int) -> None:
     """End the stop that `RollbackDetector` has recorded. The cell's store can still be starting."""
     store = create_back_end(config, cell)
-
-    async def clear_stop() -> None:
-        if isinstance(store, PostgresStore):  # A dump can be older than the cell.
-            layout = Layout(cell, config.get_initial_cell_count(), config.shard_count)
-            await store.create_missing_schema(layout)
-        await store.set_stop_reason(None)
-
-    await _run_operation(store, cell, clear_stop)
+    layout = Layout(cell, config.get_initial_cell_count(), config.shard_count)
+    await _run_operation(store, cell, lambda: store.clear_stop(layout))
 
 
 async def adopt_store(config: ClusterConfig, cell: int) -> None:

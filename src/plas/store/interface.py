@@ -284,6 +284,9 @@ class Store(Protocol):
         in a store that had not stopped.
         """
 
+    async def clear_stop(self, layout: Layout) -> None:
+        """Like `set_stop_reason(None)`, but also for a missing or an earlier schema."""
+
     async def accept_restore(self, min_epoch: int = 0) -> None:
         """Clear `Membership.is_restore_pending`, and raise the epochs below `min_epoch` to it."""
 

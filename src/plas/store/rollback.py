@@ -52,6 +52,7 @@ class RollbackDetector:
         self.remove_scheduler = store.remove_scheduler
         self.exchange_slot_map = store.exchange_slot_map
         self.set_stop_reason = store.set_stop_reason
+        self.clear_stop = store.clear_stop
         self.accept_restore = store.accept_restore
         self.read_status = store.read_status
         self.close = store.close

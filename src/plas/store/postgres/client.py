@@ -36,7 +36,12 @@ from plas.store.interface import (
     StoreUnavailableError,
 )
 from plas.store.postgres.compression import compress_value, decompress_value
-from plas.store.postgres.migration import migrate_schema, read_pending_migration
+from plas.store.postgres.migration import (
+    FIRST_RESTORE_VERSION,
+    clear_earlier_schema,
+    migrate_schema,
+    read_pending_migration,
+)
 from plas.store.postgres.pool import PrimaryPool
 from plas.store.postgres.replication import check_postgres_version
 
@@ -215,11 +220,17 @@ class PostgresStore:
         self, reason: str | None, min_epoch: int = 0, slot_map: SlotMapRow | None = None
     ) -> None:
         async with self._use_schema() as connection:
-            if slot_map is None:  # This form also clears a store that has not been migrated.
-                await connection.execute("CALL set_stop_reason($1, $2)", reason, min_epoch)
-            else:
-                arguments = reason, min_epoch, *msgspec.structs.astuple(slot_map)
-                await connection.execute("CALL set_stop_reason($1, $2, $3, $4, $5)", *arguments)
+            arguments = reason, min_epoch, *msgspec.structs.astuple(slot_map or SlotMapRow())
+            await connection.execute("CALL set_stop_reason($1, $2, $3, $4, $5)", *arguments)
+
+    async def clear_stop(self, layout: Layout) -> None:
+        await self.create_missing_schema(layout)  # A dump can be older than the cell.
+        pending = await self.read_pending_migration()
+        if pending is None or pending.stored_version >= FIRST_RESTORE_VERSION:
+            await self.set_stop_reason(None)
+        else:
+            async with self._pool.use_connection() as connection:
+                await clear_earlier_schema(connection, pending.stored_version)
 
     async def accept_restore(self, min_epoch: int = 0) -> None:
         async with self._use_schema() as connection:

@@ -10,12 +10,14 @@ from plas.store.interface import SCHEMA_VERSION, Layout, PendingMigration, Progr
 from plas.store.migrations.call_index import EMPTY_IMPORT_STATE, PAGE_ROW_COUNT, index_programs
 from plas.store.migrations.catalog import (
     FIRST_SCHEMA_VERSION,
+    FIRST_STOP_REASON_VERSION,
     check_layout,
     compute_initial_shard,
     list_migrations,
 )
 
 BACKFILL_KEY_COUNT = 1000
+FIRST_RESTORE_VERSION = 12
 
 _HAS_LAYOUT_QUERY = "SELECT to_regclass('layout') IS NOT NULL"
 _DROP_ROUTINES = """
@@ -77,6 +79,15 @@ async def read_pending_migration(connection: asyncpg.Connection) -> PendingMigra
         return None
     rows = await connection.fetch("SELECT name, heartbeat_count FROM schedulers")
     return PendingMigration(stored_version, {row[0]: row[1] for row in rows})
+
+
+async def clear_earlier_schema(connection: asyncpg.Connection, stored_version: int) -> None:
+    """End the stop of a schema that cannot record a restore. Migration 13 takes over the record."""
+    script = """CREATE TABLE IF NOT EXISTS early_clears (cleared_at_ms bigint NOT NULL);
+                INSERT INTO early_clears VALUES (1000 * date_part('epoch', now()));"""
+    if stored_version >= FIRST_STOP_REASON_VERSION:
+        script += "UPDATE layout SET stop_reason = NULL"
+    await connection.execute(script)
 
 
 async def migrate_schema(connection: asyncpg.Connection, schema: str, layout: Layout) -> None:

@@ -97,6 +97,10 @@ class SqliteClient:
     ) -> None:
         await self._call(SetStopReason(reason, min_epoch, slot_map))
 
+    async def clear_stop(self, layout: Layout) -> None:
+        """The server has created the schema, with its own `layout`."""
+        await self.set_stop_reason(None)
+
     async def accept_restore(self, min_epoch: int = 0) -> None:
         await self._call(AcceptRestore(min_epoch))
 

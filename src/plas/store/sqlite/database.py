@@ -40,7 +40,7 @@ from plas.store.sqlite.checksums import (
 )
 from plas.store.sqlite.migration import migrate_database, read_schema_version
 from plas.store.sqlite.reads import CHUNK_BYTES, RECORD_CHUNK, SqliteReader
-from plas.store.sqlite.restores import read_restore, record_restore
+from plas.store.sqlite.restores import clear_stop, read_restore
 
 # A checkpoint delays the commit that triggers it, so checkpoints are small.
 _PRAGMAS = """
@@ -128,12 +128,10 @@ class SqliteDatabase:
         self, reason: str | None, min_epoch: int = 0, slot_map: SlotMapRow | None = None
     ) -> None:
         with self.transaction():
-            [(previous_reason,)] = self._execute("SELECT stop_reason FROM layout")
-            self._execute("UPDATE layout SET stop_reason = ?", (reason,))
             if reason is None:
-                is_waiting = previous_reason is None and read_restore(self._connection)[1]
-                record_restore(self._connection, round(1000 * self._clock()), is_waiting)
+                clear_stop(self._connection, round(1000 * self._clock()))
             else:
+                self._execute("UPDATE layout SET stop_reason = ?", (reason,))
                 self._store_slot_map(slot_map or SlotMapRow())
                 self._execute("UPDATE shards SET epoch = max(epoch + 1, ?)", (min_epoch,))
 

@@ -2,6 +2,8 @@
 
 import sqlite3
 
+from plas.store.migrations.catalog import FIRST_STOP_REASON_VERSION
+
 _CREATE_TABLE = """CREATE TABLE IF NOT EXISTS restores (
     restored_at_ms INTEGER NOT NULL, is_pending INTEGER NOT NULL, is_forced INTEGER NOT NULL)"""
 
@@ -13,6 +15,15 @@ def record_restore(
     connection.execute(_CREATE_TABLE)
     restored_at_ms = max(restored_at_ms, read_restore(connection)[0] + 1)
     connection.execute("INSERT INTO restores VALUES (?, TRUE, ?)", (restored_at_ms, is_forced))
+
+
+def clear_stop(connection: sqlite3.Connection, now_ms: int) -> None:
+    """Record a restore, which is forced if one was pending in a store that had not stopped."""
+    connection.execute(_CREATE_TABLE)
+    [(version,)] = connection.execute("SELECT schema_version FROM layout")
+    update = "UPDATE layout SET stop_reason = NULL WHERE stop_reason IS NOT NULL"
+    had_stopped = version >= FIRST_STOP_REASON_VERSION and connection.execute(update).rowcount
+    record_restore(connection, now_ms, is_forced=not had_stopped and read_restore(connection)[1])
 
 
 def read_restore(connection: sqlite3.Connection) -> tuple[int, bool, bool]:

@@ -1,0 +1,50 @@
+"""`--clear-rollback` marks a store of any release as restored, and migrates none."""
+
+from contextlib import AsyncExitStack, closing
+
+import asyncpg
+import pytest
+
+from plas.store.connect import clear_rollback
+from plas.store.migrations.catalog import list_migrations
+from plas.store.postgres import migration as postgres_migration
+from plas.store.sqlite import migration as sqlite_migration
+from plas.store.sqlite.database import SqliteDatabase
+from tests.store.test_migration_guard import Cell
+from tests.store.test_migrations import FIXTURE_LAYOUT, SCHEDULER
+from tests.store.writer import retry_until_available
+
+pytestmark = pytest.mark.anyio
+
+
+@pytest.mark.parametrize("has_postgres", [False, True])
+@pytest.mark.parametrize("schema_version", [6, 11])
+async def test_store_of_an_earlier_release_is_cleared_by_one_command(
+    request, tmp_path, monkeypatch, has_postgres, schema_version
+):
+    def list_released_migrations(*arguments):
+        return [item for item in list_migrations(*arguments) if item[0] <= schema_version]
+
+    postgres = request.getfixturevalue("postgres") if has_postgres else None
+    async with AsyncExitStack() as stack:
+        await (cell := Cell()).start(stack, tmp_path, postgres)
+        with monkeypatch.context() as patch:
+            for module in (postgres_migration, sqlite_migration):
+                patch.setattr(module, "list_migrations", list_released_migrations)
+            await migrate_store(cell)
+        await clear_rollback(cell.config, 0)
+        assert cell.read_schema_version() == schema_version
+        await retry_until_available(lambda: cell.store.open(FIXTURE_LAYOUT))
+        membership = await cell.store.send_heartbeat(SCHEDULER)
+        assert (membership.is_restore_pending, membership.is_restore_forced) == (True, False)
+
+
+async def migrate_store(cell):
+    if cell.postgres:
+        settings = {"search_path": "plas_cell_0"}
+        connection = await asyncpg.connect(cell.postgres.url, server_settings=settings)
+        await postgres_migration.migrate_schema(connection, "plas_cell_0", FIXTURE_LAYOUT)
+        await connection.close()
+    else:
+        with closing(SqliteDatabase(cell.directory / "store-0" / "store.sqlite")) as database:
+            database.open(FIXTURE_LAYOUT)
