@@ -74,3 +74,17 @@ def test_connection_probes_a_silent_server_so_that_a_half_open_one_ends(monkeypa
     monkeypatch.setattr(_Connection, "send_request", record_options)
     request_completions([build_response(DOCUMENT)], 1)
     assert options == [1, 10]
+
+
+@pytest.mark.parametrize(
+    "error",
+    [
+        {"error": {"message": "cause", "detail": None}},
+        {"error": {"message": "cause", "detail": "more"}},
+        {"detail": {"message": "cause"}},
+        {"detail": "cause", "error": None},
+    ],
+)
+def test_error_has_the_message_of_the_server(error):
+    with pytest.raises(ServerError, match=r"^HTTP 400: cause$"):
+        request_completions([build_response(json.dumps(error)).replace("200 OK", "400 Bad")], 1)

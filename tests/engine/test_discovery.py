@@ -168,3 +168,15 @@ def test_failed_response_names_its_cause_and_its_work(response, message, extent)
     with pytest.raises(ServerError, match=message) as caught:
         stream_responses(response)
     assert caught.value.get_work_extent() == extent
+
+
+def test_chunked_stream_that_is_cut_after_its_finish_reason_needs_its_usage():
+    def build_response(usage):
+        choice = b'{"delta":{"content":"a"},"finish_reason":"stop"}'
+        event = b'data: {"choices":[%b],"usage":%b}\n\n' % (choice, usage)
+        head = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
+        return head + b"%x\r\n%b\r\n" % (len(event), event)
+
+    assert stream_responses(build_response(b'{"prompt_tokens":1,"completion_tokens":1}')) == ["a"]
+    with pytest.raises(ServerError, match="closed the connection"):
+        stream_responses(build_response(b"null"))

@@ -1,6 +1,7 @@
 """A server's error can follow its work, and can quote its output."""
 
 import asyncio
+import json
 
 import httpx
 import pytest
@@ -37,6 +38,19 @@ def test_only_an_unquoted_statement_is_an_overflow(message):
     assert ServerError(f"HTTP 400: {message}", 400).is_context_overflow()
     for template in (PARSER_ERROR, "invalid tool name %r"):
         assert not ServerError(f"HTTP 400: {template % message}", 400).is_context_overflow()
+
+
+@pytest.mark.parametrize(
+    "message",
+    [
+        f"Hosted_vllmException - {json.dumps({'error': {'message': OVERFLOW}})}",
+        f"Error code: 400 - { {'object': 'error', 'message': OVERFLOW} }",
+        'litellm.ContextWindowExceededError: Exception - {"reason": "too long"}',
+    ],
+)
+def test_overflow_that_a_proxy_wraps_is_recognized(message):
+    assert ServerError(f"HTTP 400: {message}", 400).is_context_overflow()
+    assert not ServerError(f"HTTP 400: {PARSER_ERROR % message}", 400).is_context_overflow()
 
 
 def test_quoted_cache_error_is_no_overload():

@@ -46,3 +46,14 @@ def test_restricted_call_keeps_its_position_for_its_own_engines():
     fleet.finish_call(running_call)
     fleet.run_pass(2)
     assert (fleet.get_engine_index(large_call), fleet.get_engine_index(small_call)) == (0, None)
+
+
+def test_call_whose_estimate_fits_no_engine_avoids_the_contexts_that_it_has_overflowed():
+    fleet = PlasFleet(0)
+    for index, context_tokens in enumerate([1000] * 5 + [2000]):
+        fleet.add_engine(index, context_tokens=context_tokens)
+    call = fleet.submit_call("p", 3000)
+    fleet.policy.release_call(call, fleet.bound_engines.pop(call), None, fleet.now)
+    call.min_context_tokens = 1000
+    fleet.policy.enqueue_call(call, fleet.now)
+    assert fleet.get_engine_index(call) == 5

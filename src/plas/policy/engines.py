@@ -167,8 +167,13 @@ class EnginePool:
         """Return the engines for `call`. If none can hold it, any may report that to the client."""
         if not self._is_restricted(call):
             return self.loads
+        loads = [
+            load
+            for load in self.loads
+            if call.min_context_tokens < (load.spec.context_tokens or math.inf)
+        ] or self.loads
         tokens = max(call.prompt_tokens, call.min_context_tokens)
-        loads = [load for load in self.loads if tokens < get_context_limit(load.spec)] or self.loads
+        loads = [load for load in loads if tokens < get_context_limit(load.spec)] or loads
         return [load for load in loads if load.spec.name not in call.avoided_engines] or loads
 
     def get_restriction(self, call: OpenCall) -> Restriction:

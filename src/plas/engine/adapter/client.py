@@ -16,15 +16,18 @@ from plas.protocol.engines import OVERLOAD_STATUSES
 FETCH_TIMEOUT_S = 3.0
 INVALID_REQUEST_STATUSES = (400, 413, 422)
 TRUNCATING_FINISH_REASONS = ("abort", "error")
-# The wording of vLLM, SGLang and llama.cpp.
+# The wording of vLLM, SGLang, llama.cpp and LiteLLM.
 CONTEXT_OVERFLOW_PATTERN = re.compile(
     r"(max|maximum|model's|available|exceeds the) context (length|size)"
-    r"|maximum (model|allowed) length|max_model_len"
+    r"|maximum (model|allowed) length|max_model_len|ContextWindowExceededError"
     r"|max_tokens must be at least 1, got 0"  # vLLM, if the prompt exactly fills the context.
 )
 CACHE_EXHAUSTED_MESSAGE = "Context size has been exceeded"
 """llama.cpp fails all open requests with this if their slots share a cache that is full."""
-UNQUOTED_PREFIX_PATTERN = re.compile(r"""(?:[^'"\[{\n]|(?<=\w)'(?=\w)|'max_\w*tokens')*+""")
+UNQUOTED_PREFIX_PATTERN = re.compile(
+    r"""(?: - \{.{0,40}?['"]message['"]: ?['"]"""  # A proxy repeats the body of its server's error.
+    r"""|[^'"\[{\n]|(?<=\w)'(?=\w)|'max_\w*tokens')*+"""
+)
 """Ends at the first quotation: a server's parser can quote the model's output in its error."""
 MAX_BUFFER_BYTES = 1 << 24
 MAX_ERROR_CHARACTERS = 500
@@ -87,7 +90,7 @@ class _ResponseParser(_Buffer):
 
     def __init__(self, on_chunk: Callable[[Chunk], None]) -> None:
         super().__init__()
-        self.is_finished = self.is_stream = self._has_output = False
+        self.is_finished = self.is_stream = self.has_usage = self._has_output = False
         self._on_chunk = on_chunk
 
     def parse(self, status: int, data: bytes) -> None:
@@ -130,6 +133,7 @@ class _ResponseParser(_Buffer):
                 self.is_finished = True
             if not self._has_output and choice.delta is not None:
                 self._has_output = any(msgspec.structs.astuple(choice.delta))
+        self.has_usage = chunk.usage is not None
         self._on_chunk(chunk)
 
 
@@ -173,6 +177,8 @@ class ServerClient:
             part = "an event of the stream" if parser.is_stream else "the response"
             raise ServerError(f"{part} is not valid: {error}") from error
         except OSError as error:
+            if parser.is_finished and parser.has_usage:
+                return
             raise ServerError(str(error)) from error
         if status != 200:
             raise _build_status_error(status, parser.data)
@@ -188,7 +194,7 @@ def _build_status_error(status: int, body: bytearray) -> ServerError:
 
 
 def _get_error_message(error: Any) -> str:
-    for key in ("error", "detail", "message"):
+    for key in ("error", "message", "detail", "message"):
         if isinstance(error, dict):
-            error = error.get(key, error)
+            error = error.get(key) or error
     return str(error)

@@ -38,14 +38,14 @@ class _Connection(asyncio.Protocol):
 
     def __init__(self) -> None:
         self._parser: httptools.HttpResponseParser | None = httptools.HttpResponseParser(self)
-        self.status = 0
+        self.status, self._is_chunked = 0, False
         self._handle_body: BodyHandler | None = None
         self._response: asyncio.Future[int] | None = None
 
     def send_request(
         self, request: tuple[bytes, bytes], handler: BodyHandler
     ) -> asyncio.Future[int]:
-        self.status, self._handle_body = 0, handler
+        self.status, self._is_chunked, self._handle_body = 0, False, handler
         self._response = asyncio.get_running_loop().create_future()
         self.transport.writelines(request)
         return self._response
@@ -55,8 +55,9 @@ class _Connection(asyncio.Protocol):
 
     def connection_lost(self, error: Exception | None) -> None:
         self._parser = None  # The parser refers to this object.
-        # The caller detects a truncated body by its content.
-        is_delimited_by_close = error is None and self.status >= 200
+        # The caller detects other truncated bodies by their content.
+        is_cut = self._is_chunked and self.status == 200
+        is_delimited_by_close = error is None and self.status >= 200 and not is_cut
         self._end_response(
             None if is_delimited_by_close else ConnectionError("the server closed the connection")
         )
@@ -69,6 +70,9 @@ class _Connection(asyncio.Protocol):
             self._parser.feed_data(data)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
             self._end_response(ConnectionError(f"the response is not valid HTTP: {error}"))
+
+    def on_header(self, name: bytes, _value: bytes) -> None:
+        self._is_chunked |= name.lower() == b"transfer-encoding"
 
     def on_headers_complete(self) -> None:
         assert self._parser is not None
