@@ -6,6 +6,7 @@ import sqlite3
 from contextlib import AsyncExitStack, closing, suppress
 
 import msgspec
+import psycopg
 import pytest
 
 from plas.protocol import rpc
@@ -137,17 +138,26 @@ async def test_migration_waits_for_a_released_node_to_stop(cell, run_released_no
     assert cell.read_schema_version() == SCHEMA_VERSION
 
 
-@pytest.mark.xfail(strict=False, reason="the guard contacts only the configuration's addresses")
 @pytest.mark.parametrize("cell", ["postgres"], indirect=True)
-async def test_migration_waits_for_a_scheduler_that_is_paused_and_unlisted(cell):
-    with socket.create_server((HOST, 0)) as listener:
-        address = f"{HOST}:{listener.getsockname()[1]}"
-        call = f"CALL send_heartbeat(false, 's', 1, '{address}', false, 0, 0, NULL)"
-        cell.postgres.execute("SET search_path = plas_cell_0", call)
-        migration = asyncio.create_task(cell.migrate_store())
-        done, _ = await asyncio.wait([migration], timeout=5 * upgrade.RESTART_ALLOWANCE_S)
-    await asyncio.wait_for(migration, WAIT_TIMEOUT_S)
-    assert not done
+async def test_migration_fences_a_scheduler_that_is_paused_and_unlisted(cell):
+    """Its session outlasts the migration. The calls are those of 0.2.0 and 0.3.0."""
+    query = "SELECT epoch, commit_number FROM plas_cell_0.shards WHERE shard = 0"
+    [(old_epoch, commit_number)] = cell.postgres.execute(query)
+    with psycopg.connect(cell.postgres.url, autocommit=True) as session:
+        session.execute("SET search_path = plas_cell_0; SET plas.schema_version = 11")
+        session.execute("CALL send_heartbeat(false, 's', 1, 'h:1', false, 0, 0, NULL)")
+        await cell.migrate_store()
+        [(epoch, _)] = cell.postgres.execute(query)
+        assert epoch > old_epoch
+        for call in (
+            "send_heartbeat('{}', NULL)",
+            "commit_batches(0, '[]', '', NULL, NULL, NULL)",
+            "exchange_slot_map(9, 'map', 2, NULL)",
+            f"raise_epoch(0, {epoch}, 1, NULL)",
+        ):
+            with pytest.raises(psycopg.Error, match=r"upgrade this|raise_epoch.* does not exist"):
+                session.execute(f"CALL {call}")
+    assert cell.postgres.execute(query) == [(epoch, commit_number)]
 
 
 @pytest.mark.parametrize("cell", ["sqlite", "postgres"], indirect=True)

@@ -6,6 +6,7 @@ capacity of its engines.
 """
 
 import argparse
+import sys
 from pathlib import Path
 
 import uvloop
@@ -54,5 +55,6 @@ def run(arguments: argparse.Namespace) -> int:
         )
     else:
         _, moved_count = uvloop.run(resize_fleet(load_config(arguments.config)))
+        print("back up every cell now: earlier backups may not fit later ones", file=sys.stderr)
     print(f"resized; {moved_count:,} programs moved")
     return 0

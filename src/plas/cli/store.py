@@ -11,6 +11,7 @@ import uvloop
 
 from plas.cli.node_config import load_node_config
 from plas.deploy.backup import back_up_store
+from plas.deploy.backup_set import check_backup_set
 from plas.deploy.data_directory import IDENTITY_FILE, lock_cluster, sync_path
 from plas.deploy.member.context import MemberContext
 from plas.runtime.config import ClusterConfig, ConfigError
@@ -45,6 +46,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="DIR",
         help="copy the running store into this new data directory, and exit",
     )
+    action.add_argument(
+        "--check-backups",
+        type=Path,
+        nargs="+",
+        metavar="DIR",
+        help="check that these backups, one of each cell, can be restored together, and exit",
+    )
     back_end = parser.add_mutually_exclusive_group()
     back_end.add_argument(
         "--listen",
@@ -64,6 +72,9 @@ def run(arguments: argparse.Namespace) -> int:
             uvloop.run(clear_rollback(config, arguments.cell))
         elif arguments.adopt:
             uvloop.run(adopt_store(config, arguments.cell))
+        elif arguments.check_backups:
+            cells = check_backup_set(arguments.check_backups, config)
+            print(f"the backups restore a fleet with the cells {cells}")
         elif arguments.data_dir is None:
             raise ConfigError("--data-dir is required")
         elif is_replicated and not arguments.member:

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from plas.deploy.backup_directory import copy_verified, create_atomically, write_manifest
 from plas.deploy.backup_plan import check_copy, choose_next_cell, find_latest_map, fit_cell_sizes
+from plas.deploy.backup_set import CELL_FILE, CellBackup
 from plas.deploy.data_directory import (
     CONFIG_FILE,
     IDENTITY_FILE,
@@ -46,6 +47,7 @@ def back_up_store(
     with create_atomically(backup_dir) as directory:
         if slot_map := _copy_store(config, cell, member, data_dir, directory):
             check_copy(cell, slot_map)
+        write_json(directory / CELL_FILE, CellBackup(cell, slot_map))
         write_manifest(directory)
 
 
@@ -77,6 +79,7 @@ def restore_backup(backup_dir: Path, data_dir: Path, replaces_original: bool = F
     """
     with create_atomically(data_dir) as directory:
         copy_verified(backup_dir, directory)
+        (directory / CELL_FILE).unlink(missing_ok=True)
         if (directory / IDENTITY_FILE).exists():
             identity = read_json(directory / IDENTITY_FILE, Identity)
             _check_stores(identity, backup_dir)

@@ -39,20 +39,29 @@ def write_manifest(directory: Path) -> None:
     write_json(directory / MANIFEST_FILE, _compute_digests(directory))
 
 
+def verify_backup(backup_dir: Path, directory: Path) -> None:
+    """Compare the files of `directory` with the manifest of `backup_dir`."""
+    expected = read_json(backup_dir / MANIFEST_FILE, dict[str, str])
+    digests = _compute_digests(directory)
+    digests.pop(MANIFEST_FILE, None)
+    if differences := digests.items() ^ expected.items():
+        path = backup_dir / min(differences)[0]
+        raise ConfigError(f"{path} was changed, added or removed after the backup")
+
+
 def copy_verified(backup_dir: Path, directory: Path) -> None:
     """Copy the files that the manifest of `backup_dir` lists, and compare their digests."""
-    if backup_dir.is_dir() and not (backup_dir / MANIFEST_FILE).exists():
+    if not backup_dir.is_dir():
+        raise ConfigError(f"cannot read {backup_dir}: it is not a directory")
+    if not (backup_dir / MANIFEST_FILE).exists():
         raise ConfigError(
             f"{backup_dir} has no {MANIFEST_FILE}, so it cannot be verified; if plas 0.1.0 wrote "
             "it, copy it to the store's data directory yourself"
         )
-    expected = read_json(backup_dir / MANIFEST_FILE, dict[str, str])
     ignore = shutil.ignore_patterns(MANIFEST_FILE, FILE_SYSTEM_ENTRY)
     shutil.copytree(backup_dir, directory, ignore=ignore, dirs_exist_ok=True)
     directory.chmod(0o700)
-    if differences := _compute_digests(directory).items() ^ expected.items():
-        path = backup_dir / min(differences)[0]
-        raise ConfigError(f"{path} was changed, added or removed after the backup")
+    verify_backup(backup_dir, directory)
     for control_path in list(directory.glob("**/global/pg_control")):
         control_path.parents[1].chmod(0o700)  # PostgreSQL rejects a directory that others can read.
         for name in POSTGRES_DIRECTORIES:

@@ -1,0 +1,46 @@
+"""Checks that the backups of single cells can be restored together."""
+
+from pathlib import Path
+
+import msgspec
+
+from plas.deploy.backup_directory import verify_backup
+from plas.deploy.backup_plan import find_latest_map
+from plas.deploy.data_directory import read_json
+from plas.protocol.slots import SlotMap
+from plas.runtime.config import ClusterConfig, ConfigError
+from plas.scheduler.server.slot_maps import has_missed_resize, plan_reverted_map
+
+CELL_FILE = "cell.json"
+
+
+class CellBackup(msgspec.Struct):
+    """The content of `CELL_FILE`. Reading the map from a PostgreSQL backup would need a server."""
+
+    cell: int
+    slot_map: SlotMap | None
+    """None stands for the initial map."""
+
+
+def check_backup_set(backup_dirs: list[Path], config: ClusterConfig) -> list[int]:
+    """Return the cells of the fleet that `backup_dirs` restore, or raise `ConfigError`."""
+    slot_maps: dict[int, SlotMap] = {}
+    for path in backup_dirs:
+        if not (path / CELL_FILE).exists():
+            raise ConfigError(f"{path} is not from `plas store --backup-to` of 0.4.0 or later")
+        verify_backup(path, path)
+        backup = read_json(path / CELL_FILE, CellBackup)
+        if backup.cell in slot_maps:
+            raise ConfigError(f"{path} is a second backup of cell {backup.cell}")
+        slot_maps[backup.cell] = backup.slot_map or config.build_initial_map()
+    latest = find_latest_map(slot_maps)
+    for cell in latest.cells:
+        if (slot_map := slot_maps.get(cell)) is None:
+            raise ConfigError(f"the backups lack cell {cell}")
+        is_outdated = has_missed_resize(slot_map, latest, cell, allows_lost_slots=True)
+        if is_outdated and not plan_reverted_map(slot_map, latest, cell):
+            raise ConfigError(
+                f"the backup of cell {cell} lacks the programs that a later resize has moved into "
+                "it; back it up again"
+            )
+    return sorted(latest.cells)
