@@ -303,3 +303,14 @@ def test_an_invalid_url_is_refused(urls):
 def test_an_api_key_cannot_add_a_header():
     with pytest.raises(ValueError, match="api_key"):
         AsyncClient("http://127.0.0.1:1", api_key="key\r\nX-Tenant-Id: other")
+
+
+def test_a_retry_timeout_of_zero_allows_the_first_connection():
+    async def run_test():
+        async with (
+            start_gateway() as gateway,
+            AsyncClient(gateway.url, retry_timeout_s=0) as client,
+        ):
+            assert (await client.run_call("p", "c", CALL_REQUEST)).status == "completed"
+
+    asyncio.run(run_test())

@@ -193,8 +193,8 @@ class Channel:
         return self._connection is not None and self._connection.silent_ticks < max_ticks
 
     def _expire_requests(self, has_gateway: bool) -> None:
-        """Fail each request whose own outage has lasted for `retry_timeout_s`."""
-        now, timeout_s = self._clock_s, self._retry_timeout_s
+        """Fail each request whose own outage has lasted for `retry_timeout_s` and `SETTLING_S`."""
+        now, timeout_s = self._clock_s, max(self._retry_timeout_s, SETTLING_S)
         settled_before = self._answered_at - SETTLING_S
         if (
             min(max(self._adopted_at, self._uploaded_at), self._adopted_at + MAX_RESEND_S)
@@ -209,7 +209,7 @@ class Channel:
             else:
                 if received_at < settled_before:
                     pending.failed_at = math.inf
-                is_expired = now - received_at > pending.wait_s + max(timeout_s, SETTLING_S)
+                is_expired = now - received_at > pending.wait_s + timeout_s
             if is_expired:
                 cause = "its gateway has no answer" if has_gateway else self._dialer.last_error
                 message = f"no answer arrived for {timeout_s:g} s ({cause})"
