@@ -162,3 +162,8 @@ def test_repeat_outlives_a_reference_in_its_opening(http, turn_count):
     http.delete(f"/v1/programs/{source.headers['X-Program-Id']}").raise_for_status()
     assert create_response(http, f"{name}-2", items).json() == first.json()
     assert create_response(http, f"{name}-3", items).status_code == 400
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 has only a keyed hash of them")
+def test_new_secret_hides_no_other_extension_from_a_call_of_an_earlier_release(scripted):
+    assert repeat_under_new_secret(scripted, {"input": "a"}, {"top_k": 1}, version=3) == 422

@@ -70,3 +70,12 @@ def test_only_a_follow_up_with_an_id_outlives_its_client(scripted, headers):
     if headers:
         scripted.owner.send_call(receive_submit(scripted, read))
     wait_until(lambda: scripted.gateway.owners.pending_count == 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its gateway knows the call")
+def test_waiting_follow_up_can_be_cancelled(scripted):
+    _, read = start_follow_up(scripted, {"X-Call-Id": "c"})
+    cancellation = scripted.send("POST", "/v1/programs/p/calls/c/cancel")
+    scripted.owner.send_error(scripted.owner.receive(calls.CancelCall), "call_not_found")
+    scripted.owner.send_error(read, "program_deleted")
+    assert cancellation.read_json()[0] != 404
