@@ -26,7 +26,8 @@ class Model(msgspec.Struct):
 
     id: str
     display_name: str
-    max_model_len: int
+    max_model_len: int | None
+    """Null while no shard that answers has an engine."""
     object: Literal["model"] = "model"
     type: Literal["model"] = "model"
     created: int = 0
@@ -79,6 +80,6 @@ async def _describe_model(gateway: Gateway, index: int) -> Model:
         if cell in slot_map.cells and table.get_model_index(cell) == index
     )
     replies = (await collect_stats(gateway, cell, GetStats(0, 0))).values()
-    lengths = [stats.context_tokens for stats in replies if stats]
+    lengths = [stats.context_tokens for stats in replies if stats and stats.engine_count]
     name = table.models[index].name
-    return Model(name, name, min(lengths, default=gateway.config.limits.context_tokens))
+    return Model(name, name, min(lengths, default=None))
