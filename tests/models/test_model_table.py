@@ -190,3 +190,13 @@ def test_only_the_first_table_decides_whether_earlier_calls_can_exist(has_served
     second = plan_model_table(slot_map, build_config(["large"], large=["a"]), "", not has_served)
     assert second.version == 2
     assert first.may_have_earlier_calls == second.may_have_earlier_calls == has_served
+
+
+def test_only_model_keeps_its_cell_if_the_file_retires_it_and_adds_another():
+    """A backup from before a rollout starts with the file from after it."""
+    cell = CellSize("sqlite", 1, 2, 2, model="old")
+    identity = Identity(1, 1, "sqlite", "", "", cell_sizes=[cell])
+    listed = {"old": ModelSettings(retired=True), "new": ModelSettings()}
+    assert assign_models(identity, ModelOptions([], None, listed, {}), is_new=False) == listed
+    cells = [(cell.model, cell.target_engine_count) for cell in identity.cell_sizes]
+    assert cells == [("old", 0), ("new", 2)]

@@ -55,10 +55,11 @@ def assign_models(
     is_replacement = is_unnamed or not set(previous_names).intersection(names)
     is_stated = options.server_model or options.listed_models
     is_replaceable = is_stated or previous_names in ([""], [SIMULATED_MODEL])
+    is_only_model = len({cell.model for cell in cells}) == 1
     if is_replacement and not (names and is_replaceable):
         _report_missing_models(previous_names, names, options)
         identity.server_models, names = {}, previous_names
-    elif is_replacement and len({cell.model for cell in cells}) == 1:
+    elif is_replacement and is_only_model and cells[0].model not in options.listed_models:
         identity.accepts_any_name = False
         for cell in cells:
             cell.model = names[0]
