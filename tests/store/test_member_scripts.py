@@ -1,18 +1,20 @@
 """The wrappers through which Patroni runs PostgreSQL's programs."""
 
+import errno
 import json
 import subprocess
+from unittest.mock import patch
 
 import pytest
 
 from plas.deploy.member.context import MemberContext
 from plas.deploy.member.patroni import write_patroni_config
-from plas.deploy.member.processes import build_unprivileged_command
+from plas.deploy.member.processes import build_unprivileged_command, run_to_completion
 from plas.runtime.config import CellSettings, ClusterConfig, StoreMemberSettings
 
 
-@pytest.mark.parametrize("name", ["postgres", "pg_basebackup", "pg_rewind"])
-def test_wrapper_executes_no_file_in_the_data_directory(tmp_path, name):
+@pytest.fixture
+def context(tmp_path):
     members = [
         StoreMemberSettings(name=f"db{index}", host=f"127.0.0.{index}") for index in (1, 2, 3)
     ]
@@ -20,9 +22,27 @@ def test_wrapper_executes_no_file_in_the_data_directory(tmp_path, name):
     config = ClusterConfig(cells=[cell], secret="test secret")
     context = MemberContext(config, 0, "db1", tmp_path)
     context.prepare_directories()
+    return context
+
+
+@pytest.mark.parametrize("name", ["postgres", "pg_basebackup", "pg_rewind"])
+def test_wrapper_executes_no_file_in_the_data_directory(context, name):
     settings = json.loads(write_patroni_config(context, "promotion", "rewind").read_bytes())
     for path in context.run_directory.iterdir():
         if not path.is_symlink():
             path.chmod(0o600)  # Has the effect of the mount option `noexec`.
     command = build_unprivileged_command([settings["postgresql"]["bin_name"][name], "--help"])
     assert f"{name} [OPTION]" in subprocess.check_output(command, text=True)
+
+
+@pytest.mark.anyio
+async def test_service_file_is_complete_after_the_disk_was_full(context):
+    context.log_directory.mkdir()
+    command = ["sh", "-c", 'grep connect_timeout "$PGSERVICEFILE"']
+    error = OSError(errno.ENOSPC, "No space left on device")
+    with (
+        patch("pathlib.Path.write_bytes", side_effect=error),
+        pytest.raises(OSError, match="space"),
+    ):
+        await run_to_completion(context, "patroni", command)
+    await run_to_completion(context, "patroni", command)

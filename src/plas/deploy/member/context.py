@@ -106,10 +106,12 @@ class MemberContext:
             socket.create_server((host, port), family=family).close()
 
     def write_private_file(self, path: Path, content: bytes) -> Path:
-        path.touch(0o600)
-        path.write_bytes(content)
-        self._transfer_ownership(path)
-        return path
+        """A failed write leaves no incomplete file at `path`."""
+        temporary_path = path.with_name(f"{path.name}.tmp")
+        temporary_path.touch(0o600)
+        temporary_path.write_bytes(content)
+        self._transfer_ownership(temporary_path)
+        return temporary_path.replace(path)
 
     def _transfer_ownership(self, path: Path) -> None:
         if IS_ROOT:
