@@ -18,6 +18,7 @@ from tests.store.members import (
     connect_to,
     pause_replication,
     read_databases,
+    read_status,
     wait_for_redundancy,
     write_unreplicated_wal,
 )
@@ -57,6 +58,20 @@ def create_uncached_table(servers, primary):
     return get_postgres_directory(primary) / path
 
 
+async def kill_last_standby(servers):
+    """Return the primary, its sole standby and the killed member."""
+    primary, standby, killed = members = await wait_for_redundancy(servers)
+    log_offset = len(primary.log_path.read_text())
+    killed.kill()
+    await wait_until(lambda: "the sole standby" in primary.log_path.read_text()[log_offset:])
+    async with asyncio.timeout(WAIT_TIMEOUT_S):
+        while (
+            not (status := await read_status(servers, standby.name)) or not status.unreachable_names
+        ):
+            await asyncio.sleep(0.1)
+    return members
+
+
 @pytest.mark.parametrize("crash", ["backend", "postmaster", "all members"])
 async def test_primary_with_damaged_wal_loses_no_commit(servers, crash):
     async with run_writer(create_store(servers.config, 0)) as writer:
@@ -82,10 +97,7 @@ async def test_primary_with_damaged_wal_loses_no_commit(servers, crash):
 
 async def test_commits_continue_after_a_backend_crash_while_a_member_is_down(servers):
     async with run_writer(create_store(servers.config, 0)) as writer:
-        primary, _, stopped = await wait_for_redundancy(servers)
-        log_offset = len(primary.log_path.read_text())
-        stopped.kill()
-        await wait_until(lambda: "the sole standby" in primary.log_path.read_text()[log_offset:])
+        primary, _, stopped = await kill_last_standby(servers)
         await writer.wait_for_commits()
         with connect_to(servers, primary) as connection:
             backend = psutil.Process(connection.info.backend_pid)
@@ -94,6 +106,18 @@ async def test_commits_continue_after_a_backend_crash_while_a_member_is_down(ser
         await wait_until(lambda: not server.is_running())
         await writer.wait_for_commits()
         stopped.start()
+        await wait_for_redundancy(servers)
+
+
+@pytest.mark.parametrize("restarted_index", [0, 1], ids=["primary", "standby"])
+async def test_commits_continue_after_a_restart_while_a_member_is_down(servers, restarted_index):
+    async with run_writer(create_store(servers.config, 0)) as writer:
+        members = await kill_last_standby(servers)
+        await writer.wait_for_commits()
+        assert members[restarted_index].stop() == 0
+        members[restarted_index].start()
+        await writer.wait_for_commits()
+        members[-1].start()
         await wait_for_redundancy(servers)
 
 

@@ -141,18 +141,26 @@ class SimulatedCluster:
         duration_s = rng.uniform(0.01, rng.choice((1, 10)))
         await rng.choice(self._fault_kinds)(member, duration_s)
 
+    async def restart_cleanly(self, member, duration_s):
+        if member.task is not None and await member.stop():
+            self.stale_members = {m for m in self.stale_members if not m.is_caught_up()}
+            await self._start_on_random_disk(member, duration_s)
+
     async def _crash(self, member, duration_s):
         if member.task is None:
             return
         self.stale_members = {m for m in self.stale_members if not m.is_caught_up()}
         member.kill()
+        await self._start_on_random_disk(member, duration_s)
+
+    async def _start_on_random_disk(self, member, duration_s):
         disk = self.rng.choice(("intact", "old", "empty"))
         if disk == "intact" or self.stale_members - {member}:
             disk, self._old_files[member.name] = "intact", copy(member.database.files)
         else:
             member.database.files = copy(self._old_files[member.name]) if disk == "old" else Files()
             self.stale_members.add(member)
-        self._record_event(f"{member.name} crashes for {duration_s:.1f} s, with an {disk} disk")
+        self._record_event(f"{member.name} is down for {duration_s:.1f} s, with an {disk} disk")
         await asyncio.sleep(duration_s)
         member.start()
 

@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 from plas.deploy.member.etcd import QUORUM_TIMEOUT_S, EtcdMember, get_peer_url
+from plas.deploy.member.patroni import LEADER_KEY
 from plas.deploy.member.processes import MemberError
 from plas.deploy.member.status import EtcdStatus
 
@@ -16,6 +17,7 @@ class RaftCluster:
         self.started_identities = set()
         self.raft_leader = None
         self.leader_key, self.revision = None, 0
+        self.other_keys = {}
 
     def list_voters(self):
         members = self._cluster.members.values()
@@ -61,7 +63,14 @@ class SimulatedEtcd(EtcdMember):
     async def confirm_value(self, _key, value):
         return await self._execute(lambda: self.raft.leader_key == value)
 
-    async def replace_key(self, _key, revision, value):
+    async def pop_key(self, key):
+        self._check_quorum()
+        return self.raft.other_keys.pop(key, None)
+
+    async def replace_key(self, key, revision, value):
+        if key != LEADER_KEY:
+            return await self._execute(lambda: self.raft.other_keys.setdefault(key, value))
+
         def replace():
             if is_current := revision == self.raft.revision:
                 self.raft.leader_key, self.raft.revision = value, revision + 1
@@ -71,10 +80,17 @@ class SimulatedEtcd(EtcdMember):
 
         return await self._execute(replace)
 
-    async def replace_member(self, peer_url):
+    async def has_member(self, peer_url):
+        return self._find_peer(peer_url).name in self.raft.identities
+
+    async def remove_member(self, peer_url):
         name = self._find_peer(peer_url).name
         await self._execute(lambda: self.raft.identities.pop(name, None))
         self._cluster.report_event(f"{self._member.name} removes {name} from etcd")
+
+    async def replace_member(self, peer_url):
+        name = self._find_peer(peer_url).name
+        await self.remove_member(peer_url)
         identity = next(self._cluster.numbers)
         await self._execute(lambda: self.raft.identities.setdefault(name, identity))
 
@@ -85,7 +101,7 @@ class SimulatedEtcd(EtcdMember):
             raft.raft_leader = peer
 
     def _find_peer(self, peer_url):
-        return next(peer for peer in self._member.list_peers() if get_peer_url(peer) == peer_url)
+        return next(m for m in self._cluster.members.values() if get_peer_url(m) == peer_url)
 
     def _end_session(self):
         self.raft = self.identity = None
@@ -101,8 +117,9 @@ class SimulatedEtcd(EtcdMember):
             )
         else:
             peers = [p for p in self._member.list_peers() if self._member.can_reach(p, "etcd")]
-            rafts = [peer.etcd.raft for peer in peers if peer.etcd.raft]
-            if not rafts or self._member.name not in rafts[0].identities:
+            names = self._cluster.members.keys() - set(self.status.removed_names)
+            rafts = [peer.etcd.raft for peer in peers if peer.etcd.raft and peer.name in names]
+            if not rafts or rafts[0].identities.keys() != names | {self._member.name}:
                 raise MemberError("cannot fetch the cluster's members")
             raft, identities = rafts[0], rafts[0].identities
         identity = identities[self._member.name]
@@ -110,11 +127,14 @@ class SimulatedEtcd(EtcdMember):
         raft.started_identities.add(identity)
         self.raft, self.identity = raft, identity
 
-    async def _execute(self, operation):
-        await self._cluster.sleep_randomly()
+    def _check_quorum(self):
         leader = self.raft and self._get_exit_code() is None and self.raft.find_raft_leader()
         if not (leader and (leader is self._member or self._member.can_reach(leader, "etcd"))):
             raise MemberError("no quorum")
+
+    async def _execute(self, operation):
+        await self._cluster.sleep_randomly()
+        self._check_quorum()
         result = operation()
         await self._cluster.sleep_randomly()
         return result

@@ -12,6 +12,7 @@ from plas.deploy.member.failover import Failover
 from plas.deploy.member.patroni import LEADER_KEY, format_standby_names
 from plas.deploy.member.peers import STATUS_TIMEOUT_S, PeerStatuses
 from plas.deploy.member.processes import MemberError
+from plas.deploy.member.restarts import complete_restart, prepare_restart
 from plas.deploy.member.stalls import Activity, Stall, StallDetector
 from plas.deploy.member.status import DatabaseStatus
 from plas.deploy.member.supervisor import RESTART_DELAY_S
@@ -181,6 +182,7 @@ class SimulatedMember:
         self.flush_s = 0.001
         self.patroni_pause_count = 0
         self.task = None
+        self._tasks, self._patroni_tasks = [], []
 
     def list_peers(self):
         return [member for member in self.cluster.members.values() if member is not self]
@@ -195,7 +197,7 @@ class SimulatedMember:
 
     def start(self):
         self.peers = SimulatedPeers(self)
-        context = SimpleNamespace(
+        context = self._context = SimpleNamespace(
             member=self,
             members=self.cluster.members,
             peers=self.list_peers(),
@@ -207,10 +209,24 @@ class SimulatedMember:
         self.failover = Failover(context, self.peers, self.database, self.etcd, self.etcd, disk)
         self.task = self.cluster.tasks.create_task(self._supervise())
 
+    async def stop(self):
+        """Stop cleanly. Return whether that ended the member, and not a `kill` meanwhile."""
+        task = self.task
+        task.cancel()
+        for patroni_task in self._patroni_tasks:
+            patroni_task.cancel()
+        await self.database.shut_down()
+        preparation = prepare_restart(self._context, self.peers, self.failover, self.etcd)
+        self._tasks.append(self.cluster.tasks.create_task(preparation))
+        await asyncio.wait(self._tasks[-1:])
+        if is_running := self.task is task:
+            self.kill()
+        return is_running
+
     def kill(self):
         self.task.cancel()
         self.task = None
-        for task in self._tasks:
+        for task in self._tasks + self._patroni_tasks:
             task.cancel()
         self.database.stop_server()
 
@@ -224,7 +240,12 @@ class SimulatedMember:
             if not files.wal and files.fallback and not self.failover.find_source():
                 self.database.files = copy(files.fallback)
             await wait_until(lambda: self.etcd.status.has_quorum)
-            await self._run_until_stall(stalls)
+            try:
+                await complete_restart(self._context, self.failover, self.etcd)
+            except MemberError:
+                await asyncio.sleep(RESTART_DELAY_S)
+            else:
+                await self._run_until_stall(stalls)
 
     async def _run_etcd(self):
         while True:
@@ -235,11 +256,11 @@ class SimulatedMember:
     async def _run_until_stall(self, stalls):
         etcd_status, create_task = self.etcd.status, self.cluster.tasks.create_task
         stall = create_task(stalls.wait_for_stall(lambda: Activity.SLEEPING))
-        self._tasks += [stall, create_task(self._run_patroni())]
+        self._patroni_tasks = [stall, create_task(self._run_patroni())]
         await wait_until(lambda: stall.done() or self.etcd.status is not etcd_status)
         is_stalled = stall.done()
-        self._tasks.pop().cancel()
-        self._tasks.pop().cancel()
+        for task in self._patroni_tasks:
+            task.cancel()
         if is_stalled and stall.result() is Stall.DAMAGED:
             await stalls.send_remaining_wal()
         self.database.stop_server()

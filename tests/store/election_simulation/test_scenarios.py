@@ -101,7 +101,7 @@ def test_commits_survive_the_loss_of_a_disk_while_the_old_primary_copies_it():
 
 
 @pytest.mark.xfail(strict=True, reason="A restarted member could have an old disk, so it waits")
-def test_commits_continue_after_a_restart_while_another_member_is_down():
+def test_commits_continue_after_an_unclean_restart_while_another_member_is_down():
     cluster = SimulatedCluster(0)
 
     async def restart_second_member():

@@ -14,7 +14,7 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-from plas.deploy.member.context import LOOPBACK, TICK_S, MemberContext, wait_until
+from plas.deploy.member.context import LOOPBACK, TICK_S, MemberContext
 from plas.deploy.member.etcd_client import EtcdClient
 from plas.deploy.member.etcd_proxy import run_proxy
 from plas.deploy.member.peers import Peers
@@ -91,18 +91,21 @@ class EtcdMember:
         self.status.seed_member = seed_member
         try:
             async with asyncio.timeout(JOIN_TIMEOUT_S):
-                await wait_until(
-                    lambda: any(
-                        self.status.session_id in peer.etcd.admitted_session_ids.values()
-                        for peer in self._peers.get_statuses()
-                    )
-                )
+                while not (seed_status := self._find_admission()):
+                    await asyncio.sleep(TICK_S)
         except TimeoutError:
             raise MemberError(
                 f"{seed_member} did not add this member to its etcd cluster"
             ) from None
         # A seed member that restarts would take a remaining request for a new one.
         self.status.seed_member = None
+        self.status.removed_names = seed_status.removed_names
+
+    def _find_admission(self) -> EtcdStatus | None:
+        for peer in self._peers.get_statuses():
+            if self.status.session_id in peer.etcd.admitted_session_ids.values():
+                return peer.etcd
+        return None
 
     def _compute_bootstrap_token(self) -> str | None:
         peers = self._peers.get_statuses()
@@ -147,9 +150,14 @@ class EtcdMember:
                     and self.status.admitted_session_ids.get(peer.name) != peer.etcd.session_id
                 ):
                     await self._client.replace_member(peer_url)
+                    self.status.removed_names = await self._list_removed_names()
                     self.status.admitted_session_ids[peer.name] = peer.etcd.session_id
                 elif peer.etcd.has_quorum and self._is_better_leader(peer):
                     await self._client.yield_leadership(peer_url)
+
+    async def _list_removed_names(self) -> tuple[str, ...]:
+        peers, has_member = self._context.peers, self._client.has_member
+        return tuple([peer.name for peer in peers if not await has_member(get_peer_url(peer))])
 
     def _is_better_leader(self, peer: MemberStatus) -> bool:
         """Prefer a Raft leader that reaches more members, since only those have a quorum.
@@ -166,7 +174,8 @@ class EtcdMember:
         # etcd listens only on an IP address, not on a host name.
         ip_address = str(socket.getaddrinfo(member.host, None)[0][4][0])
         listen_address = join_address(ip_address, member.etcd_peer_port)
-        cluster = ",".join(f"{name}={get_peer_url(m)}" for name, m in context.members.items())
+        members = [m for m in context.members.values() if m.name not in self.status.removed_names]
+        cluster = ",".join(f"{m.name}={get_peer_url(m)}" for m in members)
         options = {
             "name": member.name,
             "data-dir": data_directory,

@@ -55,11 +55,25 @@ class EtcdClient:
         )
         return bool(reply.get("succeeded"))
 
-    async def replace_member(self, peer_url: str) -> None:
-        """Give the member at `peer_url` a new identity, which has cast no vote and holds no log."""
+    async def pop_key(self, key: str) -> str | None:
+        """Delete `key`, and return the value that it had."""
+        reply = await self._post("kv/deleterange", key=_encode(key), prev_kv=True)
+        for entry in reply.get("prev_kvs", []):
+            return b64decode(entry["value"]).decode()
+        return None
+
+    async def remove_member(self, peer_url: str) -> None:
         for member_id in await self._find_member_ids(peer_url):
             await self._post("cluster/member/remove", ID=member_id)
+
+    async def replace_member(self, peer_url: str) -> None:
+        """Give the member at `peer_url` a new identity, which has cast no vote and holds no log."""
+        await self.remove_member(peer_url)
         await self._post("cluster/member/add", peerURLs=[peer_url])
+
+    async def has_member(self, peer_url: str) -> bool:
+        """Answer from this etcd's own state, without a quorum."""
+        return bool(await self._find_member_ids(peer_url))
 
     async def yield_leadership(self, peer_url: str) -> None:
         """If this etcd is the Raft leader, make the member at `peer_url` the leader."""

@@ -72,7 +72,7 @@ class Failover:
         """The members that may acknowledge this primary's commits, until they restart."""
         self._written_standby_names: list[str] | None = None
         """A new list after each change of `synchronous_standby_names`, and `None` during one."""
-        self._sole_standby: SoleStandby | None = None
+        self.sole_standby: SoleStandby | None = None
         self._former_sole_standby: SoleStandby | None = None
         self.status = self._build_status(database.read_file_status(), [])
 
@@ -109,7 +109,7 @@ class Failover:
         peers = self._peers.get_statuses()
         has_empty_peer = any(not p.database.has_data() and not p.database.system_id for p in peers)
         return self.can_peers_take_over() or (
-            (has_empty_peer or (self._sole_standby is not None and self.status.etcd.has_quorum))
+            (has_empty_peer or (self.sole_standby is not None and self.status.etcd.has_quorum))
             and any(
                 peer.is_caught_up
                 and peer.database.is_following(self.status)
@@ -146,8 +146,8 @@ class Failover:
                 # While PostgreSQL was down, its files can have been replaced or partly rewound.
                 self._started_at = database.started_at
                 self._is_caught_up, self._catch_up_position = False, None
-                self._former_sole_standby = self._sole_standby
-                self._sole_standby = self._written_standby_names = None
+                self._former_sole_standby = self.sole_standby
+                self.sole_standby = self._written_standby_names = None
             if written_names and written_names is self._written_standby_names:
                 self._record_sole_standby(database, written_names)
             self._has_damaged_data = database.is_damaged or (
@@ -307,7 +307,7 @@ class Failover:
     async def _set_standby_names(self, names: list[str]) -> None:
         self._written_standby_names = None
         if names:
-            self._sole_standby = None
+            self.sole_standby = None
         await self._database.set_standby_names(names)
         self._written_standby_names = names
 
@@ -315,14 +315,14 @@ class Failover:
         # A WAL sender that is still connected can have an earlier list of names.
         other_names = {peer.name for peer in self._context.peers}.difference(names)
         if (
-            self._sole_standby is None
+            self.sole_standby is None
             and len(names) == 1
             and database.is_confirmed_primary()
             and database.standby_names == format_standby_names(names)
             and other_names.isdisjoint(database.connected_names)
         ):
             logger.info("%s is the sole standby from %s", names[0], database.position)
-            self._sole_standby = SoleStandby(names[0], database.position)
+            self.sole_standby = SoleStandby(names[0], database.position)
 
     async def _check_catch_up(self) -> None:
         database, primary = self.status.database, self.find_primary()

@@ -68,6 +68,8 @@ class EtcdStatus(msgspec.Struct):
     """The member that is asked to add this one to its etcd cluster."""
     admitted_session_ids: dict[str, str] = {}
     """By member name, the last session that this member has added as a seed member."""
+    removed_names: tuple[str, ...] = ()
+    """The members that were not in the etcd cluster when this member joined or last added one."""
 
 
 class SoleStandby(msgspec.Struct, frozen=True):

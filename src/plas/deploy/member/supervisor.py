@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import secrets
+import signal
 import subprocess
 import sys
 from collections.abc import Awaitable, Callable
@@ -25,6 +26,7 @@ from plas.deploy.member.patroni import (
 )
 from plas.deploy.member.peers import Peers
 from plas.deploy.member.processes import MemberError, run_process
+from plas.deploy.member.restarts import complete_restart, prepare_restart
 from plas.deploy.member.stalls import Stall, StallDetector, read_activity
 from plas.runtime.config import ConfigError
 from plas.store.postgres.replication import choose_first_primary
@@ -92,6 +94,9 @@ class MemberSupervisor:
             self._patroni.terminate()
             # Patroni does not get to this while it waits for an etcd without quorum.
             await self._database.shut_down()
+            self._patroni.send_signal(signal.SIGINT)
+            await asyncio.to_thread(self._patroni.wait)
+            await prepare_restart(self._context, self._peers, self._failover, self._etcd_client)
 
     async def _answer_rewind_hook(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
@@ -126,6 +131,7 @@ class MemberSupervisor:
             await wait_until(lambda: not self._context.is_disk_full())
         await wait_until(lambda: self._etcd.status.has_quorum)
         etcd_status = self._etcd.status
+        await complete_restart(self._context, self._failover, self._etcd_client)
         settings, revision = await self._etcd_client.read_key(CONFIG_KEY)
         if settings != self._cluster_settings:
             await self._etcd_client.replace_key(CONFIG_KEY, revision, self._cluster_settings)

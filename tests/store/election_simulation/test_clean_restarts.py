@@ -1,0 +1,50 @@
+"""Clean restarts of a member while another one is lost."""
+
+import asyncio
+from copy import copy
+
+import pytest
+
+from tests.store.election_simulation.cluster import (
+    FAULT_PHASE_S,
+    SimulatedCluster,
+    find_violation,
+    run_in_virtual_time,
+)
+from tests.store.election_simulation.test_scenarios import assert_commits_continue
+from tests.store.election_simulation.test_sole_standby import isolate_members_and_crash_primaries
+
+
+@pytest.mark.parametrize("has_old_disk", [False, True])
+@pytest.mark.parametrize("names", ["aab", "bba"])
+def test_commits_continue_after_clean_restarts_while_a_member_is_down(names, has_old_disk):
+    cluster = SimulatedCluster(0)
+
+    async def restart_members():
+        cluster.members["c"].kill()
+        for member in map(cluster.members.get, names):
+            old_files = copy(member.database.files)
+            await asyncio.sleep(5)
+            await member.stop()
+            if has_old_disk:
+                member.database.files = old_files
+            member.start()
+            await assert_commits_continue(cluster, after_s=10)
+        cluster.members["c"].start()
+
+    run_in_virtual_time(cluster.run(restart_members))
+
+
+async def restart_members_among_other_faults(cluster):
+    async def restart_members():
+        for _ in range(FAULT_PHASE_S // 5):
+            await asyncio.sleep(cluster.rng.uniform(0.1, 8))
+            member = cluster.members[cluster.rng.choice("abc")]
+            await cluster.restart_cleanly(member, cluster.rng.uniform(0.1, 2))
+
+    await asyncio.gather(isolate_members_and_crash_primaries(cluster), restart_members())
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_commits_survive_clean_restarts_on_any_disk_among_random_faults(seed):
+    assert find_violation(seed, restart_members_among_other_faults) is None
