@@ -46,3 +46,26 @@ async def test_service_file_is_complete_after_the_disk_was_full(context):
     ):
         await run_to_completion(context, "patroni", command)
     await run_to_completion(context, "patroni", command)
+
+
+@pytest.mark.parametrize(
+    ("state", "is_standby", "expected_output"),
+    [
+        ("shut down", False, "started\n"),
+        ("in production", True, "started\n"),
+        ("in production", False, ""),
+        ("shut down in recovery", False, ""),
+    ],
+)
+def test_primary_starts_only_after_a_clean_shutdown(
+    context, tmp_path, state, is_standby, expected_output
+):
+    context.postgres_bin_directory = tmp_path
+    for name, output in (("postgres", "started"), ("pg_controldata", f"cluster state: {state}")):
+        (tmp_path / name).write_text(f"#!/bin/sh\necho {output}\n")
+        (tmp_path / name).chmod(0o700)
+    if is_standby:
+        (tmp_path / "standby.signal").touch()
+    write_patroni_config(context, "promotion", "rewind")
+    command = [context.run_directory / "postgres", "-D", tmp_path, "--config-file=postgresql.conf"]
+    assert subprocess.run(command, capture_output=True, text=True).stdout == expected_output

@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import httpx
@@ -299,7 +300,6 @@ async def test_primary_commits_without_an_etcd_quorum(servers: StoreServers) -> 
         etcd.resume()
 
 
-@pytest.mark.xfail(strict=True, reason="Patroni starts a standby with the value in pg_control")
 async def test_restart_applies_a_lower_max_connections(servers: StoreServers) -> None:
     members = await wait_for_redundancy(servers)
     parameters = {**servers.config.postgres_parameters, "max_connections": 150}
@@ -309,6 +309,13 @@ async def test_restart_applies_a_lower_max_connections(servers: StoreServers) ->
         member.stop()
     for member in members:
         member.start()
-    primary, *_ = await wait_for_redundancy(servers)
-    with connect_to(servers, primary) as connection:
-        assert connection.execute("SHOW max_connections").fetchone() == ("150",)
+
+    def has_lower_value(member) -> bool:
+        with suppress(psycopg.Error), connect_to(servers, member) as connection:
+            return connection.execute("SHOW max_connections").fetchone() == ("150",)
+        return False
+
+    async with run_writer(create_store(servers.config, 0)) as writer:
+        await wait_until(lambda: all(map(has_lower_value, members)))
+        await wait_for_redundancy(servers)
+        await writer.wait_for_commits()

@@ -43,6 +43,9 @@ SELECT pg_is_in_recovery() AS is_standby,
     ARRAY(SELECT application_name FROM pg_stat_replication) AS connected_names,
     current_setting('primary_conninfo') AS configured_source,
     pg_size_bytes(current_setting('wal_keep_size')) AS wal_keep_bytes,
+    (SELECT json_object_agg(name, current_setting(name)::integer)
+     FROM unnest(ARRAY['max_connections', 'max_locks_per_transaction', 'max_prepared_transactions',
+                       'max_wal_senders', 'max_worker_processes']) AS name) AS limits,
     EXISTS (SELECT FROM pg_replication_slots WHERE wal_status = 'lost') AS has_invalid_slot,
     EXISTS (SELECT FROM pg_stat_activity WHERE application_name = '{DAMAGE_REPORT_NAME}')
         OR EXISTS (SELECT FROM pg_stat_database
@@ -308,6 +311,7 @@ class Database:
             standby_names=row.standby_names,
             connected_names=tuple(row.connected_names),
             wal_keep_bytes=row.wal_keep_bytes,
+            limits=row.limits,
             has_invalid_slot=row.has_invalid_slot,
             is_damaged=self._damaged_run == row.started_at,
             promoted_at=self._promoted_at and self._find_fork(self._promoted_at, position),

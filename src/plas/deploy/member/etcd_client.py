@@ -18,18 +18,20 @@ def _encode(text: str) -> str:
     return b64encode(text.encode()).decode()
 
 
+def create_http_client(context: MemberContext, port: int, timeout_s: float) -> httpx.AsyncClient:
+    """Return a client for the member's own etcd or Patroni."""
+    tls_context = ssl.create_default_context(cafile=context.authority_path)
+    tls_context.load_cert_chain(context.certificate_path)
+    url = f"https://{LOOPBACK}:{port}"
+    return httpx.AsyncClient(base_url=url, verify=tls_context, timeout=timeout_s, trust_env=False)
+
+
 class EtcdClient:
     """Every method raises `MemberError` if etcd is down or has no quorum."""
 
     def __init__(self, context: MemberContext) -> None:
-        tls_context = ssl.create_default_context(cafile=context.authority_path)
-        tls_context.load_cert_chain(context.certificate_path)
-        self._http = httpx.AsyncClient(
-            base_url=f"https://{LOOPBACK}:{context.member.etcd_client_port}/v3/",
-            verify=tls_context,
-            timeout=REQUEST_TIMEOUT_S,
-            trust_env=False,
-        )
+        port = context.member.etcd_client_port
+        self._http = create_http_client(context, port, REQUEST_TIMEOUT_S)
 
     async def read_key(self, key: str) -> tuple[str | None, int]:
         """Return the value and the revision of `key`, or `None` and 0. It needs a quorum."""
@@ -91,7 +93,7 @@ class EtcdClient:
 
     async def _post(self, path: str, **fields: Any) -> Any:
         try:
-            response = await self._http.post(path, json=fields)
+            response = await self._http.post(f"/v3/{path}", json=fields)
         except (httpx.HTTPError, OSError) as error:
             raise MemberError(f"etcd request {path} failed: {error!r}") from error
         if response.is_error:

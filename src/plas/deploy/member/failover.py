@@ -74,6 +74,9 @@ class Failover:
         """A new list after each change of `synchronous_standby_names`, and `None` during one."""
         self.sole_standby: SoleStandby | None = None
         self._former_sole_standby: SoleStandby | None = None
+        self.has_pending_restart = False
+        self.is_primary_restarting = False
+        """While this is set, the standbys hold no election."""
         self.status = self._build_status(database.read_file_status(), [])
 
     def find_primary(self) -> MemberStatus | None:
@@ -216,7 +219,8 @@ class Failover:
             is_caught_up=self._is_caught_up,
             has_damaged_data=self._has_damaged_data,
             former_sole_standby=self._former_sole_standby,
-            is_promoting=self._promoting_ticks > 0,
+            has_pending_restart=self.has_pending_restart,
+            is_promoting=self._promoting_ticks > 0 or self.is_primary_restarting,
             lacks_primary=(
                 self._primary_age_ticks >= FAILOVER_TICKS
                 or self._slow_disk_ticks >= SLOW_DISK_TICKS
@@ -293,8 +297,10 @@ class Failover:
         self._remove_lost_standby()
         if self._standby_session_ids and self.status.database.promoted_at is not None:
             self._database.confirm_promotion()
-        if self.status.database.standby_names != format_standby_names(self._standby_session_ids):
-            await self._set_standby_names(list(self._standby_session_ids))
+        names = list(self._standby_session_ids)
+        setting = self.status.database.standby_names
+        if self._written_standby_names is None or setting != format_standby_names(names):
+            await self._set_standby_names(names)
 
     def _remove_lost_standby(self) -> None:
         """Leave a sole standby, so that no election after a crash needs the lost one."""

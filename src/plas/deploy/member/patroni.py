@@ -172,10 +172,19 @@ def _write_postgres_script(context: MemberContext) -> Path:
     """Skip Patroni's crash recovery in single-user mode, which appends up to a segment of WAL.
 
     An old or damaged disk would then outrank intact ones. A standby recovers without writing WAL,
-    and pg_rewind runs its own recovery.
+    and pg_rewind runs its own recovery. For the same reason, a primary can restart as one only
+    after a clean shutdown.
     """
-    program = shlex.quote(str(context.postgres_bin_directory / "postgres"))
-    return _write_script(context, "postgres", f'[ "$1" = --single ] || exec {program} "$@"\n')
+    directory = shlex.quote(str(context.postgres_bin_directory))
+    script = f"""\
+case $1,$3 in
+--single,*) exit ;;
+-D,--config-file=*)
+    [ -e "$2/standby.signal" ] || {directory}/pg_controldata "$2" | grep -q 'state: *shut down$'
+esac
+exec {directory}/postgres "$@"
+"""
+    return _write_script(context, "postgres", script)
 
 
 def _write_basebackup_script(context: MemberContext) -> Path:

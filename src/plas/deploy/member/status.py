@@ -37,6 +37,8 @@ class DatabaseStatus(msgspec.Struct, frozen=True):
     """
     wal_keep_bytes: int = 0
     """The setting `wal_keep_size`. A standby keeps no more WAL for a peer that lags behind it."""
+    limits: dict[str, int] = {}
+    """The settings for which a standby needs at least the primary's value."""
     has_invalid_slot: bool = False
     is_damaged: bool = False
     """This run of PostgreSQL has read a damaged page."""
@@ -103,6 +105,8 @@ class MemberStatus(msgspec.Struct, frozen=True):
     """Since the member started, some run of PostgreSQL has read damage in its current data."""
     former_sole_standby: SoleStandby | None = None
     """Set if the previous run of PostgreSQL ended as a primary with a sole standby."""
+    has_pending_restart: bool = False
+    """PostgreSQL is about to restart, to lower its `limits`."""
 
 
 def summarize_store(primary: MemberStatus, peers: list[MemberStatus]) -> StoreStatus:
@@ -117,6 +121,7 @@ def summarize_store(primary: MemberStatus, peers: list[MemberStatus]) -> StoreSt
     ready_count = sum(
         member.is_caught_up
         and (member is primary or not member.has_damaged_data)
+        and not member.has_pending_restart
         and member.etcd.has_quorum
         and not reachable_names.intersection(member.unreachable_names)
         and member.database.position[1] >= min_lsn

@@ -18,6 +18,7 @@ from plas.deploy.member.disk import DiskMonitor
 from plas.deploy.member.etcd import EtcdMember, check_etcd_version
 from plas.deploy.member.etcd_client import EtcdClient
 from plas.deploy.member.failover import Failover
+from plas.deploy.member.limits import LimitUpdater
 from plas.deploy.member.patroni import (
     CONFIG_KEY,
     build_cluster_settings,
@@ -60,6 +61,7 @@ class MemberSupervisor:
             context, self._peers, self._database, self._etcd, self._etcd_client, self._disk
         )
         self._stalls = StallDetector(self._failover, self._database)
+        self._limits = LimitUpdater(context, self._peers, self._failover)
         self._patroni: subprocess.Popen[bytes] | None = None
         self._is_draining = False
 
@@ -82,6 +84,7 @@ class MemberSupervisor:
                     tasks.create_task(self._failover.run_elections())
                     tasks.create_task(self._disk.run_probes(self._failover.is_primary_slow))
                     tasks.create_task(self._database.run_writeback())
+                    tasks.create_task(self._limits.run())
                     tasks.create_task(self._repeat(self._etcd.run_session))
                     tasks.create_task(self._repeat(self._run_patroni))
             except* ConfigError as errors:
