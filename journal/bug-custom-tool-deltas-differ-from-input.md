@@ -10,6 +10,10 @@ cut, the deltas had the string and the final item had the whole arguments.
 **Fix.** `InputReader` produces both. What follows the valid part of a malformed string is passed on
 verbatim, in a last delta.
 
+**Regression, found by a second model.** Arguments that ended inside the string, with the finish reason `stop`, became a
+completed call with a valid-looking input, which an agent would run. Such an input is the whole arguments again. A stream
+that has sent a part of it ends in `stream_diverged`.
+
 **Cost.** The input of a malformed call no longer starts with `{"input": "`, also in the repeat of a
 stored result.
 

@@ -1,9 +1,12 @@
 """A streamed follow-up gets keep-alives while it waits for the prompt of a running response."""
 
+import json
+
 import pytest
 
 from plas.gateway.compatible.responses_chain import ResponseId
 from plas.protocol import calls
+from plas.protocol.chat import MAX_PART_COUNT
 from plas.runtime.config import GatewaySettings
 from tests.http.background import wait_until
 
@@ -59,6 +62,15 @@ def test_error_after_a_keep_alive_is_an_event(scripted, is_submitted):
     request = receive_submit(scripted, read) if is_submitted else read
     scripted.owner.send_error(request, "program_deleted")
     assert read_event_names(stream) == ["failed"]
+
+
+def test_copy_of_a_message_with_too_many_parts_is_a_client_error(scripted):
+    stream, read = start_follow_up(scripted)
+    scripted.owner.send_call(read)
+    content = [{"type": "text", "text": "a"}] * (MAX_PART_COUNT + 1)
+    part = calls.PromptPart(json.dumps([{"role": "user", "content": content}]).encode(), None)
+    scripted.owner.send(calls.Prompt(scripted.owner.receive(calls.GetPrompt).request_id, [part]))
+    assert "invalid_prompt" in stream.read_remaining_events()[-1]
 
 
 @pytest.mark.parametrize("headers", [{"X-Call-Id": "c"}, None])

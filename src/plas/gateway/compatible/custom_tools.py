@@ -10,6 +10,7 @@ from plas.protocol.chat import is_json
 
 _PARAMETERS = {"type": "object", "properties": {"input": {"type": "string"}}, "required": ["input"]}
 _match_opening = re.compile(r'\s*\{\s*"input"\s*:\s*"').match
+_match_string_end = re.compile(r'(?:[^"\\]++|\\.)*+"', re.DOTALL).match
 # A string's characters up to its end, an incomplete escape, or half of a surrogate pair.
 _CHARACTERS = re.compile(
     r'(?:[^"\\]++|\\["\\/bfnrt]|\\u(?![dD][89a-fA-F])[0-9a-fA-F]{4}'
@@ -56,6 +57,12 @@ class InputReader:
         remainder = arguments[self._index :]
         is_closed = remainder.rstrip() == '"' or is_json('{"input":"' + remainder)
         return text if is_closed and remainder.startswith('"') else text + remainder
+
+
+def is_input_unterminated(arguments: str) -> bool:
+    """Return whether `arguments` end inside the string of the input."""
+    opening = _match_opening(arguments)
+    return bool(opening and not _match_string_end(arguments, opening.end()))
 
 
 def build_custom_function(

@@ -73,10 +73,10 @@ class Renderer(ABC):
             texts[index] = self._repair_arguments(tool_call.function.arguments)
             tools.append((tool_call.id, tool_call.function.name))
         if tools[: len(self._sent_tools)] != self._sent_tools:
-            raise _build_divergence_error()
+            raise build_divergence_error()
         for channel, sent_text in self._sent_texts.items():
             if not texts[channel].startswith(sent_text):
-                raise _build_divergence_error()
+                raise build_divergence_error()
         events = b""
         if self._channel is not None:
             events = self._extend_channel(self._channel, 0, texts.pop(self._channel))
@@ -101,7 +101,7 @@ class Renderer(ABC):
     def _render_late_arguments(self, channel: int, text: str) -> bytes:
         """Render the rest of arguments that were complete JSON when their tool call was closed."""
         if text.strip(" \t\r\n"):
-            raise _build_divergence_error()
+            raise build_divergence_error()
         return b""
 
     def _decode_tool_calls(self, call: Call) -> list[ToolCall]:
@@ -124,7 +124,7 @@ class Renderer(ABC):
     def _start_tool(self, channel: int, tool_call_id: str, name: str) -> bytes:
         if channel < len(self._sent_tools):
             if self._sent_tools[channel] != (tool_call_id, name):
-                raise _build_divergence_error()
+                raise build_divergence_error()
             return b""
         events = self._render_tool_start(channel, self._tag_tool_call_id(tool_call_id), name)
         self._sent_tools.append((tool_call_id, name))
@@ -137,7 +137,7 @@ class Renderer(ABC):
             if overlap < 0:
                 return b""
             if not sent_text.startswith(text[:overlap], offset):
-                raise _build_divergence_error()
+                raise build_divergence_error()
             text = text[overlap:]
         if not text:
             return b""
@@ -147,7 +147,7 @@ class Renderer(ABC):
         return events
 
 
-def _build_divergence_error() -> HttpError:
+def build_divergence_error() -> HttpError:
     return HttpError(
         503,
         "stream_diverged",

@@ -10,6 +10,7 @@ from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from plas.gateway.compatible.content import append_reasoning
 from plas.gateway.compatible.requests import Parent
+from plas.gateway.errors import decode_json
 from plas.gateway.hashing import KeyedHash
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.identifiers import DERIVED_ID_PREFIX, is_valid_id
@@ -173,7 +174,10 @@ def _copy_prompt(
 ) -> CallInput:
     messages: list[ChatMessage] = []
     for part in parts:
-        stored_messages = _messages_decoder.decode(decompress_content(part.content))
+        content = decompress_content(part.content)
+        stored_messages = decode_json(
+            _messages_decoder, content, "prompt of `previous_response_id`"
+        )
         messages += (message for message in stored_messages if message.role != TOOLS_ROLE)
         if output := part.output:
             tool_calls = decode_tool_calls(output.tool_calls) or None

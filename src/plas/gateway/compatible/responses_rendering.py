@@ -4,9 +4,13 @@ import time
 
 import msgspec
 
-from plas.gateway.compatible.custom_tools import InputReader, decode_custom_input
+from plas.gateway.compatible.custom_tools import (
+    InputReader,
+    decode_custom_input,
+    is_input_unterminated,
+)
 from plas.gateway.compatible.errors import StreamedError, build_openai_detail, is_context_overflow
-from plas.gateway.compatible.rendering import Renderer
+from plas.gateway.compatible.rendering import Renderer, build_divergence_error
 from plas.gateway.compatible.responses_bodies import (
     CustomToolCallItem,
     FunctionCallItem,
@@ -26,7 +30,7 @@ from plas.gateway.compatible.responses_chain import ResponseId, build_previous_r
 from plas.gateway.compatible.responses_request import OfferedTool, ResponsesRequest
 from plas.gateway.http.exchange import HttpError
 from plas.protocol.calls import Admitted, Call
-from plas.protocol.chat import decode_details, get_token_count
+from plas.protocol.chat import decode_details, decode_tool_calls, get_token_count
 from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
 
 _INCOMPLETE_REASONS: dict[str | None, str] = {
@@ -76,6 +80,8 @@ class ResponseRenderer(Renderer):
         self._item_indexes: dict[int, int] = {}
         """The index of the last output item of each channel."""
         self._input_readers: dict[int, InputReader] = {}
+        self._verbatim_channels: set[int] = set()
+        """The custom tool calls whose input is their whole arguments."""
         self._item_offset = 0
         """Where the last item starts in the text of its channel."""
 
@@ -88,9 +94,10 @@ class ResponseRenderer(Renderer):
         if call.text or not call.tool_calls:
             item_id = self._build_item_id(TEXT_CHANNEL)
             output.append(MessageItem(item_id, "completed", [OutputText(call.text)]))
+        self._verbatim_channels = self._find_cut_inputs(call)
         for index, tool_call in enumerate(self._decode_tool_calls(call)):
             item = self._build_tool_item(index, tool_call.id, tool_call.function.name)
-            _complete_tool_item(item, "completed", tool_call.function.arguments)
+            self._complete_tool_item(index, item, "completed", tool_call.function.arguments)
             output.append(item)
         output[-1].status = status
         return _encode(self._response)
@@ -98,6 +105,12 @@ class ResponseRenderer(Renderer):
     def render_stream_start(self, call: Admitted | Call) -> bytes:
         self._identify_response(call)
         return self._render_event("created", response=self._response) + self.render_keep_alive()
+
+    def render_stream_end(self, call: Call) -> bytes:
+        self._verbatim_channels = self._find_cut_inputs(call)
+        if not self._verbatim_channels.isdisjoint(self._input_readers):
+            raise build_divergence_error()
+        return super().render_stream_end(call)
 
     def render_keep_alive(self) -> bytes:
         # This is not a comment, because Codex measures its idle timeout between events.
@@ -136,7 +149,7 @@ class ResponseRenderer(Renderer):
             events = self._add_text_item(channel, len(self._sent_texts[channel]) - len(text))
         index = self._item_indexes[channel]
         item = self._response.output[index]
-        if type(item) is CustomToolCallItem:
+        if type(item) is CustomToolCallItem and channel not in self._verbatim_channels:
             reader = self._input_readers.setdefault(channel, InputReader())
             if not (text := reader.read_new_input(self._sent_texts[channel])):
                 return b""
@@ -146,7 +159,7 @@ class ResponseRenderer(Renderer):
         events = super()._render_late_arguments(channel, text)
         item = self._response.output[self._item_indexes[channel]]
         assert isinstance(item, ToolCallItem)
-        _complete_tool_item(item, item.status, self._sent_texts[channel] + text)
+        self._complete_tool_item(channel, item, item.status, self._sent_texts[channel] + text)
         return events
 
     def _render_delta_event(self, index: int, text: str) -> bytes:
@@ -187,10 +200,11 @@ class ResponseRenderer(Renderer):
         item, text = self._response.output[index], self._sent_texts[self._channel]
         render = self._render_item_event
         if isinstance(item, ToolCallItem):
-            _complete_tool_item(item, status, text)
+            self._complete_tool_item(self._channel, item, status, text)
             if isinstance(item, CustomToolCallItem):
                 reader = self._input_readers.get(self._channel, InputReader())
-                remainder = reader.read_remaining_input(text)
+                is_verbatim = self._channel in self._verbatim_channels
+                remainder = "" if is_verbatim else reader.read_remaining_input(text)
                 events = self._render_delta_event(index, remainder) if remainder else b""
                 events += render("custom_tool_call_input.done", input=item.input)
             else:
@@ -228,6 +242,27 @@ class ResponseRenderer(Renderer):
         item.namespace = namespace or msgspec.UNSET
         return item
 
+    def _find_cut_inputs(self, call: Call) -> set[int]:
+        """The start of an input can look valid, so only an `incomplete` item may consist of it."""
+        tool_calls = decode_tool_calls(call.tool_calls) if self._translated_tools else []
+        end = -1 if call.finish_reason in _INCOMPLETE_REASONS else None
+        return {
+            index
+            for index, tool_call in enumerate(tool_calls[:end])
+            if self._translated_tools.get(tool_call.function.name, (False,))[-1]
+            and is_input_unterminated(tool_call.function.arguments)
+        }
+
+    def _complete_tool_item(
+        self, channel: int, item: ToolCallItem, status: Status, arguments: str
+    ) -> None:
+        item.status = status
+        if isinstance(item, CustomToolCallItem):
+            is_verbatim = channel in self._verbatim_channels
+            item.input = arguments if is_verbatim else decode_custom_input(arguments)
+        else:
+            item.arguments = arguments
+
     def _complete_response(self, call: Call) -> Status:
         response = self._response
         reason = _INCOMPLETE_REASONS.get(call.finish_reason)
@@ -255,11 +290,3 @@ class ResponseRenderer(Renderer):
         data = {"type": f"response.{event}", "sequence_number": self._event_count, **fields}
         self._event_count += 1
         return b"event: response.%b\ndata: %b\n\n" % (event.encode(), _encode(data))
-
-
-def _complete_tool_item(item: ToolCallItem, status: Status, arguments: str) -> None:
-    item.status = status
-    if isinstance(item, CustomToolCallItem):
-        item.input = decode_custom_input(arguments)
-    else:
-        item.arguments = arguments
