@@ -152,3 +152,13 @@ async def test_connection_that_a_firewall_can_have_forgotten_is_not_used(postgre
 async def test_url_parameter_that_the_server_rejects_is_named(postgres, parameter):
     rejection = await read_rejection(f"{postgres.url}?{parameter}")
     assert parameter.partition("=")[0] in rejection
+
+
+async def test_reference_before_the_log_start_is_rejected_while_the_archive_lags(postgres):
+    async with connect_store(postgres) as store:
+        await open_and_acquire(store)
+        await store.commit([build_batch(1, prompts=b"text")])
+        await store.commit([build_batch(2, log_start=2, archived_prompts=[("p", 1, 1, 0, 2)])])
+        postgres.execute("UPDATE plas_cell_0.archive_positions SET log_start = 1")
+        with pytest.raises(StorePermanentError, match="outside the log"):
+            await store.commit([build_batch(3, log_start=2, archived_prompts=[("p", 2, 1, 2, 2)])])

@@ -123,14 +123,14 @@ CREATE FUNCTION get_slice(data bytea, bounds jsonb) RETURNS bytea IMMUTABLE
 CREATE FUNCTION apply_batch(batch_shard integer, batch_number bigint, batch jsonb, data bytea)
 RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+    IF batch['archived_prompts'] <> '[]' THEN
+        PERFORM check_references(batch_shard, batch_number, batch['archived_prompts']);
+    END IF;
     UPDATE shards SET
         commit_number = batch_number,
         log_start = batch['log_start']::bigint,
         replay_start = batch['replay_start']::bigint
     WHERE shard = batch_shard;
-    IF batch['archived_prompts'] <> '[]' THEN
-        PERFORM check_references(batch_shard, batch_number, batch['archived_prompts']);
-    END IF;
     INSERT INTO log
     SELECT batch_number, batch_shard, segment,
         jsonb_build_object(
@@ -269,7 +269,7 @@ CREATE FUNCTION check_references(checked_shard integer, last_number bigint, item
 RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     IF EXISTS (
-        SELECT FROM archive_positions, jsonb_array_elements(items) AS item
+        SELECT FROM shards, jsonb_array_elements(items) AS item
         WHERE shard = checked_shard AND item[2]::bigint NOT BETWEEN log_start AND last_number
     ) THEN
         RAISE 'commit % of shard % archives a prompt outside the log', last_number, checked_shard;
