@@ -50,7 +50,8 @@ SELECT pg_is_in_recovery() AS is_standby,
     EXISTS (SELECT FROM pg_stat_activity WHERE application_name = '{DAMAGE_REPORT_NAME}')
         OR EXISTS (SELECT FROM pg_stat_database
                    WHERE checksum_last_failure > pg_postmaster_start_time()) AS is_damaged,
-    (SELECT conninfo FROM pg_stat_wal_receiver) AS current_source,
+    (SELECT format('host=%s port=%s', sender_host, sender_port) FROM pg_stat_wal_receiver)
+        AS current_source,
     EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming') AS is_streaming,
     EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
             AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'))

@@ -145,11 +145,8 @@ def write_patroni_config(
             },
             "pgpass": str(context.run_directory / "pgpass"),
             "authentication": {
-                "superuser": {"username": SUPERUSER, **context.get_login(SUPERUSER)},
-                "replication": {
-                    "username": REPLICATION_ROLE,
-                    **context.get_login(REPLICATION_ROLE),
-                },
+                "superuser": _build_login(context, SUPERUSER),
+                "replication": _build_login(context, REPLICATION_ROLE),
             },
             "pg_hba": [
                 f"{hba_type} {database} all all scram-sha-256"
@@ -162,6 +159,14 @@ def write_patroni_config(
     }
     path = context.run_directory / "patroni.yaml"
     return context.write_private_file(path, msgspec.json.encode(settings))
+
+
+def _build_login(context: MemberContext, role: str) -> dict[str, str]:
+    login = {"username": role, **context.get_login(role)}
+    if context.config.tls and context.member.host == LOOPBACK:
+        # Patroni connects to this address as `localhost`, which the certificate need not name.
+        login["sslmode"] = "verify-ca"
+    return login
 
 
 def _format_hook(socket_name: str) -> str:
