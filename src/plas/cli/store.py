@@ -1,9 +1,13 @@
-"""Run a cell's store: the SQLite server, or one member of replicated PostgreSQL."""
+"""Run a cell's store: the SQLite server, or one member of replicated PostgreSQL.
+
+SIGHUP reloads the certificate.
+"""
 
 import argparse
 import asyncio
 import logging
 import signal
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,6 +20,7 @@ from plas.deploy.data_directory import IDENTITY_FILE, lock_cluster, sync_path
 from plas.deploy.member.context import MemberContext
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.ports import join_address
+from plas.runtime.reload import reload_on_hangup
 from plas.runtime.security import build_credentials, check_listen_address
 from plas.store.connect import adopt_store, clear_rollback, get_sqlite_address
 from plas.store.interface import Layout, StorePermanentError, StoreUnavailableError
@@ -106,11 +111,20 @@ def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
             uvloop.run(_run_sqlite(config, arguments))
 
 
+def _renew_certificate_on_hangup(
+    config: ClusterConfig, on_renewal: Callable[[], None] = lambda: None
+) -> None:
+    """A store has no other setting that a reload changes, so it does not read the file again."""
+    if config.tls is not None:
+        reload_on_hangup(config, lambda: config, lambda _config: on_renewal())
+
+
 async def _run_sqlite(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     address = arguments.listen or get_sqlite_address(config, arguments.cell)
     check_listen_address(config, address)
     layout = Layout(arguments.cell, config.get_initial_cell_count(), config.shard_count)
     credentials = build_credentials(config, arguments.cell)
+    _renew_certificate_on_hangup(config)
     stop_event = asyncio.Event()
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
@@ -126,6 +140,7 @@ async def _run_member(config: ClusterConfig, arguments: argparse.Namespace, lock
     context.inherited_fds.append(lock_fd)
     check_listen_address(config, join_address(context.member.host, context.member.status_port))
     supervisor = MemberSupervisor(context)
+    _renew_certificate_on_hangup(config, supervisor.renew_certificate)
     running = asyncio.create_task(supervisor.run())
 
     def stop() -> None:

@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 
 from plas.runtime.config import ClusterConfig, ConfigError
+from plas.runtime.security import renew_credentials
 
 RESTART_KEYS = (
     "secret",
@@ -101,6 +102,8 @@ def reload_on_hangup(
             if message:
                 logger.warning("%s", message)
             if is_requested or reloaded != config:
+                if reloaded.tls is not None:
+                    renew_credentials(reloaded.tls)
                 apply_config(reloaded)
                 config = reloaded
                 logger.info("reloaded the configuration")

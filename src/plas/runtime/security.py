@@ -4,10 +4,14 @@ import ipaddress
 import re
 import ssl
 from contextlib import suppress
+from weakref import WeakSet
 
 from plas.protocol.base import PROTOCOL_VERSION
 from plas.protocol.rpc import Credentials, split_address
 from plas.runtime.config import ClusterConfig, ConfigError, TlsSettings
+
+_credential_contexts: WeakSet[ssl.SSLContext] = WeakSet()
+"""Those of this process's `Credentials`, which its listeners and links keep while they run."""
 
 
 def is_loopback(host: str) -> bool:
@@ -77,7 +81,19 @@ def build_credentials(config: ClusterConfig, cell: int) -> Credentials:
         f"protocol {PROTOCOL_VERSION}, cell {cell} of {config.get_initial_cell_count()}, "
         f"{config.shard_count} initial shards, fleet_id {config.fleet_id!r}"
     )
-    return Credentials(config.secret, layout, *build_tls_contexts(config.tls) if config.tls else ())
+    contexts = build_tls_contexts(config.tls) if config.tls else ()
+    _credential_contexts.update(contexts)
+    return Credentials(config.secret, layout, *contexts)
+
+
+def renew_credentials(tls: TlsSettings) -> None:
+    """Give all `Credentials` of this process the certificate of `tls`, and add its authorities."""
+    build_tls_contexts(tls)  # Invalid files raise `ConfigError` before any change.
+    for context in list(_credential_contexts):
+        if context.protocol is ssl.PROTOCOL_TLS_SERVER:
+            context.load_cert_chain(tls.certificate_file, tls.key_file)
+        else:
+            context.load_verify_locations(tls.ca_file)
 
 
 def parse_protocol_version(layout: bytes) -> int | None:

@@ -167,6 +167,12 @@ class Database:
                 async with asyncio.timeout(SHUTDOWN_TIMEOUT_S):
                     await wait_until(lambda: self._find_server() != server)
 
+    def reload_files(self) -> None:
+        """Use a signal, because no connection opens once the certificate has expired."""
+        if server := self._find_server():
+            with suppress(psutil.NoSuchProcess):
+                server.send_signal(signal.SIGHUP)
+
     def _find_server(self) -> psutil.Process | None:
         with suppress(OSError, ValueError, psutil.Error):
             process = psutil.Process(int(self._pid_path.read_text().partition("\n")[0]))

@@ -154,7 +154,7 @@ def write_patroni_config(
             ],
             "basebackup": {"checkpoint": "fast"},
             "pre_promote": _format_hook(promotion_socket_name),
-            "parameters": _write_tls_parameters(context),
+            "parameters": write_tls_parameters(context),
         },
     }
     path = context.run_directory / "patroni.yaml"
@@ -235,7 +235,7 @@ def _write_script(context: MemberContext, name: str, script: str) -> Path:
     return path
 
 
-def _write_tls_parameters(context: MemberContext) -> dict[str, str]:
+def write_tls_parameters(context: MemberContext) -> dict[str, str]:
     tls = context.config.tls
     if tls is None:
         return {"ssl": "off"}

@@ -24,6 +24,7 @@ from plas.deploy.member.patroni import (
     build_cluster_settings,
     check_parameters,
     write_patroni_config,
+    write_tls_parameters,
 )
 from plas.deploy.member.peers import Peers
 from plas.deploy.member.processes import MemberError, run_process
@@ -89,6 +90,13 @@ class MemberSupervisor:
                     tasks.create_task(self._repeat(self._run_patroni))
             except* ConfigError as errors:
                 raise errors.exceptions[0] from None
+
+    def renew_certificate(self) -> None:
+        try:
+            write_tls_parameters(self._context)
+        except OSError as error:
+            raise ConfigError(f"cannot copy the certificate for PostgreSQL: {error}") from error
+        self._database.reload_files()
 
     async def drain(self) -> None:
         """Shut PostgreSQL down cleanly, so that its next start needs no crash recovery."""
