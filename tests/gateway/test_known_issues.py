@@ -11,7 +11,9 @@ from plas.gateway.large_bodies import MIN_VALUE_LIMIT
 from plas.gateway.tool_call_ids import find_program_tag, tag_tool_call_id
 from plas.protocol import calls
 from plas.protocol.chat import ChatMessage, FunctionCall, ToolCall
+from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX
 from plas.protocol.routing import SUCCESSOR_SEPARATOR
+from plas.runtime.config import GatewaySettings
 from plas.scheduler.core.state import Program
 from plas.scheduler.core.submission import RequestError, find_submitted_call
 from plas.scheduler.log.records import CallSummary
@@ -75,3 +77,23 @@ def test_long_tool_call_id_carries_its_inferred_program():
     tool_call_id = tag_tool_call_id(program_id, "Zq" * 16)  # The length of llama.cpp's IDs.
     message = ChatMessage("assistant", tool_calls=[ToolCall(tool_call_id, FunctionCall("run"))])
     assert find_program_tag(message)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stream has already started")
+def test_overflow_after_a_long_wait_has_its_status(start_scripted):
+    scripted = start_scripted(gateway=GatewaySettings(keep_alive_interval_s=0.01))
+    stream = scripted.send("POST", "/v1/messages", {"messages": [USER], "stream": True})
+    scripted.owner.send_call(submit := scripted.owner.receive(calls.Submit), "waiting")
+    status = stream.read_head().status
+    scripted.owner.send_call(submit, "failed", error=f"{CONTEXT_OVERFLOW_PREFIX}too long")
+    assert status == 400
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Codex sends this form by default")
+def test_web_search_in_the_form_of_codex_is_not_omitted(scripted):
+    tools = [
+        {"type": "function", "name": "run"},
+        {"type": "web_search", "external_web_access": True},
+    ]
+    submit = receive_submit(scripted, "/v1/responses", {"input": "a", "tools": tools})
+    assert b"web_search" in submit.content

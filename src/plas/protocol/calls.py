@@ -100,7 +100,8 @@ class Submit(Request):
     body_mac: bytes = b""
     """A 4-byte key ID and a keyed hash of the call's definition. It tells apart two calls whose
     `body_hash` collides. A suffix holds the thinking budget and the truncation, which neither hash
-    covers. A call that store schema 9 holds has no suffix, and matches any."""
+    covers, and an unkeyed checksum of the request. A call of an earlier release lacks the checksum
+    or the whole suffix, and matches any."""
     retry_key: bytes = b""
     """A keyed hash of the tenant and the whole body, set only if the gateway generated `call_id`.
 

@@ -1,0 +1,17 @@
+# Records of 0.1.0 and 0.2.0 cannot tell some requests apart
+
+**Found by** a model, testing 0.3.0. **Open.**
+
+**Symptom.** A call ID of those releases that is reused with another thinking budget gets the stored result, as does
+a prompt constructed to have the XXH3 hash of a call of 0.1.0. After such a release deleted a program, new call IDs in
+its conversation get 410.
+
+**Cause.** Those releases ignored the budget, 0.1.0 stored no keyed hash, and their tombstones have no call IDs.
+
+**Why there is no fix.** Requests with two budgets left identical records, so any rule answers both alike. Rejecting
+both would take the stored result from every correct repeat that has a budget. Accepting both returns what that release
+would have computed for either, since its server never saw the budget. A tombstone without IDs must reject every ID,
+or a deleted call could run again.
+
+**Test.** `test_call_of_an_earlier_release_does_not_match_another_thinking_budget` in
+tests/gateway/test_known_issues.py, which is expected to fail.
