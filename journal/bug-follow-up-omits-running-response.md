@@ -14,6 +14,7 @@ no dependency.
 
 **Regression, found by a second model:** A streamed follow-up was silent while it waited, so a read
 timeout ended it. It now gets its headers and comments (`tests/gateway/test_waiting_follow_ups.py`).
+A third model saw that an error after those comments lacked `response.created`, which now precedes it.
 
 **Cost:** One more read per copy. Headers that precede the admission name no inferred program.
 

@@ -61,7 +61,7 @@ def test_error_after_a_keep_alive_is_an_event(scripted, is_submitted):
     stream, read = start_follow_up(scripted)
     request = receive_submit(scripted, read) if is_submitted else read
     scripted.owner.send_error(request, "program_deleted")
-    assert read_event_names(stream) == ["failed"]
+    assert read_event_names(stream) == ["created", "failed"]
 
 
 def test_copy_of_a_message_with_too_many_parts_is_a_client_error(scripted):

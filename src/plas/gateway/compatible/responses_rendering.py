@@ -126,16 +126,18 @@ class ResponseRenderer(Renderer):
         if is_context_overflow(error):
             detail = build_openai_detail(error)
             code, message = detail.code, detail.message
+        events = b""
+        if not self._event_count:  # SDKs require this as the first event.
+            self._response.id = self._id.encode()
+            events = self._render_event("created", response=self._response)
         self._response.status, self._response.output = "failed", []
         self._response.error = {"code": code, "message": message}
-        return self._render_event("failed", response=self._response)
+        return events + self._render_event("failed", response=self._response)
 
     def translate_error(self, error: HttpError) -> HttpError:
         if self._is_streaming and is_context_overflow(error):
             # Some versions of Codex recognize an overflow only by this event.
-            self._response.id = self._id.encode()
-            events = self._render_event("created", response=self._response)
-            return StreamedError(error, events + self.render_stream_error(error))
+            return StreamedError(error, self.render_stream_error(error))
         if error.code in _MISSING_PARENT_CODES and self._response.previous_response_id:
             return build_previous_response_error(error.message)
         return error
