@@ -2,7 +2,7 @@
 
 **Found by** a model, testing 0.3.0.
 
-**Symptom.** vLLM answers 400 if the prompt plus `max_tokens` exceeds its context, and plas answered 200. A server that
+**Symptom.** vLLM answers 400 if `max_tokens` exceeds its context, and plas answered 200. A server that
 rejected `budget_tokens` ran the call without it, and could reason beyond the budget.
 
 **Cause.** Claude Code always sends both fields, so the adapter repeated every rejected request without them.
@@ -17,4 +17,4 @@ A rejected budget is still removed, but an answer whose reasoning exceeds it fai
 were stored without it are lowered as before. Without a count from the server, the reasoning's tokens are estimated from
 its share of the characters.
 
-**Tests.** tests/engine/test_rejected_limits.py.
+**Tests.** tests/engine/test_rejected_limits.py and test_context_limit.py.

@@ -58,3 +58,21 @@ def test_prompt_beyond_the_limit_is_rejected_although_its_estimate_fits():
 @pytest.mark.parametrize("server_tokens", [LIMIT_TOKENS, 10 * LIMIT_TOKENS])
 def test_only_an_oversized_prompt_is_truncated(token_count, max_tokens, expected, server_tokens):
     assert enforce_limit(token_count, max_tokens, True, server_tokens) == expected
+
+
+@pytest.mark.parametrize(
+    ("kind", "max_tokens", "is_rejected"),
+    [
+        ("vllm", 20_000, False),
+        ("vllm", 20_001, True),
+        ("sglang", 19_900, False),
+        ("sglang", 19_901, True),
+    ],
+)
+def test_exact_max_tokens_is_rejected_as_by_the_server(kind, max_tokens, is_rejected):
+    info = ServerInfo(kind=kind, model="m", context_tokens=20_000)
+    dispatch = Dispatch(0, 0, "t", "p", "c", 1, b"", 100, Sampling(max_tokens), 0, 0, 0.0)
+    conversation = assemble_conversation(PROMPT_PARTS, b"")
+    conversation.has_exact_max_tokens = True
+    counter = TokenCounter(Tokenizer(100), info, LIMIT_TOKENS)
+    assert bool(asyncio.run(counter.enforce_limit(dispatch, conversation, None))) == is_rejected

@@ -1,14 +1,21 @@
 """A limit that a server rejects is changed only if agents need that, and the answer obeys it."""
 
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
 import httpx
 import pytest
 from aiohttp import web
 
-from plas.engine.adapter.enrolment import BUDGET_OPTION
+from plas.engine.adapter.client import ServerError
+from plas.engine.adapter.enrolment import BUDGET_OPTION, Enrolment
+from plas.engine.adapter.requests import Request
 from plas.protocol.settings import Limits
 from tests.engine.helpers import TIMEOUT_S, build_request
 from tests.engine.mock_server import CONTEXT_TOKENS, MockServer
 from tests.engine.server_fleet import Fleet
+from tests.engine.server_harness import Harness
 
 MESSAGES = [{"role": "user", "content": "a"}]
 OVERSIZED_LIMITS = (CONTEXT_TOKENS - 1, 2 * CONTEXT_TOKENS, Limits().context_tokens, 1 << 24)
@@ -47,7 +54,7 @@ def test_fleet_limit_neither_hides_nor_causes_a_rejection(fleet, tmp_path, setti
     fleet.start("--config", path, "--server-kind=vllm")
     statuses = [
         post_body(fleet, "chat/completions", messages=MESSAGES, max_tokens=limit).status_code
-        for limit in (None, CONTEXT_TOKENS // 2, CONTEXT_TOKENS)
+        for limit in (None, CONTEXT_TOKENS // 2, CONTEXT_TOKENS + 1)
     ]
     assert statuses == [200, 200, 400]
 
@@ -73,3 +80,31 @@ def test_rejected_thinking_budget_is_dropped_only_if_the_answer_obeys_it(
         )
     assert (obeyed.status_code, exceeded.status_code) == (200, 400)
     assert "unknown field" in exceeded.text
+
+
+def test_call_keeps_its_slot_while_the_server_counts_its_rejected_prompt():
+    harness = Harness()
+    for attempt_id in range(2):
+        harness.dispatch_call(attempt_id, service_us=attempt_id * 10**6)
+    attempt = harness.engine.requests.by_attempt[0].attempt
+
+    async def count_prompt(*_arguments):
+        harness.advance_time(2.0)
+        return b'{"count": %d}' % (CONTEXT_TOKENS - 5)
+
+    async def send_request():
+        host = SimpleNamespace(
+            clock=SimpleNamespace(get_time=lambda: harness.now),
+            update_engine=lambda _engine, update: update(harness.now),
+        )
+        reject = AsyncMock(side_effect=ServerError("maximum context length", 400))
+        client = SimpleNamespace(stream_completion=reject, fetch=count_prompt)
+        config = Mock(limits=Limits(), time_scale=1.0, auth=Mock(api_keys={}))
+        fields = {"spec": harness.engine.spec, "info": harness.info, "model": None}
+        enrolment = Enrolment(host, config, client, **fields, stall_timeout_s=1.0)
+        enrolment.engine = harness.engine
+        async with enrolment._task_group:
+            enrolment.send_request(attempt.dispatch, Request(attempt.conversation, 1000))
+
+    asyncio.run(send_request())
+    assert {key: body["max_tokens"] for key, body in harness.open_requests.items()} == {0: 5}

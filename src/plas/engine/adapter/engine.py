@@ -206,6 +206,12 @@ class ServerEngine:
         self._enqueue_attempt(attempt, now)
         self.advance(now)
 
+    def replace_request(self, attempt_id: int, max_tokens: int | None, now: float) -> None:
+        """Repeat a rejected request, before an attempt of a later rank can take its slot."""
+        self.fail_request(attempt_id, "rejected", now)
+        self._attempts[attempt_id].max_tokens = max_tokens
+        self.retry_request(attempt_id, now)
+
     def end_attempt(
         self, attempt_id: int, outcome: Outcome, reason: str, now: float, status: int | None = None
     ) -> None:

@@ -200,16 +200,15 @@ class Enrolment:
             extent = error.get_work_extent()
             if error.status == 503 and self._info.kind == "sglang":
                 extent = "elapsed"  # It also aborts running requests with this status.
-            attempt = self.engine.requests.by_attempt[attempt_id].attempt
-            self.engine.fail_request(attempt_id, extent, self._host.clock.get_time())
             try:
                 is_relaxed = await self._relax_request(dispatch, request, error)
             except ServerError as overflow:
                 is_relaxed, error = False, overflow
             if is_relaxed:
-                attempt.max_tokens = request.max_tokens
-                self._end_operation(attempt_id, partial(self.engine.retry_request, attempt_id))
+                answer = partial(self.engine.replace_request, attempt_id, request.max_tokens)
+                self._end_operation(attempt_id, answer)
             else:
+                self.engine.fail_request(attempt_id, extent, self._host.clock.get_time())
                 await self._handle_error(attempt_id, error)
         else:
             attempt = self.engine.requests.by_attempt[attempt_id].attempt

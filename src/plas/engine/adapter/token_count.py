@@ -80,10 +80,11 @@ class TokenCounter:
         elif token_count is None or is_server_limit:
             return None
         conversation.max_output_tokens = max(1, limit_tokens - token_count)
-        # These servers would reject the client's own `max_tokens`.
-        is_checked = conversation.has_exact_max_tokens and self._info.kind in ("vllm", "sglang")
         overflow = find_context_overflow(token_count, limit_tokens)
-        if is_checked and server_tokens and token_count + sampling.max_tokens > server_tokens:
+        # vLLM rejects a `max_tokens` beyond its context, and SGLang one beyond the remaining part.
+        checked_tokens = {"vllm": sampling.max_tokens, "sglang": token_count + sampling.max_tokens}
+        is_exact = conversation.has_exact_max_tokens
+        if is_exact and server_tokens and checked_tokens.get(self._info.kind, 0) > server_tokens:
             return overflow or describe_output_overflow(sampling.max_tokens, server_tokens)
         return overflow
 
