@@ -2,13 +2,13 @@
 
 import asyncio
 import random
+from itertools import product
 
 import pytest
 
 from plas.deploy import resize
 from plas.gateway.moves import move_program
 from plas.protocol.moves import ImportProgram
-from plas.scheduler.core.lifecycle import Lifecycle
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.fleet.http_client import HttpClient
 from tests.fault_simulation.test_stale_stores import PROGRAM_IDS, TIMEOUT_S, start_fleet
@@ -68,32 +68,52 @@ def test_conversation_without_ids_stays_one_program(start_fleet, monkeypatch, st
         assert continue_conversations(fleet, conversations) == program_ids
 
 
+def submit_chains(fleet, lengths_tokens):
+    """Give 6 programs a chain of calls for each list of output lengths. Return the calls' paths."""
+    client, paths = HttpClient(fleet, "t", random.Random(0)), []
+    for program_id, (chain, lengths) in product(PROGRAM_IDS[:6], enumerate(lengths_tokens)):
+        for index, tokens in enumerate(lengths):
+            body = {"messages": [{"role": "user", "content": "step"}], "max_tokens": tokens}
+            body["simulation"] = {"output_tokens": tokens}
+            body["depends_on"] = [f"c{chain}-{index - 1}"] if index else []
+            paths.append(f"/v1/programs/{program_id}/calls/c{chain}-{index}")
+            fleet.run_command(client.fetch(Request("PUT", f"{paths[-1]}?wait_s=0", {}, body)))
+    return paths
+
+
+def read_calls(fleet, paths):
+    client = HttpClient(fleet, "t", random.Random(0))
+    return [fleet.run_command(client.fetch(Request("GET", path))).body for path in paths]
+
+
 def test_each_resize_of_one_command_waits_for_running_calls(start_fleet, monkeypatch):
-    fleet, abort_times_s = start_fleet(), {}
-    fleet.send_requests("PUT", "/calls/c0?wait_s=0", PROGRAM_IDS[:6], tokens=100_000)
+    """The chains overlap, so their programs have an attempt until a resize defers their calls."""
+    fleet = start_fleet()
+    paths = submit_chains(fleet, [[8000] * 10, [4000] + [8000] * 10])
     interrupt_resize_at_its_sweep(fleet, monkeypatch)
-    hand_over_program = Lifecycle.hand_over_program
-
-    def record_abort(lifecycle, program, *arguments):
-        if program.attempts:
-            abort_times_s.setdefault(program.key, []).append(fleet.simulation.now)
-        return hand_over_program(lifecycle, program, *arguments)
-
-    monkeypatch.setattr(Lifecycle, "hand_over_program", record_abort)
+    started_at = fleet.simulation.now
     fleet.start_resize(1, 1, 1)
     fleet.simulation.run_until(fleet.resize_process.main_task.done, 3 * TIMEOUT_S, "no resize")
-    assert abort_times_s
-    for first_s, second_s in abort_times_s.values():
-        assert second_s - first_s >= resize.ATTEMPT_TIMEOUT_S
+    assert fleet.simulation.now - started_at >= 2 * resize.ATTEMPT_TIMEOUT_S
+    fleet.simulation.run_for(5)
+    calls = read_calls(fleet, paths)
+    assert calls[-1]["status"] != "completed"
+    assert max(call["attempt_count"] for call in calls) == 1
 
 
-def test_exported_call_runs_although_the_coordinator_has_died(start_fleet, monkeypatch):
+@pytest.mark.parametrize("fetch_type", [ImportProgram, None], ids=["exported", "deferred"])
+def test_call_runs_although_the_coordinator_has_died(start_fleet, monkeypatch, fetch_type):
     monkeypatch.setattr(resize.Coordinator.__init__, "__defaults__", (1.0, None, 0.0, None))
     fleet = start_fleet()
-    fleet.send_requests("PUT", "/calls/c0?wait_s=0", PROGRAM_IDS[:6], tokens=5000)
-    interrupt_resize_at_its_sweep(fleet, monkeypatch, ImportProgram)
+    paths = submit_chains(fleet, [[5000, 5000]])
+    if fetch_type:
+        interrupt_resize_at_its_sweep(fleet, monkeypatch, fetch_type)
+    else:
+        fleet.start_resize(2, 1, 2)
+        fleet.simulation.run_for(35)
+        fleet.resize_process.kill()
     fleet.simulation.run_for(TIMEOUT_S)
     usage = fleet.run_command(
         HttpClient(fleet, "t", random.Random(0)).fetch(Request("GET", "/v1/usage"))
     )
-    assert sum(tenant["call_count"] for tenant in usage.body["tenants"]) == 6
+    assert sum(tenant["call_count"] for tenant in usage.body["tenants"]) == len(paths)

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from plas.protocol.engines import Dispatch, Progress
+from plas.protocol.engines import Dispatch, EngineFailed, Progress
 from plas.protocol.moves import ExportProgram, ImportProgram, Move
 from plas.protocol.routing import build_program_key
 from plas.protocol.slots import CellEntry, SlotMapCache, build_initial_map
@@ -49,6 +49,8 @@ def test_wait_survives_a_move_to_a_shard_with_another_clock(build_harness, monke
     source, target = build_harness(), build_harness()
     source.submit("c0")
     source.advance(40, source.host)
+    [dispatch] = source.host.take_commands(Dispatch)
+    source.host.report(EngineFailed(0), shard_harness.build_finished(dispatch, "lost", text=""))
     target.now = source.now + offset_s
     send_request(target, ImportProgram, send_request(source, ExportProgram, 0, True))
     [dispatch] = target.host.take_commands(Dispatch)

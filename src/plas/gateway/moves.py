@@ -18,7 +18,7 @@ from plas.protocol.moves import (
 async def move_program(
     fetch: Callable[[int, ResizeRequest], Awaitable[AnyReply]],
     move: Move,
-    aborts_attempts: bool = False,
+    defers_calls: bool = False,
 ) -> MoveOutcome:
     """Copy the program page by page. `fetch(cell, request)` returns a shard's reply."""
     (source_cell, source_shard), (target_cell, target_shard) = move.source, move.target
@@ -32,7 +32,7 @@ async def move_program(
             outcome = MoveOutcome(0, "incomplete")  # An alias does not wait for a running call.
         elif outcome.key:
             move = replace(move, key=outcome.key, call_keys=(), alias=b"")
-        export = ExportProgram(0, source_shard, move, outcome.offset, aborts_attempts)
+        export = ExportProgram(0, source_shard, move, outcome.offset, defers_calls)
         reply = await fetch(source_cell, export)
         if isinstance(reply, ProgramPage):
             reply = await fetch(target_cell, ImportProgram(0, target_shard, move, reply))

@@ -94,7 +94,8 @@ class ExportProgram(MoveRequest):
     """The reply is a `ProgramPage` that starts at `offset`, or a `MoveOutcome`."""
 
     offset: int
-    aborts_attempts: bool
+    defers_calls: bool
+    """If the program has an attempt, it queues no further call for a few seconds."""
 
 
 class ImportProgram(MoveRequest):

@@ -51,6 +51,8 @@ from plas.scheduler.log.purge import LogPurge
 from plas.scheduler.log.records import CallSummary
 
 MAX_AVOIDED_ENGINES = 4
+DEFERRAL_TICKS = 20
+"""Outlasts the interval between a resize's requests for an export, but not its coordinator."""
 
 
 class Lifecycle:
@@ -78,6 +80,8 @@ class Lifecycle:
         self.isolated_calls: dict[OpenCall, None] = {}
         """The calls for which `needs_isolation` holds. Only the first one is scheduled."""
         self.suspended_calls: dict[OpenCall, None] = {}
+        self._deferral_ticks: dict[Program, int] = {}
+        """The programs that queue no call before their export, with the remaining ticks."""
         self._recovered_at = 0.0
         self._parent_contexts = ParentContexts()
         self._capacity = capacity
@@ -162,6 +166,17 @@ class Lifecycle:
             if not self._capacity.is_context_absent(call.min_context_tokens):
                 del self.suspended_calls[call]
                 self._enqueue(call, now)
+
+    def defer_calls(self, program: Program) -> None:
+        self._deferral_ticks[program] = DEFERRAL_TICKS
+
+    def expire_deferrals(self, now: float) -> None:
+        for program in list(self._deferral_ticks):
+            self._deferral_ticks[program] -= 1
+            if not self._deferral_ticks[program]:
+                del self._deferral_ticks[program]
+                if program.is_live:
+                    self._enqueue_deferred(program, now)
 
     def cancel_call(self, call: OpenCall, reason: str, now: float) -> None:
         if call.phase is CallPhase.FINAL:  # The cancellation of a dependency has ended it.
@@ -291,7 +306,7 @@ class Lifecycle:
             self.held_calls[call] = None
         elif is_isolated and call is not next(iter(self.isolated_calls)):
             call.phase, call.prompt = CallPhase.ISOLATED, b""
-        elif program.scheduled_count >= self._limits.concurrent_calls_per_program:
+        elif not self._can_schedule_call(program):
             # Each whole prompt is a copy, so only the scheduled calls of a fan-out hold one.
             call.phase, call.prompt = CallPhase.DEFERRED, b""
             if program.deferred_calls is None:
@@ -304,9 +319,12 @@ class Lifecycle:
             program.scheduled_count += 1
             self._policy.enqueue_call(call, now)
 
-    def _enqueue_deferred(self, program: Program, now: float) -> None:
+    def _can_schedule_call(self, program: Program) -> bool:
         limit = self._limits.concurrent_calls_per_program
-        while program.deferred_calls and program.scheduled_count < limit:
+        return program.scheduled_count < limit and program not in self._deferral_ticks
+
+    def _enqueue_deferred(self, program: Program, now: float) -> None:
+        while program.deferred_calls and self._can_schedule_call(program):
             call = next(iter(program.deferred_calls))
             del program.deferred_calls[call]
             # The wait clock starts now: a wait behind the program's own calls earns no promotion.

@@ -339,6 +339,7 @@ class Shard:
         self._capacity.record_engines(now)
         self.lifecycle.resume_suspended_calls(now)
         self.lifecycle.start_isolated_calls(now)
+        self.lifecycle.expire_deferrals(now)
         self._reports.drain_rebalanced_engines(now)
         self._reports.release_drained_engines()
         self.waiters.tick(now)

@@ -129,7 +129,9 @@ class Exporter:
         if (program := self._programs.by_key.get(key)) is not None:
             if program.is_live and program.is_inferred and not program.is_finished:
                 self._continuable_keys.add(key)
-            if program.attempts and not request.aborts_attempts:
+            if program.attempts:
+                if request.defers_calls:
+                    self._lifecycle.defer_calls(program)
                 self._commits.add_reply(peer, MoveOutcome(request.request_id, "running"))
                 return
             if not self._lifecycle.hand_over_program(program, self._guard.build_redirect, now):
