@@ -3,6 +3,7 @@
 import pytest
 
 from plas.protocol import calls
+from plas.protocol.settings import Limits
 
 RETENTION_S = 20
 
@@ -44,3 +45,15 @@ def test_result_is_retained_from_the_end_of_a_store_outage(build_harness, idle_t
     assert harness.get_call("c0").status == "completed"
     advance_with_retention(harness, 3)
     assert harness.send(calls.GetCall, "c0")[0].code == "program_deleted"
+
+
+def test_program_is_retained_while_its_next_call_is_rejected(build_harness):
+    harness = build_harness(Limits(active_programs_per_engine=2))
+    for harness.program_id in "abc":
+        harness.submit("c0")
+        harness.host.complete_next()
+    for harness.program_id in "abc":
+        harness.submit("c1")
+    for _ in range(4):
+        advance_with_retention(harness, RETENTION_S // 2)
+        assert harness.submit("c1")[0].code == "shard_at_capacity"

@@ -158,6 +158,7 @@ class Admission:
                 "the shard is at its limit on programs with an open call, so this call of program "
                 f"{program.program_id!r} was not admitted; submit it again"
             )
+            self._programs.record_rejected_call(program, now)
             raise RequestError("shard_at_capacity", message, retry_after_s)
         if not program.is_live:
             submission.reserve_snapshot(self._commits, program)

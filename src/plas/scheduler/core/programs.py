@@ -127,6 +127,13 @@ class Programs:
             self.by_key[program.key] = self.live[program.key] = program
             self._policy.add_program(program, now)
 
+    def record_rejected_call(self, program: Program, now: float) -> None:
+        """Restart the idle time of `program`, whose client is about to retry."""
+        if program.key in self.idle:
+            program.last_active_at = now
+            self.live.move_to_end(program.key)
+            self.idle.move_to_end(program.key)
+
     def retire_if_done(self, program: Program, now: float) -> None:
         """Once `program` has no open call or attempt, mark it idle, or dormant if it has ended."""
         if program.open_calls or program.attempts:

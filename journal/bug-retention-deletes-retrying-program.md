@@ -1,0 +1,16 @@
+# Retention deleted a program whose client was retrying
+
+**Found by:** a model, testing the expiry of idle programs.
+
+**Symptom:** In an overload that outlasted `retention_s`, a program's next call got 503
+`shard_at_capacity` repeatedly, and then 410 for good.
+
+**Cause:** A rejected call did not count as activity.
+
+**Fix:** It restarts the idle time of a program in memory. A program that had already left memory
+keeps the time of its row, because a rewrite per rejection would add to the overload.
+
+**Cost:** Such programs leave memory after other idle ones.
+
+**Test:** `test_program_is_retained_while_its_next_call_is_rejected` in
+`tests/scheduler/test_retention.py`.
