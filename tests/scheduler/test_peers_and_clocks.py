@@ -2,6 +2,7 @@
 
 import time
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
 
@@ -38,6 +39,19 @@ def test_backward_step_of_the_clock_expires_no_fresh_program(server, monkeypatch
         patches.setattr(time, "time", lambda: stepped_time)
         server._tick_shards(expires_programs=True)
     assert cutoffs[0] <= stepped_time - 3600
+
+
+def test_forward_step_of_the_clock_delays_expiry_for_one_retention_period(server, monkeypatch):
+    unix_s, monotonic_s, cutoffs = time.time(), time.monotonic(), []
+    server._clock_offset_s = unix_s - monotonic_s
+    monkeypatch.setattr(server.shards[0], "expire_programs", lambda *times: cutoffs.append(times))
+    for elapsed_s, step_s in ((0, 0), (10, 7200), (3700, 7200)):
+        with monkeypatch.context() as patches:
+            patches.setattr(time, "time", Mock(return_value=unix_s + elapsed_s + step_s))
+            patches.setattr(time, "monotonic", Mock(return_value=monotonic_s + elapsed_s))
+            server._tick_shards(expires_programs=True)
+    assert [times[0] - unix_s for times in cutoffs] == pytest.approx([-3600, -3590, 7300], abs=2)
+    assert [sum(times) - unix_s for times in cutoffs] == pytest.approx([-3600, -3590, 100], abs=2)
 
 
 @pytest.mark.parametrize(("round_trip_s", "is_heard"), [(0, True), (HOST_LEASE_S, False)])

@@ -14,12 +14,12 @@ class RecentMaximum:
     """The maximum of the values that were recorded in the last `window_s`."""
 
     def __init__(self, window_s: float) -> None:
-        self._window_s = window_s
+        self.window_s = window_s
         self._samples: list[tuple[int, float]] = []
         """Values in descending order, each with the last time at which it was recorded."""
 
     def record_value(self, value: int, now: float) -> None:
-        samples = [s for s in self._samples if s[0] > value and now - s[1] < self._window_s]
+        samples = [s for s in self._samples if s[0] > value and now - s[1] < self.window_s]
         self._samples = [*samples, (value, now)]
 
     def get_maximum(self) -> int:

@@ -362,10 +362,13 @@ class Shard:
             math.inf if is_attaching else max_live_count, self._commit_stalled_at, now
         )
 
-    def expire_programs(self, updated_before_unix_s: int) -> None:
-        """Delete some of the idle and dormant programs last changed before the given time."""
+    def expire_programs(self, updated_before_unix_s: int, clock_lead_s: int = 0) -> None:
+        """Delete some of the idle and dormant programs last changed before the given time.
+
+        The shard's clock is `clock_lead_s` ahead of the clock of that time.
+        """
         if not (self._guard and self._guard.is_resizing()):
-            self._expire_idle_programs(updated_before_unix_s * self._time_scale)
+            self._expire_idle_programs((updated_before_unix_s + clock_lead_s) * self._time_scale)
         read = ReadExpired(updated_before_unix_s, EXPIRY_BATCH_SIZE)
 
         def delete_programs(result: ReadResult, now: float) -> None:

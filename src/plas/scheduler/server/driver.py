@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import secrets
 import time
 from collections.abc import Iterator
@@ -30,6 +31,7 @@ from plas.protocol.statistics import StoreStatus
 from plas.protocol.wire import Announcement, PeerRole, Ping, ToScheduler, WatchConnection
 from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
+from plas.scheduler.core.capacity import RecentMaximum
 from plas.scheduler.core.shard import Shard
 from plas.scheduler.resize.slot_guard import SlotGuard
 from plas.scheduler.server.departures import DepartureTracker
@@ -118,6 +120,8 @@ class SchedulerServer:
         self._commit_interval_s = 0.0
         # Close to other machines' clocks, so that stored wait clocks carry over, but never jumping.
         self._clock_offset_s = time.time() - time.monotonic()
+        self._clock_lead_s = RecentMaximum(math.inf)
+        """Of that clock over Unix time, which can step, and with which the store stamps rows."""
 
     def read_clock(self) -> float:
         return self._read_wall_clock() * self._config.time_scale
@@ -337,6 +341,9 @@ class SchedulerServer:
 
     def _tick_shards(self, expires_programs: bool) -> None:
         now, retention_s = self.read_clock(), self._config.retention_s
+        wall_s = self._read_wall_clock()
+        self._clock_lead_s.window_s = retention_s or math.inf
+        self._clock_lead_s.record_value(round(wall_s - time.time()), wall_s)
         self._update_slow_peers()
         self._host_registry.expire_hosts(self._read_wall_clock())
         self._departures.update(self._pings, self.scheduler_addresses, time.monotonic())
@@ -351,9 +358,8 @@ class SchedulerServer:
                 shard.purge_stale_programs()
             self._send_output(shard)
             if expires_programs and retention_s is not None:
-                # The store stamps its rows with a wall clock, which can have stepped back.
-                unix_s = min(now / self._config.time_scale, time.time())
-                shard.expire_programs(int(unix_s - retention_s))
+                lead_s = self._clock_lead_s.get_maximum()
+                shard.expire_programs(int(min(wall_s - lead_s, time.time()) - retention_s), lead_s)
 
     async def poll_store_status(self) -> None:
         while True:
