@@ -31,15 +31,19 @@ def test_idle_program_is_deleted_after_its_retention(build_harness, idle_timeout
 
 
 @pytest.mark.parametrize("idle_timeout_s", [1000, 10, 45])
-def test_result_is_retained_from_the_end_of_a_store_outage(build_harness, idle_timeout_s):
+@pytest.mark.parametrize("is_pipeline_full", [False, True])
+def test_result_is_retained_from_the_end_of_a_store_outage(
+    build_harness, idle_timeout_s, is_pipeline_full
+):
     harness = build_harness(idle_timeout_s=idle_timeout_s)
     harness.submit("c0")
     commit, harness.commit = harness.commit, lambda: None
     harness.host.complete_next()
-    batch = harness.take_batch()
+    batch = None if is_pipeline_full else harness.take_batch()
     advance_with_retention(harness, 2 * RETENTION_S)
-    [outcome] = harness.database.commit([batch])
-    harness.shard.complete_batch(outcome.reads, harness.now)
+    if batch is not None:
+        [outcome] = harness.database.commit([batch])
+        harness.shard.complete_batch(outcome.reads, harness.now)
     harness.commit = commit
     advance_with_retention(harness, RETENTION_S - 1)
     assert harness.get_call("c0").status == "completed"

@@ -332,9 +332,7 @@ class Shard:
     def tick(self, now: float) -> None:
         elapsed_wall_s = (now - self._ticked_at) / self._time_scale
         self._ticked_at = now
-        in_flight = self._commits.in_flight
-        if in_flight and now - in_flight[0].started_at > STALLED_COMMIT_S * self._time_scale:
-            self._commit_stalled_at = now
+        self._detect_stalled_commit(now)
         self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)
         self._capacity.record_engines(now)
         self.lifecycle.resume_suspended_calls(now)
@@ -361,6 +359,15 @@ class Shard:
         self.programs.evict_idle(
             math.inf if is_attaching else max_live_count, self._commit_stalled_at, now
         )
+
+    def _detect_stalled_commit(self, now: float) -> None:
+        """Other shards can fill the driver's pipeline, so that the open transaction stalls too."""
+        transaction, in_flight = self._commits.transaction, self._commits.in_flight
+        if transaction.programs and not transaction.started_at:
+            transaction.started_at = now  # The start of its commit replaces this.
+        started_at = (in_flight[0] if in_flight else transaction).started_at or now
+        if now - started_at > STALLED_COMMIT_S * self._time_scale:
+            self._commit_stalled_at = now
 
     def expire_programs(self, updated_before_unix_s: int, clock_lead_s: int = 0) -> None:
         """Delete some of the idle and dormant programs last changed before the given time.
