@@ -15,7 +15,7 @@ ping is late gets no result, only a request to resend. A resend names its reques
 
 **Not fixable:** If a gateway or owner fails within about 0.75 s of a result, nobody knows whether the
 client received it. The retry then runs again, since the alternative shares a sample. So does a
-retry after both an eviction of its program and a takeover.
+retry after both an eviction of its program and a takeover or resize.
 
 **Cost:** A log entry per abandonment and claim. An ended program with an unclaimed result stays in
 memory for up to 60 s.

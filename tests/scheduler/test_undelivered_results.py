@@ -1,11 +1,17 @@
 """Retries of calls without an ID whose result has not reached the client."""
 
+from functools import partial
+from unittest.mock import Mock
+
 import pytest
 
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch
-from plas.protocol.moves import Redirect
+from plas.protocol.moves import Move, PurgeProgram, Redirect
+from plas.protocol.routing import build_program_key
+from plas.protocol.slots import CellEntry, SlotMapCache, build_initial_map
 from plas.scheduler.core.abandoned import RETRY_WINDOW_S
+from tests.scheduler import shard_harness
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 from tests.scheduler.test_retries import submit
 
@@ -133,3 +139,17 @@ def test_claim_of_an_uncommitted_result_excludes_the_first_gateway(harness):
     harness.shard.handle_disconnect(GATEWAY_PEER)
     assert get_call_id(submit(harness, "other-client", is_retry=True)[0]) == "first"
     assert resend(harness, "first")[0].code == "call_claimed"
+
+
+def test_retry_does_not_join_a_result_that_a_resize_has_purged(build_harness, monkeypatch):
+    slot_maps = SlotMapCache(build_initial_map([CellEntry(1)]))
+    guard = Mock(address=(0, 0), slot_maps=slot_maps, **{"find_redirect.return_value": None})
+    monkeypatch.setattr(shard_harness, "Shard", partial(shard_harness.Shard, guard=guard))
+    harness = build_harness()
+    replies = submit(harness, "first", ends_program=True)
+    harness.host.complete_next()
+    harness.unsubscribe(replies)
+    move = Move(build_program_key("t", "program-first"), 1, 1, (0, 0), (1, 0))
+    harness.shard.handle_resize_request(GATEWAY_PEER, PurgeProgram(-1, 0, move), harness.now)
+    harness.commit()
+    assert isinstance(submit(harness, "retry", is_retry=True)[0], calls.Admitted)

@@ -157,8 +157,9 @@ class Exporter:
         for stored in row.programs:
             rows.dropped_keys.append(key)
             if stored.status == ProgramStatus.DORMANT:
-                summaries = map(decode_summary, decode_snapshot(stored.state).summaries)
-                rows.dropped_results += [summary.result_id for summary in summaries]
+                for summary in map(decode_summary, decode_snapshot(stored.state).summaries):
+                    rows.dropped_results.append(summary.result_id)
+                    self._abandoned.discard(*split_program_key(key), summary.call_id)
 
     def _read(self, key: str, read: Read, on_result: Callable[[ReadResult, float], None]) -> None:
         self._commits.reads.add(PendingRead(*split_program_key(key), read, on_result))
