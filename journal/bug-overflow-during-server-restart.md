@@ -9,10 +9,9 @@ failed for good.
 
 **Fix:** The shard remembers its largest context of the last 5 minutes, also in its log. A call that
 only an absent engine can hold is suspended until that engine returns or the time has passed. The
-log has the time of the loss, since a model that tested this fix saw each takeover restart it. Still
-open: a larger server of another shard is not used.
+log has the time of the loss, since a model that tested this fix saw each takeover restart it.
 
 **Cost:** For 5 minutes after the largest server is removed, an oversized prompt waits before it
-fails.
+fails. No fix is possible for that: a removal looks like a restart, and the failure is final.
 
 **Test:** `tests/scheduler/test_engine_absence.py`.

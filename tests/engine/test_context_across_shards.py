@@ -3,20 +3,45 @@
 import httpx
 import pytest
 
-from tests.engine.helpers import TIMEOUT_S
+from tests.engine.helpers import TIMEOUT_S, wait_until
+from tests.engine.mock_server import build_text
 from tests.engine.server_fleet import Fleet
 
+LONG_PROMPT = "x" * 240_000
+CALL_COUNT = 12
 
-@pytest.mark.xfail(strict=True, reason="a call runs only on the engines of its own shard")
-def test_long_prompt_runs_on_the_larger_server_of_another_shard(start_cluster):
-    body = {"messages": [{"role": "user", "content": "x" * 240_000}], "max_tokens": 4}
+
+@pytest.fixture
+def fleet(start_cluster):
     with Fleet(start_cluster) as fleet:
         small, large = fleet.create_servers(2)
         small.model["max_model_len"], large.model["max_model_len"] = 32_000, 250_000
-        fleet.start("--shards=2")
-        with httpx.Client(base_url=fleet.cluster.url, timeout=TIMEOUT_S) as client:
-            responses = [
-                client.post("/v1/chat/completions", json=body, headers={"X-Program-Id": f"p{n}"})
-                for n in range(12)
-            ]
-    assert [response.status_code for response in responses] == [200] * 12
+        fleet.start("--shards=2", "--ledger")
+        yield fleet
+
+
+def test_long_prompt_runs_on_the_larger_server_of_another_shard(fleet):
+    def post_prompt(index, prompt):
+        body = {"messages": [{"role": "user", "content": prompt}], "max_tokens": 4}
+        body["stream"] = index < CALL_COUNT
+        url, headers = f"{fleet.cluster.url}/v1/chat/completions", {"X-Program-Id": f"p{index}"}
+        return httpx.post(url, json=body, headers=headers, timeout=TIMEOUT_S)
+
+    for index in range(CALL_COUNT):
+        assert "w3" in post_prompt(index, LONG_PROMPT).text
+        assert post_prompt(CALL_COUNT + index, 2 * LONG_PROMPT).status_code == 400
+    assert fleet.servers[0].requests
+    assert fleet.client.get_cluster().engine_count == 2
+
+
+def test_calls_of_both_shards_survive_a_restart_of_the_larger_server(fleet):
+    small, large = fleet.servers
+    large.token_limit = 1
+    fleet.submit_calls(CALL_COUNT, LONG_PROMPT)
+    wait_until(lambda: len(large.requests) >= CALL_COUNT)
+    large.stop()
+    fleet.wait_for_engines(1)
+    large.token_limit = None
+    large.start()
+    assert {call.text for call in fleet.wait_for_calls(CALL_COUNT)} == {build_text(0, 4)}
+    assert small.requests

@@ -111,6 +111,8 @@ class Attempts:
             record.output_tokens,
         )
         attempt = Attempt(call, program, attempt_record, engine, call, program.attained_service_us)
+        if engine.spec.is_guest:
+            attempt.scheduled_call = None
         attempt.started_at = now
         call.attempt = program.attempts[attempt_id] = link.attempts[attempt_id] = attempt
         engine.attempt_count += 1

@@ -4,6 +4,7 @@ import math
 
 from plas.protocol.settings import Limits
 from plas.scheduler.core.hosts import HostLinks
+from plas.scheduler.core.state import EngineHandle, OpenCall
 from plas.scheduler.log.records import ShardRecord
 
 RESTART_TIMEOUT_S = 300.0
@@ -50,9 +51,42 @@ class Capacity:
         count = sum(1 for _ in self._hosts.iterate_usable_engines())
         tokens = self._hosts.find_max_context_tokens(self._limits.context_tokens) if count else 0
         self.engine_count.record_value(count, now)
-        self.context_tokens.record_value(tokens, now)
+        guest_lengths = map(self._get_context_tokens, self.list_guests())
+        self.context_tokens.record_value(max([tokens, *guest_lengths]), now)
+        self._hosts.announce_context_tokens()
 
     def is_context_absent(self, min_context_tokens: int) -> bool:
-        """Return whether only an engine that has recently left exceeds `min_context_tokens`."""
-        usable_tokens = self._hosts.find_max_context_tokens(self._limits.context_tokens)
-        return usable_tokens <= min_context_tokens < self.context_tokens.get_maximum()
+        """Return whether only a guest or a recent engine exceeds `min_context_tokens`."""
+        if self._hosts.find_max_context_tokens(self._limits.context_tokens) > min_context_tokens:
+            return False
+        return self.context_tokens.get_maximum() > min_context_tokens or any(
+            self._get_context_tokens(guest) > min_context_tokens for guest in self.list_guests()
+        )
+
+    def list_guests(self) -> list[EngineHandle]:
+        return [
+            engine
+            for link in self._hosts.by_incarnation.values()
+            for engine in link.engines.values()
+            if engine.spec.is_guest
+            and engine.spec.model == self._hosts.model
+            and not engine.is_draining
+        ]
+
+    def select_guest(self, call: OpenCall, guests: list[EngineHandle]) -> EngineHandle | None:
+        """Return the least loaded of `guests` that can hold `call`, unless all are full."""
+        eligible = (
+            guest
+            for guest in guests
+            if self._get_context_tokens(guest) > call.min_context_tokens
+            and guest.attempt_count < guest.spec.max_num_seqs
+        )
+        return min(
+            eligible,
+            key=lambda guest: (guest.spec.name in call.avoided_engines, guest.attempt_count),
+            default=None,
+        )
+
+    def _get_context_tokens(self, engine: EngineHandle) -> int:
+        limit_tokens = self._limits.context_tokens
+        return min(engine.spec.context_tokens or limit_tokens, limit_tokens)

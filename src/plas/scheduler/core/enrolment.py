@@ -55,9 +55,9 @@ class Enrolment:
         return self._hosts.can_serve() or self.is_attaching(now) or now < self._start_deadline
 
     def iterate_engines(self) -> Iterator[EngineHandle]:
-        """Yield the attached engines of every model, except those that are draining."""
+        """Yield the attached engines of every model, except guests and draining ones."""
         for link in self._hosts.by_incarnation.values():
-            yield from (engine for engine in link.engines.values() if not engine.is_draining)
+            yield from (e for e in link.engines.values() if not (e.is_draining or e.spec.is_guest))
 
     def add_engine(self, engine: EngineHandle, now: float) -> None:
         spec, hosts = engine.spec, self._hosts
@@ -66,6 +66,7 @@ class Enrolment:
         if spec.model == hosts.model:
             engine.is_enrolled, hosts.had_servers = True, spec.is_server
             self._policy.add_engine(engine, now)
+            hosts.announce_context_tokens()
         elif hosts.model:
             logger.error(
                 "engine %s gets no calls, because it serves the model %r and its cell serves %r; "

@@ -6,6 +6,7 @@ import msgspec
 
 from plas.protocol.engines import (
     SIMULATED_MODEL,
+    UNKNOWN_CONTEXT_TOKENS,
     CommandFrame,
     Dispatch,
     Hello,
@@ -51,6 +52,7 @@ class HostLinks:
         """Whether the last enrolled engine was a real server, or None if that is unknown."""
         self.renews_leases = True
         """The driver clears this while the shard can have a successor, which retries the calls."""
+        self._context_tokens = 0
         self._by_generation: dict[int, HostLink] = {}
         self._shard = shard
         self._last_generation = epoch << EPOCH_SHIFT
@@ -81,6 +83,11 @@ class HostLinks:
         """Return the longest context of a usable engine, or `limit_tokens` if that is less."""
         lengths = (e.spec.context_tokens or limit_tokens for e in self.iterate_usable_engines())
         return min(max(lengths, default=limit_tokens), limit_tokens)
+
+    def announce_context_tokens(self) -> None:
+        """Update `CommandFrame.context_tokens`, by which hosts add guest engines."""
+        has_engines = next(self.iterate_usable_engines(), None) is not None
+        self._context_tokens = has_engines * self.find_max_context_tokens(UNKNOWN_CONTEXT_TOKENS)
 
     def handle_hello(self, peer: int, hello: Hello) -> None:
         if hello.generation > self._last_generation:
@@ -186,6 +193,7 @@ class HostLinks:
             frame = CommandFrame(
                 self._shard, link.incarnation, link.generation, link.sent_count, echo, commands
             )
+            frame.context_tokens = self._context_tokens
             link.sent_count += 1
             self._commits.add_frame(link.peer, frame, commit_number)
 

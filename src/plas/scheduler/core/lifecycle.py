@@ -11,7 +11,7 @@ from plas.protocol.call_keys import hash_id
 from plas.protocol.calls import AnyReply, Call, CallStatus, Counters
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, Abort, Finished
-from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
+from plas.protocol.priority import WAIT_TIMEOUT_CAUSE, Priority
 from plas.protocol.segments import clip_segments, count_tokens
 from plas.protocol.settings import Limits
 from plas.scheduler.core.abandoned import AbandonedCalls
@@ -161,9 +161,12 @@ class Lifecycle:
                 self._enqueue(call, now)
 
     def resume_suspended_calls(self, now: float) -> None:
-        """Queue the calls whose larger engine has returned, or has been absent for too long."""
-        for call in list(self.suspended_calls):
-            if not self._capacity.is_context_absent(call.min_context_tokens):
+        """Queue the calls whose larger engine is available, or has been absent for too long."""
+        capacity = self._capacity
+        guests = capacity.list_guests() if self.suspended_calls else []
+        for call in sorted(self.suspended_calls, key=lambda call: call.wait_started_at):
+            has_guest = capacity.select_guest(call, guests) is not None
+            if has_guest or not capacity.is_context_absent(call.min_context_tokens):
                 del self.suspended_calls[call]
                 self._enqueue(call, now)
 
@@ -231,6 +234,8 @@ class Lifecycle:
         """Settle the attempt, then finalize its call or retry it from its checkpoint."""
         call, program = attempt.call, attempt.program
         self._close_attempt(attempt, charge_us, report, now)
+        if attempt.engine is not None and attempt.engine.spec.is_guest:
+            self.resume_suspended_calls(now)  # Otherwise newer calls could always take its slot.
         if call is not None:
             self.isolated_calls.pop(call, None)
             if report is not None and is_recovery(call, report):
@@ -292,7 +297,12 @@ class Lifecycle:
         program = call.program
         if call.queued_at is None:
             call.queued_at = now
-        if call.min_context_tokens and self._capacity.is_context_absent(call.min_context_tokens):
+        capacity, guest = self._capacity, None
+        if (
+            call.min_context_tokens
+            and capacity.is_context_absent(call.min_context_tokens)
+            and (guest := capacity.select_guest(call, capacity.list_guests())) is None
+        ):
             call.phase, call.prompt = CallPhase.SUSPENDED, b""
             self.isolated_calls.pop(call, None)
             self.suspended_calls[call] = None
@@ -317,7 +327,13 @@ class Lifecycle:
                 self.resolve_prompt(call)
             call.phase = CallPhase.QUEUED
             program.scheduled_count += 1
-            self._policy.enqueue_call(call, now)
+            if guest is None:
+                self._policy.enqueue_call(call, now)
+            else:  # The policy knows only the shard's own engines.
+                capacity.record_engines(now)  # The guest can fail before the next tick.
+                is_promoted = now - call.wait_started_at >= self._promotion_threshold_s
+                priority = Priority(overdue_in_s=0.0 if is_promoted else None)
+                self._attempts.start_attempt(call, guest, now, priority=priority)
 
     def _can_schedule_call(self, program: Program) -> bool:
         limit = self._limits.concurrent_calls_per_program

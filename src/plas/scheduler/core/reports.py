@@ -196,7 +196,8 @@ class ReportHandler:
         engine = link.engines.get(spec.engine)
         if engine is None or engine.is_draining:
             engine = link.engines[spec.engine] = EngineHandle(spec, link.incarnation)
-            self._enrolment.add_engine(engine, now)
+            if not spec.is_guest:
+                self._enrolment.add_engine(engine, now)
 
     def _drain_engine(self, link: HostLink, index: int, now: float) -> None:
         engine = link.engines.get(index)

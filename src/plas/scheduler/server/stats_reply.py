@@ -110,6 +110,7 @@ def _list_engines(link: HostLink) -> list[EngineStats]:
             engine.attempt_count,
         )
         for engine in link.engines.values()
+        if not engine.spec.is_guest
     ]
 
 

@@ -1,0 +1,62 @@
+"""A shard uses another shard's server only for calls that overflow its own engines."""
+
+import pytest
+
+from plas.protocol import calls
+from plas.protocol.engines import Abort, Dispatch, EngineFailed, EngineJoined, Progress
+from tests.scheduler.shard_harness import build_finished
+from tests.scheduler.test_engine_absence import OVERFLOW
+
+
+@pytest.fixture
+def guest_host(build_harness):
+    """A host with a guest of one slot. The call `c0` has overflowed the shard's own engine."""
+    harness = build_harness(spec_fields={"context_tokens": 32_000}, promotion_threshold_s=20)
+    host = harness.add_host(context_tokens=64_000, is_guest=True, max_num_seqs=1)
+    harness.submit("c0")
+    harness.host.complete_next(**OVERFLOW)
+    return host
+
+
+@pytest.mark.parametrize(("fields", "expected"), [({}, "completed"), (OVERFLOW, "failed")])
+def test_guest_decides_an_overflowing_call_and_is_not_counted(guest_host, fields, expected):
+    guest_host.complete_next(**fields)
+    assert guest_host.harness.get_call("c0").status == expected
+    assert guest_host.harness.shard.count_engines(is_draining=False) == 1
+
+
+def test_call_waits_for_a_slot_of_the_guest_and_is_promoted(guest_host):
+    harness = guest_host.harness
+    harness.submit("c1")
+    harness.host.complete_next(**OVERFLOW)
+    harness.advance(21, harness.host, guest_host)
+    dispatches = [guest_host.complete_next() for _ in range(2)]
+    assert [dispatch.priority.overdue_in_s for dispatch in dispatches] == [None, 0]
+
+
+def test_call_waits_for_a_guest_to_restart(guest_host):
+    harness = guest_host.harness
+    guest_host.report(EngineFailed(0))
+    guest_host.complete_next(outcome="lost")
+    assert harness.get_call("c0").status == "waiting"
+    guest_host.report(EngineJoined(guest_host.spec))
+    harness.advance(1, harness.host, guest_host)
+    guest_host.complete_next()
+    assert harness.get_call("c0").status == "completed"
+
+
+def test_takeover_adopts_the_attempt_of_a_guest(guest_host):
+    harness = guest_host.harness
+    [dispatch] = guest_host.take_commands(Dispatch)
+    harness.restart()
+    guest_host.attach(Progress(0, dispatch.attempt_id, 0, 0, 0, 0, ""))
+    guest_host.report(build_finished(dispatch))
+    call = harness.get_call("c0")
+    assert (call.status, call.attempt_count) == ("completed", 2)
+
+
+def test_call_on_a_guest_can_be_cancelled(guest_host):
+    assert guest_host.harness.send(calls.CancelCall, "c0")[0].call.status == "cancelled"
+    assert guest_host.take_commands(Abort)
+    guest_host.complete_next(outcome="aborted")
+    assert not guest_host.take_commands(Dispatch)
