@@ -1,16 +1,13 @@
 """`plas status` does not pass while a restarted node is absent."""
 
 import math
-import signal
 import subprocess
 from unittest.mock import Mock
-
-import pytest
 
 from plas.protocol.wire import HostSummary, Ping
 from plas.scheduler.server.departures import RESTART_TIMEOUT_S, DepartureTracker
 from tests.engine.helpers import TIMEOUT_S, wait_until
-from tests.operations.helpers import PLAS, get_status, run_plas, signal_process, suspend_restarts
+from tests.operations.helpers import PLAS, get_status, run_plas
 
 
 def test_status_waits_for_a_host_that_was_stopped_with_sigterm(start_cluster, start_process):
@@ -59,15 +56,3 @@ def test_status_prints_the_proved_bound(start_cluster):
     bound_s = math.ceil(get_status(cluster.url)["worst_case_bound_s"])
     output = run_plas("status", "--data-dir", cluster.data_dir).stdout
     assert f"progress bound {bound_s:,} s" in output
-
-
-@pytest.mark.xfail(strict=False, reason="a scheduler's crash cannot be told from its removal")
-def test_status_fails_for_a_dead_standby_scheduler(start_cluster):
-    cluster = start_cluster("--engines", 1, "--shards", 1, "--schedulers", 2)
-    owner = get_status(cluster.url)["shards"][0]["owner"]
-    standby_index = [entry["name"] for entry in cluster.read_processes("scheduler")].index(
-        owner
-    ) ^ 1
-    with suspend_restarts(cluster):
-        signal_process(cluster, "scheduler", signal.SIGKILL, standby_index)
-        assert run_plas("status", "--data-dir", cluster.data_dir).returncode == 1

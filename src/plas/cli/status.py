@@ -1,6 +1,6 @@
 """Show a cluster's engines, programs and shard owners.
 
-Exits with 1, and says why, if a shard cannot serve, an engine is missing, or a member of a
+Exits with 1, and says why, if a shard cannot serve, a node is missing, or a member of a
 replicated store is not ready for a failover. Wait for 0 between the steps of a rolling restart.
 With --url, it first waits up to 45 s for nodes that have just stopped, which can be restarting.
 """
@@ -46,8 +46,9 @@ def run(arguments: argparse.Namespace) -> int:
     with connect_to_gateway(arguments) as (client, url):
         status = fetch_current_status(client, url)
         stopping_nodes: list[str] = []
+        has_other_problem = any(iterate_problems(status | {"missing_nodes": {}}))
         # `plas up` restarts its own processes, and removes some at each resize.
-        if arguments.url and status.get("departed_nodes") and not any(iterate_problems(status)):
+        if arguments.url and status.get("departed_nodes") and not has_other_problem:
             stopping_nodes = wait_for_restarts(client, url, status["departed_nodes"])
             status = fetch_current_status(client, url)
     descriptions = [*iterate_problems(status), *(f"{node} is stopping" for node in stopping_nodes)]
@@ -109,6 +110,12 @@ def iterate_problems(status: dict[str, Any]) -> Iterator[str]:
             for name, host_count in hosts
         )
         yield f"{count} of the engines should serve, and do not{details and f': {details}'}"
+    for cell, counts in status.get("missing_nodes", {}).items():
+        for role, count in counts.items():
+            yield (
+                f"{count} of the {role}s of cell {cell} should run, and do not; start them, or "
+                f"remove them from `{role}s` and reload the schedulers"
+            )
     for store in status.get("replicated_stores", ()):
         if (count := store["unready_member_count"]) is None:
             yield f"the state of the store of cell {store['cell']} is unknown"

@@ -197,6 +197,8 @@ class ShardLoad(msgspec.Struct, gc=False):
     """By host, the servers of those engines. A lost host has no entry."""
     departed_nodes: list[str] = []
     """The nodes of the cell that have left so recently that they can be restarting."""
+    missing_node_counts: dict[str, int] = {}
+    """By role, the cell's configured schedulers and gateways that have stopped."""
 
 
 class ShardActivity(msgspec.Struct, gc=False):

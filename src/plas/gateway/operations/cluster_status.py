@@ -102,6 +102,8 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     """By responsive engine host, the URLs of its servers that do not serve."""
     departed_nodes: list[str]
     """The nodes that have left so recently that they can be restarting."""
+    missing_nodes: dict[int, dict[str, int]]
+    """By cell and role, the counts of configured schedulers and gateways that have stopped."""
     counters: dict[str, int]
     """Sums of each shard's totals since its last takeover."""
 
@@ -141,6 +143,11 @@ def build_cluster_status(
     has_changed = slot_map.assignment != config.build_initial_map().assignment
     missing_engines = merge_missing_engines(answers)
     departed_nodes = {node for stats in answers for node in stats.load.departed_nodes}
+    missing_nodes = {
+        shard.cell: counts
+        for shard in observed_shards
+        if shard.stats and (counts := shard.stats.load.missing_node_counts)
+    }
     counters: Counter[str] = Counter()
     for stats in answers:
         counters.update(stats.counters)
@@ -172,6 +179,7 @@ def build_cluster_status(
         shards=shards if is_operator else [],
         missing_engines=dict(missing_engines) if is_operator else {},
         missing_servers=merge_missing_servers(answers) if is_operator else {},
+        missing_nodes=missing_nodes if is_operator else {},
         departed_nodes=sorted(departed_nodes) if is_operator else [],
         counters=dict(counters) if is_operator else {},
     )

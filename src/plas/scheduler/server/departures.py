@@ -1,10 +1,11 @@
 """Tracks the nodes that have just left a cell, because a restart looks like a removal at first."""
 
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Mapping
 
 from plas.protocol import rpc
 from plas.protocol.wire import Ping
+from plas.runtime.config import CellSettings
 
 RESTART_TIMEOUT_S = 30.0
 """A node that has not returned this many wall seconds after its end counts as removed."""
@@ -15,10 +16,12 @@ class DepartureTracker:
 
     def __init__(self) -> None:
         self._counts: Counter[str] = Counter()
+        self._role_counts: Counter[str] = Counter()
+        self._peak_role_counts: Counter[str] = Counter()
         self._departure_times: dict[str, list[float]] = {}
 
     def update(
-        self, pings: Mapping[rpc.Connection, Ping], scheduler_addresses: Iterable[str], now: float
+        self, pings: Mapping[rpc.Connection, Ping], scheduler_addresses: Collection[str], now: float
     ) -> None:
         counts = Counter(f"scheduler {address}" for address in scheduler_addresses)
         draining_nodes = set()
@@ -38,6 +41,17 @@ class DepartureTracker:
             if not times:
                 del self._departure_times[node]
         self._counts = counts
+        gateway_ids = {ping.node_id for ping in pings.values() if ping.role == "gateway"}
+        self._role_counts = Counter(scheduler=len(scheduler_addresses), gateway=len(gateway_ids))
+        self._peak_role_counts |= self._role_counts
+
+    def count_missing_nodes(self, settings: CellSettings) -> dict[str, int]:
+        """Return, by role, how many of the nodes that `settings` lists have run, and no longer do.
+
+        Only counts can be compared, because a node can have another address than the listed one.
+        """
+        listed_counts = Counter(scheduler=len(settings.schedulers), gateway=len(settings.gateways))
+        return dict((listed_counts & self._peak_role_counts) - self._role_counts)
 
     def list_nodes(self) -> list[str]:
         """Return the role, and the name or address, of each node that can still return."""

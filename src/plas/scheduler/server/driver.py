@@ -464,6 +464,8 @@ class SchedulerServer:
         stats.load.missing_server_urls = self._host_registry.list_missing_servers()
         self._departures.update(self._pings, self.scheduler_addresses, time.monotonic())
         stats.load.departed_nodes = self._departures.list_nodes()
+        settings = self._config.cells[self._cell]
+        stats.load.missing_node_counts = self._departures.count_missing_nodes(settings)
         return stats
 
     def _build_announcement(self) -> Announcement:
