@@ -66,7 +66,8 @@ class Event(msgspec.Struct, gc=False):
 
 class CounterIncrease(NamedTuple):
     counts: Counter[str]
-    elapsed_s: float
+    elapsed_s: float | None
+    """None if the shard did not answer."""
 
 
 def build_sample(
@@ -78,7 +79,7 @@ def build_sample(
         return sum(counts[name] for counts, _ in increases)
 
     def sum_rates(name: str) -> float | None:
-        rates = [counts[name] / elapsed_s for counts, elapsed_s in increases]
+        rates = [counts[name] / elapsed_s for counts, elapsed_s in increases if elapsed_s]
         return round(sum(rates), 1) if rates else None
 
     return Sample(
@@ -102,7 +103,8 @@ def build_sample(
 class _Answer(NamedTuple):
     received_at: float
     stats: ShardStats
-    rejected_program_count: int
+    rejected_count: int
+    """The shard's entry in `RejectionHistory.program_counts` at the last sample."""
 
 
 class FleetHistory:
@@ -160,21 +162,22 @@ class FleetHistory:
     def _measure_increases(
         self, shards: list[ObservedShard], now: float
     ) -> dict[int, list[CounterIncrease]]:
-        """Return, by cell, the increase of each shard that has answered now and before."""
+        """Return, by cell, the increase of each shard that has answered before."""
         increases = defaultdict(list)
         last_answers, self._last_answers = self._last_answers, {}
         for cell, index, _, stats in shards:
             last_answer = last_answers.get((cell, index))
             rejected_count = self.rejections.program_counts[cell, index]
             if answer := _Answer(now, stats, rejected_count) if stats else last_answer:
-                self._last_answers[cell, index] = answer
-            if stats and last_answer:
+                self._last_answers[cell, index] = answer._replace(rejected_count=rejected_count)
+            if last_answer:
                 answered_at, previous, previous_rejected_count = last_answer
-                counts = Counter(stats.counters)
-                if previous.epoch == stats.epoch:  # A new owner counts from 0.
+                counts = Counter(stats.counters if stats else ())
+                if stats and previous.epoch == stats.epoch:  # A new owner counts from 0.
                     counts -= Counter(previous.counters)
+                # A page's request can have got a report since the last sample.
                 counts["distinct_programs_rejected"] = rejected_count - previous_rejected_count
-                elapsed_s = max(SAMPLE_INTERVAL_S, now - answered_at)
+                elapsed_s = max(SAMPLE_INTERVAL_S, now - answered_at) if stats else None
                 increases[cell].append(CounterIncrease(counts, elapsed_s))
         return increases
 
