@@ -223,6 +223,25 @@ async def test_member_with_a_damaged_system_id_copies_the_primary(servers):
     await wait_for_redundancy(servers)
 
 
+@pytest.mark.parametrize("damage", ["pg_control", "checkpoint record"])
+async def test_member_that_cannot_start_blocks_no_election_after_a_power_loss(servers, damage):
+    async with run_writer(create_store(servers.config, 0)) as writer:
+        primary, *_ = members = await wait_for_redundancy(servers)
+        await writer.wait_for_commits()
+        for member in members:
+            member.kill()
+        directory = get_postgres_directory(primary)
+        if damage == "pg_control":
+            invert_bit(directory / "global" / "pg_control", 0)
+        else:
+            for path in directory.glob("pg_wal/" + "?" * 24):
+                path.write_bytes(bytes(path.stat().st_size))
+        for member in members:
+            member.start()
+        await writer.wait_for_commits()
+        await wait_for_redundancy(servers)
+
+
 async def test_member_rejoins_after_its_slot_was_invalidated(tmp_path: Path):
     parameters = {
         "shared_buffers": "32MB",

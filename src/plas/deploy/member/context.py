@@ -61,7 +61,7 @@ class MemberContext:
         self.run_directory = self.state_directory / "run"
         """Holds only files that each start recreates."""
         self.rewind_marker_path = self.state_directory / "rewinding"
-        """Exists from the start of pg_rewind until it succeeds. Meanwhile the data is unusable."""
+        """Exists while the data is unusable: until pg_rewind succeeds, or after fatal damage."""
         self.replay_marker_path = self.state_directory / "replaying"
         """Exists from then until the data is consistent, which takes more WAL from a primary."""
         self.certificate_path = self.run_directory / "member.pem"

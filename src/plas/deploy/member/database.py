@@ -35,7 +35,11 @@ from plas.store.postgres.replication import (
 
 PROBE_TIMEOUT_S = 1.0
 SHUTDOWN_TIMEOUT_S = 30.0
+LOG_TAIL_BYTES = 64 << 10
 
+_FATAL_DAMAGE_PATTERN = re.compile(
+    rb"(FATAL|PANIC):  (could not locate a valid checkpoint record|invalid page in block)"
+)
 _STATUS_QUERY = f"""
 SELECT pg_is_in_recovery() AS is_standby,
     date_part('epoch', pg_postmaster_start_time()) AS started_at,
@@ -78,6 +82,7 @@ class Database:
         self._context = context
         self._directory = context.postgres_directory
         self._pid_path = self._directory / "postmaster.pid"
+        self._log_path = context.log_directory / "patroni.log"
         self._promotion_path = context.state_directory / "promotion.json"
         self._connection: psycopg.AsyncConnection[Any] | None = None
         self._probe: asyncio.Task[DatabaseStatus] | None = None
@@ -135,6 +140,15 @@ class Database:
             program, self._directory, stdout=PIPE, stderr=STDOUT, env={}
         )
         return b"CRC checksum does not match" in (await process.communicate())[0]
+
+    def get_log_size(self) -> int:
+        return self._log_path.stat().st_size if self._log_path.exists() else 0
+
+    def has_fatal_damage(self, log_offset: int) -> bool:
+        """Tell whether the log after `log_offset` shows a start that failed on damaged data."""
+        with self._log_path.open("rb") as log_file:
+            log_file.seek(max(log_offset, self.get_log_size() - LOG_TAIL_BYTES))
+            return _FATAL_DAMAGE_PATTERN.search(log_file.read()) is not None
 
     async def run_writeback(self) -> None:
         """Write a base backup to the disk while it arrives.

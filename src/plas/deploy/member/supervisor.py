@@ -34,6 +34,7 @@ from plas.runtime.config import ConfigError
 from plas.store.postgres.replication import choose_first_primary
 
 RESTART_DELAY_S = 0.5
+DAMAGE_CHECK_INTERVAL_S = 2.0
 
 logger = logging.getLogger(__name__)
 
@@ -146,6 +147,7 @@ class MemberSupervisor:
         settings, revision = await self._etcd_client.read_key(CONFIG_KEY)
         if settings != self._cluster_settings:
             await self._etcd_client.replace_key(CONFIG_KEY, revision, self._cluster_settings)
+        log_offset = self._database.get_log_size()
         command = [sys.executable, "-P", "-m", "patroni", str(self._patroni_config_path)]
         async with run_process(self._context, "patroni", command) as patroni:
             self._patroni = patroni
@@ -169,20 +171,36 @@ class MemberSupervisor:
         if not is_stalled:
             raise MemberError(f"Patroni ended; see {self._context.log_directory / 'patroni.log'}")
         logger.warning("%s", stall.result().value)
+        if stall.result() is Stall.CANNOT_START and self._database.has_fatal_damage(log_offset):
+            self._disable_data()
         if stall.result() is Stall.DAMAGED and await self._stalls.wait_for_successor():
             await self._database.discard(self._failover.needs_fallback())
         elif stall.result().requires_copy():
             await self._database.discard(needs_fallback)
 
+    def _disable_data(self) -> None:
+        """Vote as an empty member, since damage keeps PostgreSQL from ever starting on this data.
+
+        Other failures must not count: this disk could hold commits that an old one lacks.
+        """
+        states = [peer.database.state for peer in self._peers.get_statuses()]
+        if states == ["standby"] * len(self._context.peers):
+            logger.warning("the data is too damaged to start; waiting for a primary to copy")
+            self._context.rewind_marker_path.touch()
+
     async def _prepare_data(self) -> None:
         """Return once the directory holds a database, or is empty and a primary can fill it."""
-        if (
-            (primary := self._failover.find_primary())
+        # Patroni would publish a damaged system ID in etcd, where it stops the peers' Patroni.
+        while (
+            self._database.read_directory_status().has_data()
             and await self._database.is_control_file_damaged()
-            and await self._stalls.can_copy_from(primary.name)
         ):
-            logger.warning("pg_control is damaged; copying the primary's data")
-            await self._database.discard(self._failover.needs_fallback())
+            logger.warning("pg_control is damaged; the member needs a copy of the primary's data")
+            await asyncio.sleep(DAMAGE_CHECK_INTERVAL_S)
+            if (primary := self._failover.find_primary()) is None:
+                self._disable_data()
+            elif await self._stalls.can_copy_from(primary.name):
+                await self._database.discard(self._failover.needs_fallback())
         while not (local := self._database.read_directory_status()).has_data():
             peers = self._peers.get_statuses()
             if any(peer.database.state == "primary" for peer in peers):
