@@ -2,6 +2,7 @@
 
 import pytest
 
+from plas.store.interface import StorePermanentError
 from tests.fault_simulation import test_stale_stores
 from tests.fault_simulation.test_stale_stores import SeparateRolesFleet
 
@@ -43,3 +44,17 @@ def test_cell_from_before_a_change_of_its_shard_count_keeps_its_programs(
     fleet.start()
     fleet.resize(3, new_count)
     assert (fleet.run_calls(), fleet.run_calls("c1")) == (results, later_results)
+
+
+@pytest.mark.xfail(strict=True, raises=StorePermanentError, reason="each loss has its own stop")
+def test_unmarked_store_from_before_a_shrink_needs_one_clear(start_fleet):
+    fleet = start_fleet(3, SeparateRolesFleet)
+    old_copy = fleet.back_up(1)
+    fleet.run_calls()
+    fleet.resize(2)
+    fleet.stop(1, ["store", "scheduler"])
+    fleet.replace_store(1, old_copy)
+    fleet.start()
+    fleet.expect_stop(1, "lost acknowledged commit")
+    fleet.clear_stop(1)
+    assert {type(text) for text in fleet.run_calls("new").values()} == {str}
