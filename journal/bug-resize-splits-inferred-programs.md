@@ -11,8 +11,14 @@ its move, the alias was only in the source, which the target asked only for the 
 **Fix.** An inferred program that was live until its export becomes live in the target, with its alias. A move
 carries the request's alias, and the source has the program that it names moved first.
 
-**Cost.** Idle inferred programs take memory in the target, as they did in the source. A conversation still splits
-if its program has a running call in the source at that moment, or if the source has a takeover between the export
-and the import.
+If that program has a running call, it cannot move yet. The gateway then submits a call without an ID to it by name,
+once, so that a program that takes no call still gets a successor.
 
-**Test.** `test_conversation_without_ids_stays_one_program` in `tests/fault_simulation/test_resize_continuity.py`.
+**Cost.** Idle inferred programs take memory in the target, as they did in the source.
+
+**Limit.** A branch with a call ID still splits beside such a running call. The source cannot see the target's call
+index, so two copies of the request could both be admitted. A conversation also splits if the source has a takeover
+between the export and the import.
+
+**Tests.** `test_conversation_without_ids_stays_one_program` in `tests/fault_simulation/test_resize_continuity.py`, and
+`test_resize_branches.py` beside it.

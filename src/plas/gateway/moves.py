@@ -25,11 +25,11 @@ async def move_program(
     outcome = MoveOutcome(0, "incomplete")
     while outcome.status in ("incomplete", "other_program", "aliased"):
         if outcome.status == "aliased":
-            move = replace(move, alias=b"")
-            outcome = await move_program(fetch, replace(move, key=outcome.key, call_keys=()))
-            if outcome.status == "not_ready":
-                return outcome
-            outcome = MoveOutcome(0, "incomplete")  # An alias does not wait for a running call.
+            move, aliased_key = replace(move, alias=b""), outcome.key
+            outcome = await move_program(fetch, replace(move, key=aliased_key, call_keys=()))
+            if outcome.status != "done":
+                return replace(outcome, key=aliased_key)
+            outcome = MoveOutcome(0, "incomplete")
         elif outcome.key:
             move = replace(move, key=outcome.key, call_keys=(), alias=b"")
         export = ExportProgram(0, source_shard, move, outcome.offset, defers_calls)

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections import defaultdict
+from contextlib import suppress
 from copy import copy
 from functools import partial
 
@@ -18,7 +19,8 @@ from plas.gateway.timers import TimerWheel
 from plas.protocol import calls
 from plas.protocol.calls import AnyReply, Request, Submit, Wait
 from plas.protocol.engines import CommandFrame
-from plas.protocol.moves import Move, MoveNeeded, Redirect
+from plas.protocol.moves import Move, MoveNeeded, MoveOutcome, Redirect
+from plas.protocol.routing import split_program_key
 from plas.protocol.slots import ShardAddress, SlotMap, SlotMapCache
 from plas.protocol.wire import PeerRole, ShardRequest
 from plas.runtime.config import ClusterConfig
@@ -38,7 +40,7 @@ class Owners:
         self._last_request_id = 0
         self.slot_maps = SlotMapCache(config.build_initial_map(), self._apply_slot_map)
         self.model_routes = ModelRoutes(self.slot_map.model_table)
-        self._moves: dict[Move, asyncio.Task[ShardAddress | None]] = {}
+        self._moves: dict[Move, asyncio.Task[MoveOutcome]] = {}
         self._timers = TimerWheel(self._check_deadlines)
         self.cells = CellLinks(config, cell, self.slot_maps, self._receive, self._resend_all, role)
         self._tenant_usages: defaultdict[str, Usage] = defaultdict(Usage)
@@ -225,24 +227,40 @@ class Owners:
             delay_s = 0.0 if is_current else REDIRECT_DELAY_S
             self._loop.call_later(delay_s, self._reroute, operation)
             return
-        move = reply.move
+        self._await_move(operation, reply.move)
+
+    def _await_move(self, operation: Operation, move: Move) -> None:
         if move not in self._moves:
             self._moves[move] = asyncio.create_task(self._move_program(move))
         self._moves[move].add_done_callback(
-            lambda task: None if task.cancelled() else self._reroute(operation, task.result())
+            lambda task: (
+                None if task.cancelled() else self._end_move(operation, move, task.result())
+            )
         )
 
-    async def _move_program(self, move: Move) -> ShardAddress | None:
-        """Return the source if that still serves the program, because a call is running there."""
+    def _end_move(self, operation: Operation, move: Move, outcome: MoveOutcome) -> None:
+        """The source still serves a program while one of its calls is running there."""
+        if outcome.status != "running":
+            self._reroute(operation)
+        elif outcome.key in ("", move.key):
+            self._reroute(operation, move.source)
+        elif operation in operation.queue.operations:  # The running program is that of the alias.
+            error = calls.Error(0, "other_program", "", 0.0, split_program_key(outcome.key)[1])
+            try:
+                if not self._try_fallback(operation, error):
+                    self._await_move(operation, replace(move, alias=b""))
+            except HttpError as failure:
+                self.fail(operation, failure)
+
+    async def _move_program(self, move: Move) -> MoveOutcome:
         try:
             fetch = partial(self.fetch, timeout_s=self.settings.outcome_timeout_s)
-            outcome = await move_program(fetch, move)
+            outcome = MoveOutcome(0, "not_ready")
+            with suppress(HttpError):  # The waiting requests have their own deadlines.
+                outcome = await move_program(fetch, move)
             if outcome.status == "not_ready":
                 await asyncio.sleep(REDIRECT_DELAY_S)
-            return move.source if outcome.status == "running" else None
-        except HttpError:
-            await asyncio.sleep(REDIRECT_DELAY_S)
-            return None  # The waiting requests have their own deadlines.
+            return outcome
         finally:
             del self._moves[move]
 
@@ -341,11 +359,16 @@ class Owners:
             operation.unconfirmed_since = operation.unconfirmed_since or self._loop.time()
         elif error.code == "scheduler_overloaded":
             self.fail(operation, _build_unavailable_error(error.code, error.message))
-        elif operation.resubmit and (submit := operation.resubmit(error)):
-            self.cancel(operation)
-            submit()
-        else:
+        elif not self._try_fallback(operation, error):
             self.fail(operation, convert_error(error, self._config.time_scale))
+
+    def _try_fallback(self, operation: Operation, error: calls.Error) -> bool:
+        """Return whether another operation, which avoids `error`, has replaced `operation`."""
+        if not (operation.resubmit and (submit := operation.resubmit(error))):
+            return False
+        self.cancel(operation)
+        submit()
+        return True
 
 
 def _needs_fence(request: Request | ShardRequest) -> bool:

@@ -120,6 +120,7 @@ class _Submission(msgspec.Struct):
     earlier_body: bytes = b""
     """`body` as rewritten for an earlier `translation_version`."""
     has_tried_other_secret: bool = False
+    has_tried_source: bool = False
     # `start` sets these.
     model: str = ""
     parent: Parent | None = None
@@ -402,9 +403,19 @@ class _Submission(msgspec.Struct):
             if parent is not None and not (self.has_tried_other_secret or self.earlier_body):
                 return partial(self._compare_parent_tools, parent, self.rejection)
             return partial(self._look_up_earlier_translation, self.rejection)
-        if code == "other_program":
+        if code == "other_program" and get_root(error.program_id) != get_root(submit.program_id):
             return partial(self._continue_program, error.program_id)
         successor_id = build_successor_id(submit.program_id, self.call_digest)
+        if code == "other_program":  # The alias names a program that a resize cannot move yet.
+            # The source and the target could each admit one copy of a call with a client's ID.
+            if (
+                not self.has_generated_id
+                or self.has_tried_source
+                or submit.program_id != successor_id
+            ):
+                return None
+            self.has_tried_source = True
+            return partial(self._resubmit, program_id=error.program_id, is_first_send=False)
         if not submit.is_inferred or submit.program_id == successor_id:
             return None
         if code == "too_many_pending_calls" and not self.has_generated_id:
