@@ -15,6 +15,6 @@ after the abort. The bucket holds tokens, and is logged in the tenant's usage re
 A model that tested this fix got 429 after a resize, because the old shard kept all tokens at a part of the rate.
 The level now shrinks with the rate.
 
-**Cost.** Three more numbers in each logged usage record. A resize does not move a bucket between shards.
+**Cost.** Three more numbers in each logged usage record.
 
 **Test.** `tests/scheduler/test_tenant_limits.py`.

@@ -77,7 +77,7 @@ class ResizingScheduler(SchedulerNode):
         elif self.shard is not None and isinstance(message, calls.GetStats):
             self.network.send(self, source, build_stats(self.shard, message, self.read_clock()))
         elif self.shard is not None and isinstance(message, calls.GetUsage):
-            self.shard.handle_usage_request(peer, message)
+            self.shard.handle_usage_request(peer, message, self.read_clock())
             self.flush()
         elif self.shard is not None and isinstance(message, ResizeRequest):
             links = self.shard.hosts.by_incarnation.values()

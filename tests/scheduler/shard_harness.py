@@ -183,7 +183,7 @@ class Harness:
 
     def get_usage_records(self, request_type=calls.GetUsage, *fields):
         request = request_type(next(self._request_ids), 0, *fields)
-        self.shard.handle_usage_request(GATEWAY_PEER, request)
+        self.shard.handle_usage_request(GATEWAY_PEER, request, self.now)
         self.commit()
         return self.replies[request.request_id][0].records
 

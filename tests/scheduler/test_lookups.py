@@ -54,7 +54,7 @@ def test_lookup_is_discarded_if_a_resize_imports_its_program(harness, is_committ
     result = look_up_keys(harness)
     commits = harness.shard._commits
     commits.get_moved_rows().programs[build_program_key("t", "p")] = ProgramStatus.DELETED, b""
-    harness.shard.handle_usage_request(GATEWAY_PEER, calls.GetUsage(-2, 0))
+    harness.shard.handle_usage_request(GATEWAY_PEER, calls.GetUsage(-2, 0), harness.now)
     if is_committed:
         harness.commit()
     harness.shard.complete_lookup(*result, harness.now)

@@ -139,7 +139,7 @@ def test_exception_in_a_shard_stops_the_scheduler_before_another_commit(store, m
         shard = server.shards[0]
 
         def apply_half_of_a_change(*_arguments):
-            shard.handle_usage_request(0, calls.GetUsage(0, 0))
+            shard.handle_usage_request(0, calls.GetUsage(0, 0), 0.0)
             raise ZeroDivisionError
 
         setattr(shard, method_name, apply_half_of_a_change)

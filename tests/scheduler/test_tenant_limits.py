@@ -100,3 +100,15 @@ def test_cancelled_call_counts_with_the_output_that_its_engine_reports_later():
     assert start_program(harness) == 20
     harness.host.report(build_finished(dispatch, "aborted", text="abcd" * 1000))
     assert start_program(harness) == 30
+
+
+@pytest.mark.parametrize(("token_count", "expected_s"), [(5000, None), (9000, 20)])
+def test_excess_of_a_removed_shard_passes_to_its_successor_once(token_count, expected_s):
+    [record] = build_limited_harness(token_count).get_usage_records()
+    record.origin += 1
+    harness = build_limited_harness(5000)
+    for _ in range(2):
+        harness.get_usage_records(calls.MergeUsage, [record])
+        harness.restart()
+        set_limits(harness, tokens_per_minute=6000)
+    assert start_program(harness) == expected_s

@@ -290,8 +290,9 @@ class Shard:
         elif not (self._stale and self._stale.live_keys and self._stale.redirect(peer, request)):
             self._loader.handle_request(peer, request, now)
 
-    def handle_usage_request(self, peer: int, request: GetUsage) -> None:
+    def handle_usage_request(self, peer: int, request: GetUsage, now: float) -> None:
         if isinstance(request, MergeUsage):
+            self.tenant_limits.add_excess_tokens(request.records, now)
             self._usage.merge(request.records)
         self._commits.add_reply(peer, ShardUsage(request.request_id, self._usage.copy_records()))
 

@@ -7,6 +7,7 @@ from plas.policy.interface import Rejection
 from plas.policy.slots import RETRY_AFTER_S
 from plas.protocol.calls import Call
 from plas.protocol.settings import TenantSettings
+from plas.protocol.usage import UsageRecord
 from plas.scheduler.core.state import Program
 from plas.scheduler.core.usage import UsageTotals
 
@@ -63,6 +64,14 @@ class TenantLimits:
         if rate := self._tokens_per_s.get(tenant):
             level = self._compute_level(tenant, now) + token_count
             self._usage.set_bucket(tenant, level, rate, now)
+
+    def add_excess_tokens(self, records: list[UsageRecord], now: float) -> None:
+        """Count the tokens by which a removed shard was over its share, before its first merge."""
+        for record in records:
+            duration_s = TOKEN_WINDOW_S + max(now - record.bucket_updated_at, 0.0)
+            excess_tokens = int(record.bucket_tokens - record.bucket_tokens_per_s * duration_s)
+            if excess_tokens > 0 and (record.origin, record.tenant) not in self._usage.records:
+                self.add_tokens(record.tenant, excess_tokens, now)
 
     def check_new_program(self, tenant: str, now: float) -> Rejection | None:
         if len(self.active_programs.get(tenant, ())) >= self._program_limits.get(tenant, math.inf):

@@ -2,6 +2,8 @@
 
 from copy import copy
 
+from msgspec.structs import replace
+
 from plas.protocol.calls import Call
 from plas.protocol.usage import TenantUsage, UsageRecord, select_latest
 from plas.scheduler.core.commits import CommitQueue
@@ -58,10 +60,7 @@ class UsageTotals:
 
     def copy_records(self) -> list[UsageRecord]:
         """Return the current totals, which later and uncommitted work does not change."""
-        return [
-            UsageRecord(record.origin, record.tenant, copy(record.usage), record.model)
-            for record in self.records.values()
-        ]
+        return [replace(record, usage=copy(record.usage)) for record in self.records.values()]
 
     def _mark_changed(self, key: UsageKey) -> UsageRecord:
         record = self.records.get(key)

@@ -287,7 +287,7 @@ class SchedulerServer:
             elif isinstance(message, Hello):
                 shard.handle_hello(peer, message)
             elif isinstance(message, GetUsage):
-                shard.handle_usage_request(peer, message)
+                shard.handle_usage_request(peer, message, now)
             elif isinstance(message, GetStats):
                 connection.send(self._build_stats(shard, message, now))
             else:
