@@ -33,6 +33,7 @@ def simulate_growth(
     limits=None,
     stop_s=None,
     drops_refused=True,
+    policy=POLICY,
 ):
     """Programs arrive for `duration_s`, make a chain of small calls and fan out after `delay_s`.
 
@@ -65,7 +66,7 @@ def simulate_growth(
     write_workload(path, programs)
     settings = SimulationSettings(
         engine_count=engine_count,
-        policy=POLICY,
+        policy=policy,
         limits=limits or Limits(),
         scoring=ScoringWindow(stop_s=stop_s),
         drops_refused=drops_refused,

@@ -25,6 +25,7 @@ def simulate_light_load(
     branch_count=64,
     branch_tokens=20_000,
     round_count=100,
+    policy=POLICY,
 ):
     """Growing programs arrive every `interval_s` from `start_s`, and repeat a fan-out."""
     calls, depends_on = [FIRST_CALL], ("c0",)
@@ -47,6 +48,6 @@ def simulate_light_load(
     write_workload(path, sorted(programs, key=lambda program: program.arrival_s))
     scoring = ScoringWindow(stop_s=DURATION_S)
     settings = SimulationSettings(
-        engine_count=engine_count, policy=POLICY, scoring=scoring, drops_refused=True
+        engine_count=engine_count, policy=policy, scoring=scoring, drops_refused=True
     )
     return simulate_fleet(path, settings).outcomes

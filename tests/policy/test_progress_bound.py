@@ -34,6 +34,17 @@ CASES = {
         "branch_tokens": 200_000,
     },
 }
+SMALL_BURST = {"program_rate": 50, "duration_s": 6, "branch_count": 1, "branch_tokens": 700}
+LATE_GROWTH = {
+    "engine_count": 2,
+    "one_call_rate": 4,
+    "finishes_programs": True,
+    "growing_count": 260,
+    "interval_s": 0.77,
+    "branch_count": 1,
+    "branch_tokens": 200_000,
+    "round_count": 1,
+}
 
 
 @pytest.mark.parametrize("case", CASES)
@@ -51,9 +62,7 @@ def test_growing_programs_are_not_rejected_within_capacity(tmp_path):
 
 
 def test_burst_of_small_programs_is_not_rejected(tmp_path):
-    outcomes = simulate_growth(
-        tmp_path / "growth.jsonl", program_rate=50, duration_s=6, branch_count=1, branch_tokens=700
-    )
+    outcomes = simulate_growth(tmp_path / "growth.jsonl", **SMALL_BURST)
     assert [outcome.refusal_count for outcome in outcomes] == [0] * 300
 
 
@@ -101,15 +110,5 @@ def test_repeated_fan_outs_cause_no_rejection_on_a_lightly_loaded_fleet(
 
 
 def test_earlier_one_call_programs_do_not_hide_an_overload_by_growth(tmp_path):
-    outcomes = simulate_light_load(
-        tmp_path / "load",
-        engine_count=2,
-        one_call_rate=4,
-        finishes_programs=True,
-        growing_count=260,
-        interval_s=0.77,
-        branch_count=1,
-        branch_tokens=200_000,
-        round_count=1,
-    )
+    outcomes = simulate_light_load(tmp_path / "load", **LATE_GROWTH)
     assert max(outcome.max_wait_s for outcome in outcomes) < 180
