@@ -75,8 +75,8 @@ They fail 3% of the requests, with a status, a reset, an error event or a trunca
 | After status 200 of a tenant's deletion, none of its earlier programs is left | operations.md | Each of them gives 410 |
 | A restored backup has every result, no deleted output, and no prompt that nothing can need | store.md, api.md | A search of its files. Every result is read again, and each conversation makes one more turn |
 
-With 13 defects planted in a copy of the source, each matching check failed. The checks of progress,
-inferred programs and restores have no planted defect.
+With 18 patches that plant defects in copies of the source, each matching check failed.
+[check-strictness.md](check-strictness.md) compares the checks that changed after a failure with the promises.
 
 ## Results before release 0.3.0
 
@@ -119,7 +119,7 @@ primaries, 30 s for `store-slow-disk` and 75 s for `store-slow-restart`.
 | G1 | A request for a prompt waited for a commit while its 10 s ran, so a stalled store cancelled the calls of connected clients. It was found by reading, and reproduced in a shard, but not in a live cluster | Fixed, with a test |
 | G2 | F6c remains: resubmitting a Messages call of 0.1.0 with `is_error` gets 422 | **Open.** Matching it needs 0.1.0's translation |
 | G3 | The 1,200 s of `progress_bound` had become too short to expose a wait beyond the new bound | The load lasts twice as long |
-| G4 | SIGHUP ends a node that is still importing its modules | Left, because `plas up` and the systemd units restart it. `fleet` starts nodes with the signal ignored |
+| G4 | SIGHUP ends a node that is still importing its modules | [Fixed](bug-sighup-kills-starting-node.md). `fleet` no longer ignores the signal |
 
 Three kinds of report in the first pass broke no promise. The first two checks were corrected after they had failed.
 

@@ -85,7 +85,8 @@ def main() -> int:
         print("logged exceptions:", exceptions)
     ledger_directory = arguments.ledger_directory or directory / "data" / "ledger"
     clock = (arguments.clock_skew_s, arguments.clock_jump_s)
-    is_correct = check_run(directory, ledger_directory, arguments.retention_s, *clock)
+    is_upgrade = arguments.upgrade_from is not None
+    is_correct = check_run(directory, ledger_directory, arguments.retention_s, *clock, is_upgrade)
     return 0 if is_correct and not exceptions else 1
 
 

@@ -15,7 +15,7 @@ from tests.acceptance.recorder import UNKNOWN_STATUSES, extract_text, measure_ou
 Violations = Iterator[str]
 
 
-def check_durability(program: ProgramEvidence, _: Environment) -> Violations:
+def check_durability(program: ProgramEvidence, environment: Environment) -> Violations:
     """P1: a final call never changes, reopens or disappears."""
     results, final_at = program.collect_results(), {}
     for exchange in program.select_exchanges(*COMPATIBLE_OPERATIONS):
@@ -25,9 +25,10 @@ def check_durability(program: ProgramEvidence, _: Environment) -> Violations:
         call_id = call["call_id"]
         if call["status"] in FINAL_STATUSES:
             final_at[call_id] = min(final_at.get(call_id, math.inf), exchange.ended_at)
-            result = results[call_id]
-            # Releases before 0.3.0 do not send `model`.
-            if call not in (result, {name: result[name] for name in result.keys() - {"model"}}):
+            expected = results[call_id]
+            if environment.is_upgrade and "model" not in call:  # A release before 0.3.0 sent it.
+                expected = {name: expected[name] for name in expected.keys() - {"model"}}
+            if call != expected:
                 yield f"{call_id} has two results"
         elif exchange.sent_at > final_at.get(call_id, math.inf):
             yield f"{call_id} is open after its result"

@@ -22,6 +22,8 @@ class Environment:
     faults: list[Json]
     retention_s: float | None
     clock_skew_s: float
+    is_upgrade: bool
+    """Whether an earlier release served the start of the run."""
 
     def measure_outage_s(self, start: float, end: float) -> float:
         total_s = 0.0

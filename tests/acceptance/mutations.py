@@ -1,14 +1,24 @@
-"""Shows that the checks can fail: runs them on a copy of the source with a defect for each.
+"""Shows that the checks can fail: runs them on copies of the source with a defect for each.
 
-python -m tests.acceptance.mutations DIRECTORY
+python -m tests.acceptance.mutations DIRECTORY [MUTANT ...]
 """
 
 import re
 import subprocess
 import sys
+from dataclasses import dataclass
 from pathlib import Path
 
-from tests.acceptance.patching import use_patched_source
+from tests.acceptance.patching import Patch, use_patched_source
+
+
+@dataclass
+class Mutant:
+    command: str
+    """The arguments of `python -m`, with `{}` for the output directory."""
+    patches: list[Patch]
+    expected_patterns: list[str]
+
 
 # The check that must fail, the file, the correct code and its replacement.
 MUTATIONS = (
@@ -45,12 +55,6 @@ MUTATIONS = (
 AGENT_MUTATIONS = (
     ("another prompt", "engine/adapter/conversation.py", "call.reasoning or None", "None"),
     (
-        "the output for",
-        "engine/adapter/attempt.py",
-        "output_tokens=output.completion.final",
-        "output_tokens=1 + output.completion.final",
-    ),
-    (
         "usage of",
         "scheduler/log/replay.py",
         "usage.tenant] = usage",
@@ -59,24 +63,82 @@ AGENT_MUTATIONS = (
     ("deleted output", "scheduler/log/writer.py", "batch.dropped_results += [call", "_ = [call"),
     ("unneeded prompt", "gateway/prompts.py", "prompt = call.retains_prompt", "prompt = True"),
 )
+WRONG_TOKEN_COUNT = (
+    "engine/adapter/attempt.py",
+    "output_tokens=output.completion.final",
+    "output_tokens=1 + output.completion.final",
+)
+INCOMPLETE_RESTORE = (
+    "deploy/backup.py",
+    "record_restore(connection,",
+    'connection.execute("DELETE FROM results WHERE random() % 2"); record_restore(connection,',
+)
+INFERENCE_PATCHES = [
+    (
+        "scheduler/core/lifecycle.py",
+        "ends_program and not report.tool_calls",
+        "ends_program and bool(report.tool_calls)",
+    ),
+    ("gateway/compatible/programs.py", "return Session(root,", 'return Session("constant",'),
+]
+# A call leaves the shard's queue only by promotion, and only after three times the threshold.
+STARVATION_PATCHES = [
+    ("policy/policy.py", "() not in blocked", "False"),
+    ("policy/call_queue.py", "peek(now - threshold_s)", "peek(now - 3 * threshold_s)"),
+]
+# An agent stops at its first violation, so defects that would mask each other run separately.
+MUTANTS = {
+    "native": Mutant(
+        "tests.acceptance local {} --duration-s=100 --workers=100 --burst-size=0",
+        [mutation[1:] for mutation in MUTATIONS],
+        [f"{name}: [1-9]" for name, *_ in MUTATIONS],
+    ),
+    "progress": Mutant(
+        "tests.acceptance local {} --duration-s=45 --workers=20 --burst-size=400 --no-faults",
+        STARVATION_PATCHES,
+        ["check_progress: [1-9]", "check_program_progress: [1-9]"],
+    ),
+    "proved-bound": Mutant(
+        "tests.acceptance.progress_bound {} largest-in-a-round",
+        STARVATION_PATCHES,
+        ["exceeds worst_case_bound_s"],
+    ),
+    "stock": Mutant(
+        "tests.acceptance.stock_clients {} --duration-s=100",
+        [mutation[1:] for mutation in AGENT_MUTATIONS],
+        [message for message, *_ in AGENT_MUTATIONS],
+    ),
+    "output": Mutant(
+        "tests.acceptance.stock_clients {} --duration-s=3 --agents=4 --no-faults",
+        [WRONG_TOKEN_COUNT],
+        ["the output for"],
+    ),
+    "inference": Mutant(
+        "tests.acceptance.stock_clients {} --duration-s=20 --agents=20 --no-faults",
+        INFERENCE_PATCHES,
+        ["continued after its end", "a tool result moved", "belongs to another conversation"],
+    ),
+    "restore": Mutant(
+        "tests.acceptance.stock_clients {} --duration-s=15 --agents=10 --no-faults",
+        [INCOMPLETE_RESTORE],
+        ["the stored result of"],
+    ),
+}
 
 
-def run_mutant(directory: Path, mutations: tuple[tuple[str, ...], ...], *arguments: str) -> str:
-    """Return the output of `python -m ARGUMENTS` on a copy of the source with `mutations`."""
-    use_patched_source(directory, [mutation[1:] for mutation in mutations])
-    command = [sys.executable, "-m", *arguments, str(directory / "run"), "--duration-s=100"]
+def run_mutant(directory: Path, mutant: Mutant) -> list[str]:
+    """Return the `expected_patterns` that the output of `mutant.command` lacks."""
+    use_patched_source(directory, mutant.patches)
+    arguments = [argument.format(directory / "run") for argument in mutant.command.split()]
+    command = [sys.executable, "-m", *arguments]
     output = subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
     print(output)
-    return output
+    return [pattern for pattern in mutant.expected_patterns if not re.search(pattern, output)]
 
 
 def main() -> int:
-    directory = Path(sys.argv[1])
-    options = ("--workers=100", "--burst-size=0", "local")
-    output = run_mutant(directory / "native", MUTATIONS, __package__, *options)
-    missed = [name for name, *_ in MUTATIONS if not re.search(f"{name}: [1-9]", output)]
-    output = run_mutant(directory / "stock", AGENT_MUTATIONS, f"{__package__}.stock_clients")
-    missed += [message for message, *_ in AGENT_MUTATIONS if message not in output]
+    directory, names = Path(sys.argv[1]), sys.argv[2:] or MUTANTS
+    missed = [pattern for name in names for pattern in run_mutant(directory / name, MUTANTS[name])]
     print("checks that missed their defect:", missed)
     return 1 if missed else 0
 

@@ -37,9 +37,7 @@ class Node:
         subprocess.run(self.build_command("sh", "-ec", script), check=True)
 
     def start(self) -> None:
-        # A reload must not end a process that has not installed its handler yet.
-        program = ("env", "--ignore-signal=HUP", sys.executable, "-m", "plas")
-        command = self.build_command(*program, self.role, *self.arguments)
+        command = self.build_command(sys.executable, "-m", "plas", self.role, *self.arguments)
         with (self.directory.parent / "logs" / f"{self.name}.log").open("a") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=log)
 

@@ -66,6 +66,8 @@ def check_load(directory: Path, groups: list[tuple]) -> bool:
             waits_s[index] = max(waits_s[index], (end - start) * TIME_SCALE)
     for index, group in enumerate(groups):
         print(f"{directory.name} {group}: {waits_s[index]:.0f} s, bound {bounds_s[index]:.0f} s")
+        if waits_s[index] > bounds_s[index]:
+            print("    this wait exceeds worst_case_bound_s")
     return all(0 < waits_s[index] <= bound_s for index, bound_s in bounds_s.items())
 
 

@@ -50,11 +50,12 @@ def check_run(
     retention_s: float | None = None,
     clock_skew_s: float = 0.0,
     clock_jump_s: float = 0.0,
+    is_upgrade: bool = False,
 ) -> bool:
     """Return whether every promise held."""
     bounds = json.loads((directory / "bounds.json").read_text())
     faults = list(read_json_lines(directory / "faults.jsonl"))
-    environment = Environment(bounds, faults, retention_s, clock_skew_s)
+    environment = Environment(bounds, faults, retention_s, clock_skew_s, is_upgrade)
     violations: dict[str, list[str]] = defaultdict(list)
     counts: Counter[str] = Counter()
     longest_wait_s = longest_program_wait_s = 0.0

@@ -1,0 +1,30 @@
+# Checks that were changed after they had failed
+
+A model that wrote none of these changes compared each with its promise.
+
+| Change | State |
+|---|---|
+| `fleet` started nodes with SIGHUP ignored | Undone. A node is still exposed while the interpreter starts, and `fleet` reports such an exit |
+| A result could lack `model` in any run | Undone, except with `--upgrade-from`: releases before 0.3.0 do not send that field |
+| A program is identified by its model and ID | Equals the promise in models.md. An ID may change its model only after its program was deleted, or ended with a delivered or stored answer |
+| A tool result may move to another program | Equals the promise in agents.md: the earlier program must hold an answer to that very prompt without a tool call, which ends it |
+| A wait of the threshold excuses a retry, and tokens of a paused or cut-off host do not count | Equals the Rerun promise, which gained that cause after the failure. No scheduler has received those tokens |
+| Ledger times of several machines are aligned | The offsets come from round trips alone, and the tolerance stays 0 |
+| The search for expired text waited for the log's lifetime, and `stock_clients` keeps 4 s of log | `test_deleted_text.py` searches at once, with the default log. SQLite backups pass. The store's log is an expected failure: it keeps a program's text for about 20 minutes, as store.md says. Only a tenant's deletion [purges it](bug-deleted-tenant-text-stays-in-log.md) |
+| The growth tests ran only with a threshold of 120 s | `test_growth_with_defaults.py` runs most of their loads with the defaults |
+
+## Growth with the default settings
+
+No program waited over 616 s, so P5 held. Single calls missed the target `progress_bound_s` of 900 s in two
+loads that meet their target at a threshold of 120 s: 2,017 s in `at-once`, and 1,465 s in
+`after-two-parallel-calls`. One engine admitted 602 and 503 programs, each of which then made eight calls of
+20,000 tokens. The second load is an expected failure. No fix was tried.
+
+## Planted defects
+
+`python -m tests.acceptance.mutations` missed two of its defects, a changed prompt and a deleted output in a
+backup. A wrong token count in the same build stopped the agents at their first turn, so it now has its own
+build. Further builds starve queued calls, end and merge inferred programs wrongly, and lose results in a
+restore. `test_patches.py` fails when a patch no longer fits the source.
+
+`tests/bench/test_checker_rules.py` has a defect for each of the 21 messages of `plas check`.
