@@ -9,7 +9,7 @@ repeat of an admitted call got 413 instead of its result.
 
 **Fix.** A call above either limit is sent as a lookup, and gets 413 only if it is unknown. For that, a
 gateway reads a body with a call ID up to the default limit, or the highest one since its start. The
-new limit on namespace names had the same effect. It now counts their expanded size, which no context holds.
+new limit on namespace names had the same effect. It now counts only their expanded size.
 
 **Cost.** The 413 needs the program's shard. A limit below 32 MiB does not spare a gateway the upload
 and decoding of a body with a call ID.

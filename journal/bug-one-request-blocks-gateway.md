@@ -9,7 +9,7 @@ one, and nested empty arrays.
 **Cause:** The first three were quadratic. The last is linear, but a JSON value costs as much as 32
 bytes of a string, and limits and pacing counted only bytes.
 
-**Fix:** `required` becomes a set, a namespace's name has at most 256 characters, and the pieces of
+**Fix:** `required` becomes a set, the expansion of namespace names is limited, and the pieces of
 an output are joined once. Before decoding a body above 512 KiB, the gateway counts its commas and
 opening brackets, also inside tool arguments, which are decoded too. Over four per token of
 the context are an overflow, and the count enters the tenant's pacing. A native call cannot be

@@ -50,9 +50,12 @@ def test_long_namespace_name_is_accepted(scripted):
     assert request.read_json()[0] == 200
 
 
-def test_namespace_name_that_expands_beyond_its_limit_is_rejected(scripted):
+@pytest.mark.parametrize(
+    ("character", "length"), [("n", 100_000), ("\U0001f600", 1000), ("\x01", 1000)]
+)
+def test_namespace_name_that_expands_beyond_its_limit_is_rejected(scripted, character, length):
     functions = [{"type": "function", "name": f"f{index}"} for index in range(100)]
-    tool = {"type": "namespace", "name": "n" * 100_000, "tools": functions}
+    tool = {"type": "namespace", "name": character * length, "tools": functions}
     request = scripted.send("POST", "/v1/responses", {"input": "a", "tools": [tool]})
     assert request.read_error() == (400, "invalid_request")
 

@@ -42,8 +42,10 @@ from plas.protocol.chat import ChatMessage
 
 # The last turn must follow the history, and its output can be several items.
 HISTORY_SEARCH = HistorySearch(b"input", (ASSISTANT_FIELD, (b"type", b"function_call")), 6)
-MAX_TOTAL_NAMESPACE_LENGTH = 8 << 20
-"""The name of a namespace counts for each of its tools, whose qualified names repeat it."""
+NAMESPACE_BYTES_PER_TOOL = 64
+MAX_EXCESS_NAMESPACE_BYTES = 256 * 1024
+"""Each tool's qualified name repeats its namespace. This limits the sum of the encoded bytes beyond
+`NAMESPACE_BYTES_PER_TOOL`, so that the cost of a body stays proportional to its size."""
 _OUTPUT_ITEM_TYPES = ("function_call", "custom_tool_call", "reasoning", "item_reference")
 
 
@@ -172,16 +174,17 @@ def collect_tools(
 ) -> list[tuple[str, OfferedTool]]:
     """Return each tool with the name that the model sees. Only version 1 repeats a name."""
     by_name: dict[str, OfferedTool] = {}
-    all_tools, total_namespace_length = [], 0
+    all_tools, excess_bytes = [], 0
     for index, entry in enumerate(request.tools or ()):
         namespace, tools = (
             (entry.name, entry.tools) if entry.type == "namespace" else (None, [entry])
         )
-        total_namespace_length += len(namespace or "") * len(tools)
-        if total_namespace_length > MAX_TOTAL_NAMESPACE_LENGTH:
+        namespace_bytes = len(msgspec.json.encode(namespace))
+        excess_bytes += max(namespace_bytes - NAMESPACE_BYTES_PER_TOOL, 0) * len(tools)
+        if excess_bytes > MAX_EXCESS_NAMESPACE_BYTES:
             raise build_request_error(
-                f"with `tools[{index}].name`, the namespaces of all tools exceed "
-                f"{MAX_TOTAL_NAMESPACE_LENGTH} characters"
+                f"with `tools[{index}].name`, the namespaces exceed {NAMESPACE_BYTES_PER_TOOL} "
+                f"bytes per tool by more than {MAX_EXCESS_NAMESPACE_BYTES} bytes in total"
             )
         for tool in tools:
             if tool.type not in ("function", "custom"):
