@@ -144,6 +144,25 @@ def test_follow_up_is_compared_without_the_text_of_its_parent(scripted, changes,
     assert repeat_under_new_secret(scripted, body, changes) == status
 
 
+@pytest.mark.parametrize(
+    ("tools", "version", "status"),
+    [
+        (TOOLS, 3, 200),
+        (TOOLS, TRANSLATION_VERSION, 400),
+        ([{"type": "function", "name": "other"}], 3, 400),
+    ],
+)
+def test_new_secret_combines_with_an_earlier_translation(scripted, tools, version, status):
+    body, parent = build_follow_up(scripted)
+    changes = {"tools": [*tools, {"type": "web_search"}]}  # Version 3 omits the search.
+    assert repeat_under_new_secret(scripted, body, changes, version, parent) == status
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only that text shows its tools")
+def test_earlier_follow_up_outlives_the_secret_and_the_text_of_its_parent(scripted):
+    assert repeat_under_new_secret(scripted, build_follow_up(scripted)[0], {}, version=3) == 200
+
+
 def build_follow_up(scripted):
     """Return its body, and the `Submit` of its parent."""
     body = {"input": "a", "tools": TOOLS, "instructions": "same"}

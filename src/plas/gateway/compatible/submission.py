@@ -150,7 +150,7 @@ class _Submission(msgspec.Struct):
         earlier = find_earlier_body(self.exchange.path, self.body, self.translation_version)
         if earlier is None:
             raise rejection
-        self.rejection, self.route_step = rejection, None
+        self.rejection, self.route_step, self.has_tried_other_secret = rejection, None, False
         self.translation_version, self.earlier_body = earlier.translation_version, earlier.data
         self.run_decoding_step(self.decode_and_start)
 
@@ -161,7 +161,8 @@ class _Submission(msgspec.Struct):
         shows under another secret which tools it had.
         """
         self.has_tried_other_secret = True
-        call = self.decode(self.gateway.prompts, self.body, None, True).call
+        body = self.earlier_body or self.body
+        call = self.decode(self.gateway.prompts, body, None, True, self.translation_version).call
         reject = partial(self._look_up_earlier_translation, rejection)
 
         def compare_tools(prompt: calls.Prompt) -> None:
@@ -180,7 +181,7 @@ class _Submission(msgspec.Struct):
         whole = self._build_whole_submit(call)
         # Without its keyed hash, `body_mac` matches no call of the present secret.
         key_id, suffix = whole.body_mac[:KEY_ID_BYTES], whole.body_mac[KEY_ID_BYTES + KEY_BYTES :]
-        body_mac = key_id + bytes(KEY_BYTES) + suffix
+        body_mac = restrict_body_mac(key_id + bytes(KEY_BYTES) + suffix, self.translation_version)
         self._resubmit(body_hash=whole.body_hash, body_mac=body_mac, is_lookup=True)
 
     async def _load_and_repeat(self, error: MissingInputError, step: Callable[[], None]) -> None:
@@ -400,8 +401,9 @@ class _Submission(msgspec.Struct):
         if code == "call_id_reused":
             self.rejection = self.rejection or convert_error(error, self.gateway.config.time_scale)
             self.after_lookup = None
-            if parent is not None and not (self.has_tried_other_secret or self.earlier_body):
-                return partial(self._compare_parent_tools, parent, self.rejection)
+            if parent is not None and not self.has_tried_other_secret:
+                compare_tools = partial(self._compare_parent_tools, parent, self.rejection)
+                return partial(self.run_decoding_step, compare_tools)
             return partial(self._look_up_earlier_translation, self.rejection)
         if code == "other_program" and get_root(error.program_id) != get_root(submit.program_id):
             return partial(self._continue_program, error.program_id)
