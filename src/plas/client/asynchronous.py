@@ -109,8 +109,7 @@ class AsyncClient:
         except (TypeError, ValueError, RecursionError) as error:
             raise _build_encoding_error("request", error) from error
         submissions, tenant = self._open_submissions, self._tenant
-        if model := request.model or self._model:
-            self._call_models.record_model((tenant, program_id, call_id), model)
+        self._call_models.record_model((tenant, program_id, call_id), request.model or self._model)
         earlier_dependencies = {
             dependency_id: futures
             for dependency_id in (request.parent, *(request.depends_on or ()))

@@ -17,8 +17,8 @@ class CallModels:
     def __init__(self) -> None:
         self._models: OrderedDict[CallKey, str | None] = OrderedDict()
 
-    def record_model(self, key: CallKey, model: str) -> None:
-        """A call ID that is used with several models has none."""
+    def record_model(self, key: CallKey, model: str | None) -> None:
+        """A call ID has no model if its submissions name several, or if any names none."""
         self._models[key] = model if self._models.get(key, model) == model else None
         if len(self._models) > MAX_CALL_MODEL_COUNT:
             self._models.popitem(last=False)
