@@ -7,11 +7,14 @@ program in both models. `/results?model=llama-3` got 400, so the old results cou
 
 **Cause.** Only a served model's name selected one model. A retired one was resolved like an alias.
 
-**Fix.** A request for a whole program goes to the retired model first, and to the alias's models only if that lacks
-the program. A client that keeps using the old name therefore still reaches its new programs. Reads also pass a deleted
-part; a deletion does not, because it can be a repeat.
+**Fix.** A request for a whole program goes to the retired model and to the alias's models. The latter get the name in
+`required_model_name`, and act only on a part in which a call has used it.
 
-**Cost.** One more round trip under such a name. To finish or delete the new part of a program that has both, name the
-new model or none.
+A first fix asked the successor only if the retired model lacked the program. A model that reviewed it found that a
+client which kept the old name got 200 from `finish` and `DELETE`, while its new part continued.
 
-**Test.** `test_retired_name_selects_its_own_part_although_an_alias_matches_it` in tests/models/test_rollouts.py.
+**Cost.** A field in four messages. If both parts have used the name, `/results` under it gets 400, as for any alias
+with two parts, and the old part's results can be read only by call ID.
+
+**Tests.** `test_retired_name_selects_its_own_part_although_an_alias_matches_it` and
+`test_retired_name_reaches_every_part_that_has_used_it` in tests/models/test_rollouts.py.

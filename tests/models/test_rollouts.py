@@ -7,7 +7,9 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
+from plas.client import ApiError
 from tests.engine.helpers import TIMEOUT_S, wait_until
 from tests.models.fleet import ALIASES, REPOINTED_ALIASES, build_messages
 from tests.models.test_faults import start_process
@@ -15,6 +17,7 @@ from tests.models.test_routing import build_call, pause_cells
 from tests.operations.test_resize import resize_cluster
 
 RETIRED = f"{REPOINTED_ALIASES}[models.large]\nretired = true"
+RETIRED_NAME_AS_ALIAS = '[models.small]\naliases = ["l*"]\n[models.large]\nretired = true'
 
 
 def submit_call(fleet, program_id, call_id, model="agent", **fields):
@@ -83,10 +86,9 @@ def test_retired_name_selects_its_own_part_although_an_alias_matches_it(fleet):
 
     fleet.start(ALIASES)
     submit_call(fleet, "both", "old", "large").raise_for_status()
-    settings = '[models.small]\naliases = ["l*"]\n[models.large]\nretired = true'
-    assert fleet.reload(settings).returncode == 0
-    for program_id in ("both", "later"):
-        submit_call(fleet, program_id, "new", "large").raise_for_status()
+    assert fleet.reload(RETIRED_NAME_AS_ALIAS).returncode == 0
+    submit_call(fleet, "both", "new", "small").raise_for_status()
+    submit_call(fleet, "later", "new", "large").raise_for_status()
     assert (list_results("both"), list_results("later")) == (["old"], ["new"])
     fleet.http.post("/v1/programs/both/finish?model=large").raise_for_status()
     for program_id in ("both", "later"):
@@ -95,6 +97,30 @@ def test_retired_name_selects_its_own_part_although_an_alias_matches_it(fleet):
     submit_call(fleet, "both", "last", "large").raise_for_status()
     assert list_results("both") == ["new", "last"]
     assert fleet.http.get("/v1/programs/both/calls/new?model=large").status_code == 200
+
+
+def test_retired_name_reaches_every_part_that_has_used_it(fleet):
+    fleet.start(ALIASES)
+    submit_call(fleet, "p", "old", "large").raise_for_status()
+    assert fleet.reload(RETIRED_NAME_AS_ALIAS).returncode == 0
+    submit_call(fleet, "p", "new", "large").raise_for_status()
+    assert get_error_code(fleet.http.get("/v1/programs/p/results?model=large")) == "model_required"
+    assert fleet.http.get("/v1/programs/p?model=large").json()["call_count"] == 2
+    fleet.http.post("/v1/programs/p/finish?model=large").raise_for_status()
+    assert get_error_code(submit_call(fleet, "p", "last", "large")) == "program_finished"
+    fleet.http.delete("/v1/programs/p?model=large").raise_for_status()
+    for call_id in ("old", "new"):
+        assert fleet.http.get(f"/v1/programs/p/calls/{call_id}?model=large").status_code == 410
+
+
+def test_sdk_does_not_read_a_call_without_a_model_in_that_of_an_equal_call_id(fleet):
+    fleet.start(ALIASES)
+    fleet.client.run_call("p", "draft", build_call("large"))
+    review = replace(build_call(None), parent="draft")
+    assert fleet.client.run_call("p", "review", review).model == "large"
+    assert fleet.client.run_call("p", "review", build_call("small")).model == "small"
+    with pytest.raises(ApiError, match="several models"):
+        fleet.client.get_call("p", "review")
 
 
 def test_finished_program_stays_finished_after_its_model_retires(fleet):

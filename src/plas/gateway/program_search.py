@@ -50,7 +50,7 @@ class ProgramSearch:
     in exactly one model. The search starts again if a shard has a later model table.
 
     A retired model's name can also be an alias of its successor. A request for a whole program then
-    reaches the successor only if the retired model lacks that program.
+    reaches the successor's part only if a call of that part has used the retired name.
     """
 
     def __init__(
@@ -71,15 +71,11 @@ class ProgramSearch:
         self._replies: list[calls.AnyReply] = []
         self._errors: list[HttpError] = []
         self._is_finding_call = False
-        self._deferred_indexes: list[int] = []
 
     def start(self) -> None:
         routes, request = self._owners.model_routes, self._request
         indexes = routes.list_model_indexes(self._model_name)
         request.table_version = routes.table.version
-        retired_index, self._deferred_indexes = routes.find_retired_model(self._model_name), []
-        if retired_index in indexes and not isinstance(request, calls.GetCall | calls.CancelCall):
-            self._deferred_indexes, indexes = indexes, [retired_index]
         self._is_finding_call = isinstance(request, calls.CancelCall) and len(indexes) > 1
         if self._is_finding_call:
             assert isinstance(request, calls.CancelCall)
@@ -112,25 +108,21 @@ class ProgramSearch:
         try:
             if is_stale:  # The shard and the gateway exchange their tables meanwhile.
                 self.start()
-            elif self._deferred_indexes and self._lacks_program():
-                indexes, self._deferred_indexes = self._deferred_indexes, []
-                self._start_branches(self._request, indexes)
             else:
                 self._send_combined_outcome(call_count)
         except Exception as error:
             self._receiver.handle_error(convert_exception(error, type(self._request).__name__))
 
-    def _lacks_program(self) -> bool:
-        """A deleted program counts only for a read, since a deletion can be repeated."""
-        is_read = isinstance(self._request, calls.GetProgram | calls.GetResults)
-        return any(error.status in ((404, 410) if is_read else (404,)) for error in self._errors)
-
     def _start_branches(self, request: calls.Request, model_indexes: list[int]) -> None:
         self._branches, self._replies, self._errors = [], [], []
         wait_s = max(self._wait_deadline - time.monotonic(), 0.0)
+        retired_index = self._owners.model_routes.find_retired_model(self._model_name)
         try:
             for index in model_indexes:
                 branch, branch_request = _Branch(self, index), copy(request)
+                is_successor = retired_index not in (None, index)
+                if is_successor and isinstance(branch_request, calls.WholeProgramRequest):
+                    branch_request.required_model_name = self._model_name
                 cell = self._owners.locate(branch_request, index)
                 self._owners.start(branch, cell, branch_request, wait_s)
                 self._branches.append(branch)

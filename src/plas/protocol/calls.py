@@ -173,11 +173,13 @@ class GetResults(Request):
     """Hold the reply until there is a result, or the program has finished without one."""
     table_version: int | None = None
     connection_id: ConnectionId | None = None
+    required_model_name: str = ""
 
 
 class GetProgram(Request):
     table_version: int | None = None
     connection_id: ConnectionId | None = None
+    required_model_name: str = ""
 
 
 class FinishProgram(Request):
@@ -185,6 +187,7 @@ class FinishProgram(Request):
 
     table_version: int | None = None
     connection_id: ConnectionId | None = None
+    required_model_name: str = ""
 
 
 class DeleteProgram(Request):
@@ -192,9 +195,12 @@ class DeleteProgram(Request):
 
     table_version: int | None = None
     connection_id: ConnectionId | None = None
+    required_model_name: str = ""
 
 
-SearchRequest = GetCall | CancelCall | GetResults | GetProgram | FinishProgram | DeleteProgram
+WholeProgramRequest = GetResults | GetProgram | FinishProgram | DeleteProgram
+"""With `required_model_name`, the reply is `program_not_found` unless a call has used that name."""
+SearchRequest = GetCall | CancelCall | WholeProgramRequest
 """A gateway sends these to every model that can have the program. See `GetCall.table_version`."""
 
 

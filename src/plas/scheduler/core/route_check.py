@@ -1,7 +1,7 @@
 """Decides whether a shard's model is the one for a new call. No other code admits by model."""
 
 from plas.protocol.call_keys import DIGEST_BYTES, hash_id, split_bytes
-from plas.protocol.calls import ProgramRequest, SearchRequest, Submit
+from plas.protocol.calls import ProgramRequest, SearchRequest, Submit, WholeProgramRequest
 from plas.protocol.models import ModelTable, RouteMode, RouteObstacle
 from plas.scheduler.core.state import Program
 from plas.scheduler.core.submission import RequestError, has_used_model_name
@@ -9,11 +9,15 @@ from plas.scheduler.core.submission import RequestError, has_used_model_name
 MAX_MODEL_NAME_COUNT = 64
 
 
-def check_search(table: ModelTable | None, request: ProgramRequest) -> None:
+def check_search(table: ModelTable | None, program: Program, request: ProgramRequest) -> None:
     """Raise `RequestError` if the gateway can have omitted a model, or asked the wrong one."""
     version = request.table_version if isinstance(request, SearchRequest) else None
     if version is not None and table and version < table.version and table.needs_routes():
         raise _build_table_error()
+    name = request.required_model_name if isinstance(request, WholeProgramRequest) else ""
+    if not has_used_model_name(program, name):
+        message = f"program {request.program_id!r} has no call for the model {name!r}"
+        raise RequestError("program_not_found", message)
 
 
 def check_deleted_program(table: ModelTable | None, program: Program, request: Submit) -> None:
