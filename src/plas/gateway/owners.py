@@ -59,6 +59,8 @@ class Owners:
 
     def locate(self, request: Request, model_index: int) -> int:
         """Set `request.shard` and return the cell."""
+        if model_index >= len(self.slot_maps.current.model_table.models):
+            raise _build_restore_error("model")
         cell, request.shard = self.slot_maps.current.locate_program(
             request.tenant, request.program_id, model_index
         )
@@ -104,6 +106,7 @@ class Owners:
         operation.request = request
         operation.buffered_bytes = buffered_bytes
         operation.resubmit = resubmit
+        operation.is_admitted = False
         operation.queue = queue = link.get_queue(request.shard)
         operation.owner_epoch = queue.owner.epoch
         queue.operations[operation] = None
@@ -210,9 +213,12 @@ class Owners:
         self._resend(operation, request)
 
     def _apply_slot_map(self) -> None:
-        self.model_routes = ModelRoutes(self.slot_map.model_table)
+        previous_table, table = self.model_routes.table, self.slot_map.model_table
+        self.model_routes = ModelRoutes(table)
         for operation in self.cells.list_operations_of_removed_shards():
-            if isinstance(operation.request, Request):
+            if previous_table.get_model_index(operation.queue.cell) >= len(table.models):
+                self.fail(operation, _build_restore_error("model"))
+            elif isinstance(operation.request, Request):
                 self._reroute(operation)
             else:
                 self.fail(operation, _build_removed_error(operation.request.shard))
@@ -340,7 +346,7 @@ class Owners:
                 request.wait,
                 claimant=request.call_id if request.retry_key else "",
             )
-            operation.resubmit = None
+            operation.resubmit, operation.is_admitted = None, True
             if not reply.is_volatile:
                 self._release_buffer(operation)
         operation.handle_progress(reply)
@@ -359,6 +365,8 @@ class Owners:
             operation.unconfirmed_since = operation.unconfirmed_since or self._loop.time()
         elif error.code == "scheduler_overloaded":
             self.fail(operation, _build_unavailable_error(error.code, error.message))
+        elif operation.is_admitted and error.code in ("program_not_found", "call_not_found"):
+            self.fail(operation, _build_restore_error("admitted call"))
         elif not self._try_fallback(operation, error):
             self.fail(operation, convert_error(error, self._config.time_scale))
 
@@ -386,6 +394,13 @@ def _build_unavailable_error(code: str, message: str) -> HttpError:
 
 def _build_removed_error(shard: int) -> HttpError:
     return _build_unavailable_error("outcome_unknown", f"shard {shard} is not in the slot map")
+
+
+def _build_restore_error(subject: str) -> HttpError:
+    return _build_unavailable_error(
+        "outcome_unknown",
+        f"the fleet no longer has the {subject}, as after a restore; resubmit the same request",
+    )
 
 
 def _build_timeout_error(shard: int, timeout_s: float) -> HttpError:

@@ -23,6 +23,7 @@ class Operation(ABC):
     __slots__ = (
         "buffered_bytes",
         "connection",
+        "is_admitted",
         "owner_epoch",
         "queue",
         "request",
@@ -38,6 +39,8 @@ class Operation(ABC):
     buffered_bytes: int
     """The size of what is kept only for a resend."""
     resubmit: Resubmitter | None
+    is_admitted: bool
+    """Whether `request` is the `GetCall` that has replaced an admitted `Submit`."""
     queue: "ShardQueue"
     owner_epoch: int
     """That of the shard when the request joined `queue`."""
