@@ -18,7 +18,7 @@ from plas.gateway.native import CALL_PATH, PROGRAM_PATH
 from plas.gateway.operations.cluster_status import MAX_PROMPT_TOKENS, ClusterStatus
 from plas.gateway.operations.tenants import TENANT_PATH, TenantDeletion
 from plas.gateway.operations.usage import UsageResponse
-from plas.gateway.sampling import JsonObject, Tool
+from plas.gateway.sampling import ChatTool, JsonObject
 from plas.protocol.chat import ChatMessage
 
 _ID_SCHEMA = {"type": "string", "minLength": 1, "maxLength": MAX_ID_LENGTH, "pattern": ID_PATTERN}
@@ -93,7 +93,7 @@ def _list_endpoints() -> list[Endpoint]:
         _describe_completion(
             "/v1/chat/completions",
             "create_chat_completion",
-            chat.ChatRequest[ChatMessage, list[Tool] | None],
+            chat.ChatRequest[ChatMessage, list[ChatTool] | None],
             chat.ChatCompletion,
         ),
         _describe_completion(

@@ -26,7 +26,7 @@ from plas.gateway.sampling import (
 from plas.gateway.tool_call_ids import remove_program_tags
 from plas.protocol.calls import Submit
 from plas.protocol.chat import TOOLS_ROLE, ChatMessage, build_message_segment
-from plas.protocol.segments import build_namespace_segment, count_tokens
+from plas.protocol.segments import build_namespace_segment, build_segment, count_tokens
 from plas.protocol.settings import Limits
 
 MAX_MESSAGE_COUNT = 20_000
@@ -67,7 +67,7 @@ class CallInput(msgspec.Struct, gc=False):
     hashed_messages: Sequence[EncodedMessage] = ()
     """With a `parent`, the hashes cover these instead of `messages`, unless they are empty."""
     follow_up_checksum: int | None = None
-    """Covers the tools, instructions and messages of a follow-up, whichever its parent has too."""
+    """Covers the messages, the parent's model, and even unchanged tools and instructions."""
     extensions: JsonObject | None = None
     """Further fields of the server's request. They override `parameters`."""
     thinking_budget_tokens: int | None = None
@@ -184,8 +184,10 @@ class PromptEncoder:
     def _set_segments(self, submit: Submit, messages: list[ChatMessage], is_opening: bool) -> None:
         segments = b"".join(map(build_message_segment, messages))
         if is_opening:
-            if not count_tokens(segments):
-                raise build_request_error("the prompt is empty: no message has content")
+            if not messages:
+                raise build_request_error("the prompt is empty: it has no message")
+            if not count_tokens(segments):  # A prefill needs a token, which a chat template adds.
+                segments = build_segment("template", b"", extra_tokens=1) + segments
             if self._is_private:
                 segments = build_namespace_segment(submit.tenant) + segments
         submit.segments = segments

@@ -9,7 +9,9 @@ from plas.gateway.errors import build_request_error, decode_json
 from plas.protocol.chat import FunctionCall, ToolCall
 from plas.protocol.engines import Sampling
 
-TokenCount = Annotated[int, msgspec.Meta(ge=1, le=1 << 24)]
+MAX_TOKEN_COUNT = 1 << 24
+
+TokenCount = Annotated[int, msgspec.Meta(ge=1, le=MAX_TOKEN_COUNT)]
 JsonObject = dict[str, Any]
 
 
@@ -73,8 +75,15 @@ class Tool(msgspec.Struct, gc=False):
     function: Function
 
 
+class ChatTool(msgspec.Struct, gc=False):
+    """A tool as chat completions accept it. vLLM does not require `type`."""
+
+    function: Function
+    type: Literal["function"] = "function"
+
+
 class _ToolsMessage(msgspec.Struct, gc=False):
-    content: list[Tool]
+    content: list[ChatTool]
 
 
 MAX_OPTIONS_BYTES = 256 * 1024
@@ -133,7 +142,7 @@ def encode_canonical_options(parameters: Parameters) -> bytes:
     return _canonical_encoder.encode(options) if options else b""
 
 
-def decode_tools_message(tools_message: bytes | memoryview | msgspec.Raw) -> list[Tool]:
+def decode_tools_message(tools_message: bytes | memoryview | msgspec.Raw) -> list[ChatTool]:
     return decode_json(_tools_message_decoder, tools_message, "`tools`").content
 
 

@@ -21,7 +21,13 @@ from plas.gateway.errors import build_request_error, decode_json
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.native_bodies import Timing, build_timing
 from plas.gateway.prompts import CallInput, PromptEncoder, encode_tools
-from plas.gateway.sampling import FunctionName, JsonObject, NamedToolChoice, Parameters, TokenCount
+from plas.gateway.sampling import (
+    MAX_TOKEN_COUNT,
+    FunctionName,
+    JsonObject,
+    NamedToolChoice,
+    Parameters,
+)
 from plas.protocol.calls import Admitted, Call
 from plas.protocol.chat import AnswerDetails, ToolCall, decode_details
 from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
@@ -30,6 +36,10 @@ MessageT = TypeVar("MessageT")
 ToolsT = TypeVar("ToolsT")
 
 HISTORY_SEARCH = HistorySearch(b"messages", (ASSISTANT_FIELD,), 1)
+NO_TOKEN_LIMIT = -1
+"""The default `max_tokens` of llama.cpp, which its clients send."""
+
+TokenLimit = Annotated[int, msgspec.Meta(ge=NO_TOKEN_LIMIT, le=MAX_TOKEN_COUNT)]
 
 
 class StreamOptions(msgspec.Struct, gc=False):
@@ -60,7 +70,10 @@ class ChatRequest(Parameters, Generic[MessageT, ToolsT], kw_only=True):
     model: ModelName = DEFAULT_MODEL
     tools: ToolsT = None  # type: ignore[assignment]
     tool_choice: Literal["none", "auto", "required"] | ChatToolChoice | None = None  # type: ignore[assignment]
-    max_completion_tokens: TokenCount | None = None
+    max_tokens: TokenLimit | None = None
+    max_completion_tokens: TokenLimit | None = None
+    ignore_eos: bool | None = None  # type: ignore[assignment]
+    logit_bias: dict[str, float | bool] | list[tuple[int | str, float | bool]] | None = None  # type: ignore[assignment]
     stream: bool | None = None
     stream_options: StreamOptions | None = None
     prompt_cache_key: str | None = None
@@ -202,7 +215,11 @@ def decode_chat_request(
     body, extensions = _request_decoder.decode(data, translation_version)
     if body.user is not None:
         extensions["user"] = body.user
-    body.max_tokens = body.max_completion_tokens or body.max_tokens
+    if 0 in (body.max_completion_tokens, body.max_tokens):
+        raise build_request_error("`max_tokens` and `max_completion_tokens` must not be 0")
+    max_tokens = body.max_completion_tokens or body.max_tokens
+    body.max_tokens = None if max_tokens == NO_TOKEN_LIMIT else max_tokens
+    body.ignore_eos = bool(body.ignore_eos)
     if isinstance(body.tool_choice, ChatToolChoice):
         _apply_tool_choice(body, body.tool_choice)
     call = CallInput(
