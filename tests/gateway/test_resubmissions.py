@@ -7,6 +7,7 @@ import pytest
 
 from plas.gateway.compatible.earlier_translations import restrict_body_mac
 from plas.gateway.compatible.requests import TRANSLATION_VERSION
+from plas.gateway.compatible.responses_chain import ResponseId
 from plas.gateway.hashing import KeyedHash
 from plas.protocol import calls
 from plas.scheduler.core.state import Program
@@ -161,6 +162,16 @@ def test_new_secret_combines_with_an_earlier_translation(scripted, tools, versio
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only that text shows its tools")
 def test_earlier_follow_up_outlives_the_secret_and_the_text_of_its_parent(scripted):
     assert repeat_under_new_secret(scripted, build_follow_up(scripted)[0], {}, version=3) == 200
+
+
+def test_follow_ups_differ_by_the_model_of_their_parent(scripted):
+    def build_body(model_index):
+        parent_id = ResponseId("p", "parent", is_stored=True, model_index=model_index)
+        return {"input": "a", "previous_response_id": parent_id.encode()}
+
+    assert repeat_under_new_secret(scripted, build_body(0), build_body(1)) == 422
+    # The secret does not change again.
+    assert repeat_under_new_secret(scripted, build_body(0), build_body(1)) == 422
 
 
 def build_follow_up(scripted):

@@ -87,7 +87,7 @@ def continue_response(
     call.parent = previous.call_id
     messages = b",".join(call.hashed_messages or call.messages)
     call.follow_up_checksum = xxh3_64_intdigest(
-        msgspec.msgpack.encode((call.tools_message, instructions, messages))
+        msgspec.msgpack.encode((call.tools_message, instructions, messages, previous.model_index))
     )
     call.has_parent_tools = previous.tools_digest == response_id.tools_digest
     if not call.has_parent_tools:
