@@ -1,5 +1,11 @@
-"""The branches of a conversation without IDs, while a resize waits for one of its calls."""
+"""The branches of a conversation, while a resize waits for one of its calls."""
 
+import random
+
+import pytest
+
+from tests.fault_simulation.fleet.history import Request
+from tests.fault_simulation.fleet.http_client import HttpClient
 from tests.fault_simulation.test_resize_continuity import (
     continue_conversations,
     interrupt_resize_at_its_sweep,
@@ -31,3 +37,14 @@ def test_branch_of_a_finished_program_starts_a_successor(start_fleet, monkeypatc
     started_at = fleet.simulation.now
     assert set(continue_conversations(fleet, conversations)).isdisjoint(program_ids)
     assert fleet.simulation.now - started_at < 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two shards could each admit a copy")
+def test_branch_with_a_call_id_joins_the_program_that_runs_in_the_source(start_fleet, monkeypatch):
+    fleet = start_fleet()
+    conversations, program_ids = start_resize_during_calls(fleet, monkeypatch)
+    client = HttpClient(fleet, "t", random.Random(0))
+    for messages, program_id in zip(conversations, program_ids, strict=True):
+        body = {"model": "m", "messages": messages, "max_tokens": 8}
+        request = Request("POST", "/v1/chat/completions", {"x-call-id": "branch"}, body)
+        assert fleet.run_command(client.fetch(request)).headers["x-program-id"] == program_id

@@ -6,6 +6,7 @@ from contextlib import suppress
 import msgspec
 import pytest
 
+from plas.gateway.compatible.responses_chain import ResponseId
 from plas.gateway.identifiers import DERIVED_ID_PREFIX
 from plas.gateway.large_bodies import MIN_VALUE_LIMIT
 from plas.gateway.tool_call_ids import find_program_tag, tag_tool_call_id
@@ -26,6 +27,14 @@ def receive_submit(scripted, path, body, headers=None):
     submit = scripted.owner.receive(calls.Submit)
     scripted.owner.send_call(submit)
     return submit
+
+
+def build_earlier_program(submit):
+    """Return a program that has the call of `submit` with only the fields of 0.2.0."""
+    summary = CallSummary(
+        "c", 1, "completed", submit.body_hash, 0, None, True, submit.segments, b"", 0, (0, 0, 0)
+    )
+    return Program("key", "default", "p", 0.0, 0.0, history={"c": msgspec.msgpack.encode(summary)})
 
 
 @pytest.mark.xfail(
@@ -51,14 +60,8 @@ def test_call_of_an_earlier_release_does_not_match_another_thinking_budget(scrip
         )
         for budget_tokens in (10, 20)
     )
-    summary = CallSummary(
-        "c", 1, "completed", first.body_hash, 0, None, True, first.segments, b"", 0, (0, 0, 0)
-    )
-    program = Program(
-        "key", "default", "p", 0.0, 0.0, history={"c": msgspec.msgpack.encode(summary)}
-    )
     with pytest.raises(RequestError, match="another body"):
-        find_submitted_call(program, second)
+        find_submitted_call(build_earlier_program(first), second)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the limit precedes the lookup")
@@ -97,3 +100,24 @@ def test_web_search_in_the_form_of_codex_is_not_omitted(scripted):
     ]
     submit = receive_submit(scripted, "/v1/responses", {"input": "a", "tools": tools})
     assert b"web_search" in submit.content
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the item has no translation")
+def test_additional_tools_item_of_codex_is_accepted(http):
+    tools = [{"type": "function", "name": "run"}]
+    items = [{"type": "additional_tools", "role": "developer", "tools": tools}, USER]
+    assert http.post("/v1/responses", json={"input": items}).status_code == 200
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="0.2.0 hashed a copy of the parent's prompt"
+)
+def test_copied_follow_up_of_an_earlier_release_does_not_match_another_temperature(scripted):
+    parent_id = ResponseId("p", "parent", is_stored=True).encode()
+    body = {"input": "a", "instructions": "new", "previous_response_id": parent_id}
+    first, second = (
+        receive_submit(scripted, "/v1/responses", body | {"temperature": value}, {"X-Call-Id": "c"})
+        for value in (0, 1)
+    )
+    with pytest.raises(RequestError, match="another body"):
+        find_submitted_call(build_earlier_program(first), second)

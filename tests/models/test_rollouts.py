@@ -123,6 +123,15 @@ def test_sdk_does_not_read_a_call_without_a_model_in_that_of_an_equal_call_id(fl
         fleet.client.get_call("p", "review")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the former model can have the call")
+def test_call_with_an_id_does_not_need_the_former_model_of_its_alias(fleet):
+    timeout_setting = "[gateway]\noutcome_timeout_s = 5\n"
+    fleet.start(ALIASES + timeout_setting)
+    fleet.reload(REPOINTED_ALIASES + timeout_setting).check_returncode()
+    with pause_cells(fleet, "large"):
+        assert fleet.send_chat("agent", headers={"X-Call-Id": "new"}).status_code == 200
+
+
 def test_finished_program_stays_finished_after_its_model_retires(fleet):
     fleet.start(ALIASES)
     result = submit_call(fleet, "p", "c0").raise_for_status().json()
