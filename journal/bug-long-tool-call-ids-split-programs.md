@@ -11,5 +11,17 @@ assistant message then identifies the program, but only in the shard of its open
 either give servers other IDs than their own, exceed the length to which clients cut IDs, or ask every shard about each
 such request, which makes it depend on all cells. The docs promise the opposite of each.
 
+**Attempt.** A prototype put the program's slot into the 8 spare characters, and searched for a root in that slot.
+With 2 shards and mock servers, of 20 handoffs each:
+
+| | Split, without call IDs | Split, with call IDs | Slowest follow-up |
+|---|---|---|---|
+| No tag | 11 | 20 | 0.04 s |
+| Prototype | 0 | 20 | 1.04 s |
+
+It was discarded. The search blocks the gateway for 65,536 hashes per initial shard on average, and a call with an ID
+must stay under one root. A root of 36 bits would fit, but a root is the scope of call IDs, and a million openings would
+collide about 7 times.
+
 **Test.** `test_long_tool_call_id_carries_its_inferred_program` in tests/gateway/test_known_issues.py, which is
 expected to fail.
