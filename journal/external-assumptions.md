@@ -33,7 +33,7 @@ documentation, source or behaviour. Rows marked (R) come from the
 | Leases do not matter for safety | API guarantees | Holds. They expire by the clock; quorum commit is what fences a primary |
 | Patroni accepts a leader key that has no lease | `_update_leader` in `etcd3.py` | Holds. It attaches its own lease if the value is its name |
 | `nofailover` keeps a member out of the race but lets it promote with the key; `pre_promote` gates every promotion | Patroni's source (R) | Holds |
-| The command line is stable | Upgrade guides | **Mismatch:** 3.7 removed the `experimental-` flags. 3.6 and 3.7 were not available to run, so a member rejects them |
+| The command line is stable | Upgrade guides | **Mismatch:** 3.7 removed the `experimental-` flags. The name now follows the version. 3.6 and 3.7 were not available to run |
 | 3.5 is supported | The versioning policy | **Mismatch** by its letter, which covers the two newest releases. 3.5.30 is the newest that Debian or conda-forge offered |
 | A candidate receives no WAL after `pre_promote` | `promote` in Patroni's `postgresql/__init__.py` | **Mismatch:** it streams until `pg_ctl promote`. See [store-slow-members.md](store-slow-members.md) |
 

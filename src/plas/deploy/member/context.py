@@ -33,7 +33,7 @@ def find_program(name: str) -> Path:
     if path is None:
         raise ConfigError(
             f"the replicated store requires `{name}` on PATH; install PostgreSQL 18 and "
-            "etcd 3.5, and add their `bin` directories"
+            "etcd 3.5 or later, and add their `bin` directories"
         )
     return Path(path).resolve()
 

@@ -20,7 +20,7 @@ from plas.deploy.member.etcd_proxy import run_proxy
 from plas.deploy.member.peers import Peers
 from plas.deploy.member.processes import MemberError, run_process
 from plas.deploy.member.status import EtcdStatus, MemberStatus
-from plas.runtime.config import ConfigError, StoreMemberSettings
+from plas.runtime.config import StoreMemberSettings
 from plas.runtime.ports import join_address
 
 JOIN_TIMEOUT_S = 5.0
@@ -34,14 +34,11 @@ def get_peer_url(member: StoreMemberSettings) -> str:
     return f"https://{join_address(member.host, member.etcd_peer_port)}"
 
 
-def check_etcd_version(program: Path) -> None:
-    """Reject a release that has not been tested. The output starts with `etcd Version: 3.5.30`."""
+def read_etcd_version(program: Path) -> tuple[int, int]:
+    """Return the major and minor version. The output starts with `etcd Version: 3.5.30`."""
     output = subprocess.check_output([program, "--version"], env={}, text=True)
-    version = output.split()[2]
-    if version.startswith("3.4."):
-        logger.warning("etcd %s is past its end of life; install 3.5", version)
-    elif not version.startswith("3.5."):
-        raise ConfigError(f"{program} has version {version}; put etcd 3.5 first on PATH")
+    major, minor, *_ = output.split()[2].split(".")
+    return int(major), int(minor)
 
 
 class EtcdMember:
@@ -49,6 +46,11 @@ class EtcdMember:
         self._context = context
         self._peers = peers
         self._client = client
+        self._version = read_etcd_version(context.etcd_program)
+        if self._version < (3, 5):
+            logger.warning(
+                "etcd %d.%d is past its end of life; install 3.5 or later", *self._version
+            )
         self.status = EtcdStatus(secrets.token_hex(8))
         self.is_beside_primary = False
         self._quorum_timeout_s = QUORUM_TIMEOUT_S
@@ -176,6 +178,7 @@ class EtcdMember:
         listen_address = join_address(ip_address, member.etcd_peer_port)
         members = [m for m in context.members.values() if m.name not in self.status.removed_names]
         cluster = ",".join(f"{m.name}={get_peer_url(m)}" for m in members)
+        experimental = "experimental-" if self._version < (3, 6) else ""
         options = {
             "name": member.name,
             "data-dir": data_directory,
@@ -193,7 +196,7 @@ class EtcdMember:
             "logger": "zap",
             "log-level": "error",
             # A certificate proves the secret, whichever address its holder connects from.
-            "experimental-peer-skip-client-san-verification": "true",
+            f"{experimental}peer-skip-client-san-verification": "true",
         }
         for prefix in ("", "peer-"):
             options[f"{prefix}cert-file"] = options[f"{prefix}key-file"] = context.certificate_path

@@ -15,7 +15,7 @@ from plas.deploy.member.certificates import write_certificates
 from plas.deploy.member.context import TICK_S, MemberContext, wait_until
 from plas.deploy.member.database import Database
 from plas.deploy.member.disk import DiskMonitor
-from plas.deploy.member.etcd import EtcdMember, check_etcd_version
+from plas.deploy.member.etcd import EtcdMember
 from plas.deploy.member.etcd_client import EtcdClient
 from plas.deploy.member.failover import Failover
 from plas.deploy.member.limits import LimitUpdater
@@ -44,7 +44,6 @@ class MemberSupervisor:
         self._context = context
         self._cluster_settings = msgspec.json.encode(build_cluster_settings(context)).decode()
         check_parameters(context)
-        check_etcd_version(context.etcd_program)
         self._promotion_socket_name = f"plas-promotion-{secrets.token_hex(8)}"
         self._rewind_socket_name = f"plas-rewind-{secrets.token_hex(8)}"
         self._peers = Peers(context)
