@@ -8,6 +8,8 @@
 
 **Fix.** `replay` writes an `Abandoned` line for such a call. It needs no result unless a later read fails to get one.
 Its wait until that line still counts for P5, so a dropped call is not excused for longer than the bound.
+A model that tested this fix saw such a call pass without ledgers, and after a reread's 404. Beyond `progress_bound_s`,
+a call without any sign of admission therefore still violates P4.
 
 **Cost.** Histories have a new kind of line, which the checker of 0.3.0 rejects.
 

@@ -72,6 +72,19 @@ def test_call_needs_no_result_only_if_its_client_stopped_waiting(records, expect
     assert run.list_failed_checks() == expected
 
 
+@pytest.mark.parametrize("has_ledger", [False, True])
+@pytest.mark.parametrize("is_read_again", [False, True])
+@pytest.mark.parametrize("wait_s", [1, 2 * BOUND_S])
+def test_abandoned_call_without_any_trace_is_excused_only_within_the_bound(
+    has_ledger, is_read_again, wait_s
+):
+    run = Run() if has_ledger else Run(ledger=None)
+    run.add_call_c(Abandoned(20.0 + wait_s, *KEY, "c"))
+    if is_read_again:
+        run.records.append(Failure(1000.0, *KEY, "c", 404))
+    assert bool(run.list_failed_checks()) == (wait_s > BOUND_S)
+
+
 @pytest.mark.parametrize(
     ("lost_engine_prefixes", "stall_s", "expected"),
     [((), 5, ["P5"]), ((), 15, []), (("host-0/",), 5, [])],

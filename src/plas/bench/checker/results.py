@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from http import HTTPStatus
 
-from plas.bench.checker.evidence import Evidence, ProgramLog, Violation, build_violation
+from plas.bench.checker.evidence import CallLog, Evidence, ProgramLog, Violation, build_violation
 
 
 def check_durability(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:
@@ -47,6 +47,17 @@ def check_order(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:
         yield build_violation("P2", program, "", f"sequence numbers have gaps: {known}")
 
 
+def _is_dropped_before_abandonment(evidence: Evidence, call: CallLog) -> bool:
+    """Return whether nothing shows an admission, although the client waited beyond the target."""
+    start, end = call.submissions[-1].at if call.submissions else 0.0, call.abandoned_at
+    if end is None or call.pendings or call.streams or call.attempts:
+        return False
+    if evidence.has_ledger and call.is_abandoned():
+        return False  # It can still be waiting, which the checks of P5 judge.
+    wait_s = (end - start - evidence.measure_outage_s(start, end)) * evidence.bounds.time_scale
+    return wait_s > evidence.bounds.progress_bound_s
+
+
 def check_admission(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:
     """P4: a call gets a result or a rejection, and an admitted program is never rejected."""
     admitted_at = min(
@@ -61,10 +72,11 @@ def check_admission(evidence: Evidence, program: ProgramLog) -> Iterator[Violati
     for call in program.calls.values():
         message = None
         last_failure = call.failures[-1] if call.failures else None
-        if call.get_acknowledged_at() is None and not call.is_abandoned():
+        is_dropped = _is_dropped_before_abandonment(evidence, call)
+        if call.get_acknowledged_at() is None and (is_dropped or not call.is_abandoned()):
             if call.pendings:
                 message = "the call was admitted and has no result"
-            elif call.find_submitted_at() is not None:
+            elif is_dropped or call.find_submitted_at() is not None:
                 message = "the call has neither a result nor a rejection"
             elif last_failure is not None and call.attempts:
                 message = f"the call got HTTP {last_failure.http_status}, but an engine ran it"
