@@ -71,7 +71,7 @@ class Sockets:
 
 class Transport(asyncio.Transport):
     def __init__(self, sockets, process):
-        super().__init__()
+        super().__init__({"socket": SimpleNamespace(setsockopt=lambda *_: None)})
         self.process = process
         self.peer = self._protocol = None
         self._sockets = sockets
