@@ -54,7 +54,8 @@ class Sockets:
             if listener.is_open and self.blocked.isdisjoint([names, names[::-1]]):
                 break
             await asyncio.sleep(RETRANSMIT_INTERVAL_S)
-        client, server = Transport(self, process), Transport(self, listener.process)
+        client = Transport(self, process, SimpleNamespace(setsockopt=lambda *_: None))
+        server = Transport(self, listener.process)
         client.peer, server.peer = server, client
         listener.process.call_later(0.0, server.open, listener.create_protocol)
         client.open(create_protocol)
@@ -70,8 +71,8 @@ class Sockets:
 
 
 class Transport(asyncio.Transport):
-    def __init__(self, sockets, process):
-        super().__init__({"socket": SimpleNamespace(setsockopt=lambda *_: None)})
+    def __init__(self, sockets, process, socket=None):
+        super().__init__({"socket": socket})
         self.process = process
         self.peer = self._protocol = None
         self._sockets = sockets
