@@ -9,9 +9,9 @@ llama.cpp ignores the `model` of a request.
 
 **Fix.** The probe also runs under load. A response is committed only if it names the cell's model, or the alias
 that the server used for the test request at its enrolment. Since a server can repeat the request's `model`, a probe
-of `/v1/models` also follows each response, shared by those that end together. A server that fails either check leaves, and its calls are retried.
+of `/v1/models` also follows each response. A server that fails either check leaves, and its calls are retried.
 
-**Cost.** Two more probes per second and busy server. Each result waits for one or two probes. If the
+**Cost.** Two more probes per second and busy server. Each result waits for one probe. If the
 probe fails, the response is committed, or a crash right after it would run the call again.
 
 **Tests.** tests/engine/test_wrong_servers.py.

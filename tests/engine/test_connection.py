@@ -22,6 +22,8 @@ async def connect_client(responses):
         with contextlib.closing(writer), contextlib.suppress(EOFError, ConnectionError):
             while await reader.readuntil(b"{}") and (response := responses.pop(0)) is not None:
                 writer.write(response.encode())
+                if "Connection: close" in response:
+                    break
 
     async with await asyncio.start_server(serve_connection, "127.0.0.1", 0) as server:
         client = ServerClient(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", None)
@@ -88,3 +90,12 @@ def test_connection_probes_a_silent_server_so_that_a_half_open_one_ends(monkeypa
 def test_error_has_the_message_of_the_server(error):
     with pytest.raises(ServerError, match=r"^HTTP 400: cause$"):
         request_completions([build_response(json.dumps(error)).replace("200 OK", "400 Bad")], 1)
+
+
+def test_unstreamed_response_needs_no_last_chunk_if_its_document_is_complete():
+    head = "HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n"
+    response = f"{head}{len(DOCUMENT):x}\r\n{DOCUMENT}\r\n"
+    (chunk,) = request_completions([response], 1)
+    assert chunk.choices[0].message.content == "a"
+    with pytest.raises(ServerError, match="closed the connection"):
+        request_completions([response[:-3]], 1)

@@ -10,7 +10,7 @@ import msgspec
 
 from plas.engine.adapter.attempt import WorkExtent
 from plas.engine.adapter.chunks import Chunk
-from plas.engine.adapter.connection import ConnectError, ConnectionPool
+from plas.engine.adapter.connection import ConnectError, ConnectionPool, UnterminatedBodyError
 from plas.protocol.engines import OVERLOAD_STATUSES
 
 FETCH_TIMEOUT_S = 3.0
@@ -144,13 +144,22 @@ class ServerClient:
         headers = {"Authorization": f"Bearer {api_key.strip()}"} if api_key else {}
         self.pool = ConnectionPool(url.rstrip("/").removesuffix("/v1"), headers)
 
-    async def fetch(self, path: str, body: bytes = b"", timeout_s: float | None = None) -> bytes:
+    async def fetch(
+        self,
+        path: str,
+        body: bytes = b"",
+        timeout_s: float | None = None,
+        *,
+        keeps_alive: bool = True,
+    ) -> bytes:
         """POST the JSON `body`, or GET if it is empty."""
         timeout_s = timeout_s or FETCH_TIMEOUT_S
         buffer = _Buffer()
         try:
             async with asyncio.timeout(timeout_s):
-                status = await self.pool.send_request(path, buffer.append, body, is_idempotent=True)
+                status = await self.pool.send_request(
+                    path, buffer.append, body, is_idempotent=keeps_alive
+                )
         except TimeoutError as error:
             raise ServerError(f"{path} did not answer within {timeout_s:g} s") from error
         except OSError as error:
@@ -177,7 +186,10 @@ class ServerClient:
             part = "an event of the stream" if parser.is_stream else "the response"
             raise ServerError(f"{part} is not valid: {error}") from error
         except OSError as error:
-            if parser.is_finished and parser.has_usage:
+            if isinstance(error, UnterminatedBodyError):
+                with contextlib.suppress(msgspec.DecodeError, UnicodeError, RecursionError):
+                    parser.parse_document()
+            if parser.is_finished and (parser.has_usage or not parser.is_stream):
                 return
             raise ServerError(str(error)) from error
         if status != 200:

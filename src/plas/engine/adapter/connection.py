@@ -32,6 +32,10 @@ class ConnectError(OSError):
     """No connection was established, so the server has not received the request."""
 
 
+class UnterminatedBodyError(ConnectionError):
+    """A chunked response with status 200 ended without its last, empty chunk."""
+
+
 class _Connection(asyncio.Protocol):
     transport: asyncio.Transport
     idle_timer: asyncio.TimerHandle
@@ -55,12 +59,12 @@ class _Connection(asyncio.Protocol):
 
     def connection_lost(self, error: Exception | None) -> None:
         self._parser = None  # The parser refers to this object.
-        # The caller detects other truncated bodies by their content.
-        is_cut = self._is_chunked and self.status == 200
-        is_delimited_by_close = error is None and self.status >= 200 and not is_cut
-        self._end_response(
-            None if is_delimited_by_close else ConnectionError("the server closed the connection")
-        )
+        message = "the server closed the connection"
+        if self._is_chunked and self.status == 200:
+            self._end_response(UnterminatedBodyError(message))
+        else:  # The caller detects other truncated bodies by their content.
+            is_delimited_by_close = error is None and self.status >= 200
+            self._end_response(None if is_delimited_by_close else ConnectionError(message))
 
     def data_received(self, data: bytes) -> None:
         if self._parser is None or self._response is None or self._response.done():

@@ -92,7 +92,9 @@ class _LlamaCompletion(msgspec.Struct):
 async def fetch_model(client: ServerClient, model_id: str | None) -> Model:
     """Return the model `model_id`, or the server's first. Raises `ServerError`."""
     try:
-        models = msgspec.json.decode(await client.fetch("/v1/models"), type=_ModelList).data
+        # An open connection can stay with the old server after its address has been switched.
+        body = await client.fetch("/v1/models", keeps_alive=False)
+        models = msgspec.json.decode(body, type=_ModelList).data
     except (msgspec.DecodeError, UnicodeError) as error:
         raise ServerError(f"/v1/models is not a list of models: {error}") from error
     for model in models:

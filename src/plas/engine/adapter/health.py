@@ -65,9 +65,8 @@ class CircuitBreaker:
         self._healthy_until = 0.0
         self._fault: ServerError | None = None
         self._has_answered = False
-        self._response_count = self._probed_response_count = 0
-        """One probe of `/v1/models` covers all responses that ended before it began."""
-        self._model_probe_lock = asyncio.Lock()
+        self._is_model_list_hung = False
+        """A probe that followed a response has timed out, and no probe has succeeded since."""
         self._has_failure = asyncio.Event()
         self._check_result: asyncio.Future[bool] = asyncio.Future()
 
@@ -86,18 +85,15 @@ class CircuitBreaker:
         if info.response_model and name not in ("", info.model, info.response_model):
             await self._raise_fault(ModelMismatchError(f"it has answered with the model {name!r}"))
         # A server can repeat the request's `model`, and a proxy can name any of its deployments.
-        self._response_count = response_number = self._response_count + 1
-        async with self._model_probe_lock:
-            if response_number <= self._probed_response_count:
-                return
-            response_count = self._response_count
-            try:
-                await fetch_model(self._client, info.model)
-            except ModelMismatchError as error:
-                await self._raise_fault(error)
-            except ServerError:
-                pass  # A server that stops after a whole response causes no second run.
-            self._probed_response_count = response_count
+        if self._is_model_list_hung:
+            return
+        try:
+            await fetch_model(self._client, info.model)
+        except ModelMismatchError as error:
+            await self._raise_fault(error)
+        except ServerError as error:
+            # A server that stops after a whole response causes no second run.
+            self._is_model_list_hung = isinstance(error.__cause__, TimeoutError)
 
     async def check_rejection(self) -> None:
         """Return unless the server rejects all requests, and another one can take its calls."""
@@ -157,6 +153,7 @@ class CircuitBreaker:
                 return
             try:
                 await fetch_model(self._client, self._info.model)
+                self._is_model_list_hung = False
             except ModelMismatchError:
                 raise
             except ServerError as error:

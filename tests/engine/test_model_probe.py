@@ -1,0 +1,70 @@
+"""The probe of `/v1/models` reaches the current server, and delays a result at most once."""
+
+import asyncio
+import contextlib
+import json
+from unittest.mock import AsyncMock, Mock
+
+from plas.engine.adapter import health
+from plas.engine.adapter.chunks import Completion
+from plas.engine.adapter.client import ServerClient, ServerError
+from plas.engine.adapter.discovery import ModelMismatchError, fetch_model
+from tests.engine.helpers import TIMEOUT_S
+from tests.engine.server_harness import Harness
+
+
+def create_breaker():
+    harness, host = Harness(), Mock(clock=Mock(get_time=lambda: 0.0, time_scale=1.0))
+    return health.CircuitBreaker(
+        host, harness.engine, Mock(), info=harness.info, model=Mock(), stall_timeout_s=8.0
+    )
+
+
+def test_probe_reaches_the_server_that_gets_new_connections():
+    models = ["old", "new"]
+
+    async def serve_connection(reader, writer):
+        body = json.dumps({"data": [{"id": models.pop(0)}]})
+        response = f"HTTP/1.1 200 OK\r\nContent-Length: {len(body)}\r\n\r\n{body}"
+        with contextlib.closing(writer), contextlib.suppress(EOFError, ConnectionError):
+            while await reader.readuntil(b"\r\n\r\n"):
+                writer.write(response.encode())
+
+    async def send_probes():
+        async with await asyncio.start_server(serve_connection, "127.0.0.1", 0) as server:
+            client = ServerClient(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", None)
+            with contextlib.closing(client.pool):
+                return [(await fetch_model(client, None)).id for _ in range(2)]
+
+    assert asyncio.run(send_probes()) == ["old", "new"]
+
+
+def test_result_does_not_wait_for_the_probe_of_another(monkeypatch):
+    barrier = asyncio.Barrier(2)
+    monkeypatch.setattr(health, "fetch_model", probe := Mock(side_effect=lambda *_: barrier.wait()))
+
+    async def check_completions():
+        breaker = create_breaker()
+        async with asyncio.timeout(TIMEOUT_S):
+            await asyncio.gather(*(breaker.check_completion(Completion()) for _ in range(2)))
+
+    asyncio.run(check_completions())
+    assert probe.call_count == 2
+
+
+def test_results_skip_a_hung_probe_until_a_periodic_one_succeeds(monkeypatch):
+    timeout = ServerError("timeout")
+    timeout.__cause__ = TimeoutError()
+    probe = AsyncMock(side_effect=[timeout, None, ModelMismatchError("ends the loop"), None])
+    monkeypatch.setattr(health, "fetch_model", probe)
+
+    async def check_completions():
+        breaker = create_breaker()
+        for _ in range(2):
+            await breaker.check_completion(Completion())
+        assert probe.call_count == 1
+        await breaker.wait_for_fault()
+        await breaker.check_completion(Completion())
+        assert probe.call_count == 4
+
+    asyncio.run(check_completions())
