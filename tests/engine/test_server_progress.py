@@ -144,3 +144,26 @@ def test_silent_request_is_kept_while_llama_cpp_shows_a_busy_slot(is_processing,
         harness.advance_time(60)
         asyncio.run(poll_llama_slots(client, harness.engine.requests, lambda: harness.now))
     assert bool(harness.open_requests) == is_processing
+
+
+@pytest.mark.parametrize(
+    ("sampling", "running_count"),
+    [
+        (Sampling(50_000), 1),
+        *(
+            pytest.param(
+                *case, marks=pytest.mark.xfail(strict=True, reason="metrics name no request")
+            )
+            for case in [(UNLIMITED, 1), (Sampling(50_000), 0)]
+        ),
+    ],
+)
+def test_silent_requests_are_kept_if_the_metrics_show_only_one_replica(sampling, running_count):
+    harness = Harness(max_num_seqs=None)
+    for attempt_id in range(2):
+        harness.dispatch_call(attempt_id, is_streaming=False, sampling=sampling)
+    detector = QueueDetector(harness.engine.requests)
+    for now in range(30, int(2 * TOKEN_TIMEOUT_S), 30):
+        harness.advance_time(30)
+        detector.record_load(ServerLoad(running_count, 0, now * running_count), now)
+    assert list(harness.open_requests) == [0, 1]

@@ -56,6 +56,8 @@ async def poll_llama_slots(
     with contextlib.suppress(ServerError, msgspec.DecodeError, UnicodeError, RecursionError):
         slots = msgspec.json.decode(await client.fetch("/slots"), type=list[_LlamaSlot])
         requests.polled_at = get_time()
+        if any(slot.is_processing for slot in slots):
+            requests.busy_at = requests.polled_at
         if sum(slot.is_processing for slot in slots) >= min(len(requests.by_attempt), len(slots)):
             requests.confirmed_at = requests.polled_at
 
@@ -88,6 +90,8 @@ class QueueDetector:
             has_all = load.running_count + load.waiting_count >= len(self._requests.by_attempt)
             if has_all and load.output_tokens > self._output_tokens:
                 self._requests.confirmed_at = now
+            if load.running_count and load.output_tokens != self._output_tokens:
+                self._requests.busy_at = now  # The counter of another replica can be lower.
             self._output_tokens, self._requests.polled_at = load.output_tokens, now
         if load is None or not load.waiting_count:
             queued.clear()

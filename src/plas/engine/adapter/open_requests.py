@@ -69,6 +69,8 @@ class OpenRequests:
         """The time of the latest KV event that shows work."""
         self.confirmed_at = -math.inf
         """The latest time at which the server's metrics showed tokens and all of the requests."""
+        self.busy_at = -math.inf
+        """The latest time at which they showed that any request runs."""
         self.polled_at = -math.inf
         """The latest time at which the server has reported its load."""
         self.prompt_tokens = 0
@@ -242,14 +244,17 @@ class OpenRequests:
 
         An output that fills the context takes hours, and a hung request looks the same. The
         timeout therefore starts at `TOKEN_TIMEOUT_S`, and grows with each discarded request. A
-        request with a `max_tokens` is returned only if the server has reported its load since.
+        request with a `max_tokens` is returned only if the server has reported that nothing runs,
+        because a count does not show which request is missing.
         """
         unconfirmed = []
         for request in self.by_attempt.values():
             if request.is_opaque:
-                checked_at = self.polled_at if request.attempt.has_requested_limit else now
+                checked_at, confirmed_at = now, self.confirmed_at
+                if request.attempt.has_requested_limit:
+                    checked_at, confirmed_at = self.polled_at, max(confirmed_at, self.busy_at)
                 ratio = TIMEOUT_GROWTH_RATIO ** min(request.attempt.dispatch.discarded_count, 8)
-                excess_s = checked_at - max(request.received_at, self.confirmed_at)
+                excess_s = checked_at - max(request.received_at, confirmed_at)
                 excess_s -= ratio * TOKEN_TIMEOUT_S * self._time_scale
                 if excess_s > 0 and excess_s > PREFILL_MARGIN * self.predict_prefill_s(request):
                     unconfirmed.append(request)
