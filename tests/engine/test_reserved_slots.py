@@ -50,3 +50,11 @@ def test_excluded_stream_returns_to_its_shard_and_the_bound_covers_it():
     result = harness.get_result(7)
     assert (result.outcome, result.service_us + result.unconfirmed_service_us) == ("aborted", 0)
     assert harness.list_reports(EngineStatus)[-1].blocked_s > 0
+
+
+def test_status_reports_the_exclusion_at_once():
+    harness = start_streams(8)
+    for attempt_id, expected in enumerate([(("t",), 1), (("t",), 0), ((), 0)]):
+        status = harness.list_reports(EngineStatus)[-1]
+        assert (status.excluded_tenants, status.excluded_count) == expected
+        harness.complete_request(attempt_id)

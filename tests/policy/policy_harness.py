@@ -48,7 +48,15 @@ class Fleet:
         self.policy.add_program(program, self.now)
         return program
 
-    def submit_call(self, program_id, new_tokens, parent=None, prefix_tokens=0, service_us=0):
+    def submit_call(
+        self,
+        program_id,
+        new_tokens,
+        parent=None,
+        prefix_tokens=0,
+        service_us=0,
+        is_long_stream=False,
+    ):
         if program_id not in self.programs:
             self.add_program(program_id, age_s=service_us / 1e6, attained_service_us=service_us)
         else:
@@ -58,6 +66,8 @@ class Fleet:
         call_id, parent_id = f"c{next(self._hashes)}", parent and parent.record.call_id
         record = CallRecord(call_id, 1, 0, 0, parent_id, True, (), b"", Sampling(10), self.now)
         call = OpenCall(self.programs[program_id], record, prompt, count_tokens(prompt))
+        if is_long_stream:
+            call.is_streaming, record.sampling = True, Sampling(50_000)
         call.parent_tokens = parent.prompt_tokens if parent else 0
         call.runnable_at = call.wait_started_at = self.now
         call.program.open_calls[call_id] = call

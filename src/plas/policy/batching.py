@@ -30,6 +30,8 @@ FOREGROUND_PREFILL_RATIO = 2.5
 The multiple falls with the decode time, because an idle engine can afford more steps."""
 PROMOTED_PREFILL_RATIO = 0.15
 """The same multiple for a promoted prefill that is not overdue yet."""
+SHORT_OUTPUT_TOKENS = 1024
+"""A stream whose output can exceed this is long, and a server's slot reserve can exclude it."""
 SHORT_PREFILL_TOKENS = 1500
 """A shorter foreground prefill takes one step without longer ones, and passes the shard's queue."""
 MIN_ATTEMPT_S = 8.0

@@ -5,6 +5,7 @@ from operator import attrgetter, mul
 
 import msgspec
 
+from plas.policy.batching import SHORT_OUTPUT_TOKENS
 from plas.policy.views import EngineHandle, OpenCall
 from plas.protocol.cost_model import PS_PER_S
 from plas.protocol.engines import EngineSpec
@@ -15,6 +16,7 @@ CANDIDATE_COUNT = 16
 
 Restriction = tuple[str, ...]
 """The names of the engines that may take a call. It is empty if all of them may."""
+NO_ENGINES: Restriction = ("",)
 
 StepTerms = tuple[float, ...]
 """The seconds of a decode step: its overhead, and those per sequence and per context token."""
@@ -53,7 +55,9 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
     token_share: float = 0.0
     """The share of the cache that one context token takes, given the prefixes that calls share."""
     blocked_s: float = 0.0
-    """That of its latest `EngineStatus`."""
+    excluded_tenants: tuple[str, ...] = ()
+    excluded_count: int = 0
+    """The last three are those of its latest `EngineStatus`."""
     deadline_weight: float = 0.0
     """The bound calls that limit the step time, weighted by how little slack they have."""
     promotions_end_at: float = -math.inf
@@ -72,6 +76,14 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
             (1 + call_count // self.slot_count) * self.overhead_s
             + call_count * self.sequence_s
             + self.context_tokens * self.context_token_s
+        )
+
+    def excludes_call(self, call: OpenCall) -> bool:
+        """Return whether the server reserves its remaining slots for other calls than `call`."""
+        return (
+            call.program.tenant in self.excluded_tenants
+            and call.is_streaming
+            and call.record.sampling.max_tokens > SHORT_OUTPUT_TOKENS
         )
 
     def compute_recompute_s(self, token_count: int) -> float:
@@ -177,7 +189,9 @@ class EnginePool:
         return [load for load in loads if load.spec.name not in call.avoided_engines] or loads
 
     def get_restriction(self, call: OpenCall) -> Restriction:
-        loads = self.list_eligible(call)
+        loads = [load for load in self.list_eligible(call) if not load.excludes_call(call)]
+        if not loads:
+            return NO_ENGINES
         return () if len(loads) == len(self.loads) else tuple(load.spec.name for load in loads)
 
     def sample_candidates(self, call: OpenCall) -> list[EngineLoad]:

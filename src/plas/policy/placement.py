@@ -31,10 +31,11 @@ def _follows_siblings(call: OpenCall, load: EngineLoad) -> bool:
     return sibling_count > 0 and new_tokens <= PAUSE_RANGE * load.spec.cache_tokens
 
 
-def _has_slot(load: EngineLoad, priority_class: PriorityClass) -> bool:
+def _has_slot(call: OpenCall, load: EngineLoad, priority_class: PriorityClass) -> bool:
     # A stock server cannot always preempt a request, so each of its calls takes a slot.
     can_preempt = priority_class is FOREGROUND and load.spec.can_preempt
-    return (load.foreground_call_count if can_preempt else load.call_count) < load.slot_count
+    used_count = load.foreground_call_count if can_preempt else load.call_count
+    return used_count - load.excluded_count < load.slot_count and not load.excludes_call(call)
 
 
 def _rank_for_promotion(load: EngineLoad) -> tuple[bool, float]:
@@ -54,7 +55,7 @@ class Placement:
 
     def can_return(self, call: OpenCall, load: EngineLoad, priority_class: PriorityClass) -> bool:
         """Return whether a call whose context is cached on `load` may bind to it at once."""
-        if not (_has_slot(load, priority_class) and self._pool.is_eligible(call, load)):
+        if not (_has_slot(call, load, priority_class) and self._pool.is_eligible(call, load)):
             return False
         if load.handle.has_slow_link and self._list_spare_engines(call, priority_class):
             return False
@@ -81,7 +82,7 @@ class Placement:
             cached in matches
             and not (cached.handle.has_slow_link and self._list_spare_engines(call, priority_class))
             and _follows_siblings(call, cached)
-            and _has_slot(cached, priority_class)
+            and _has_slot(call, cached, priority_class)
             and not is_worth_moving(cached, self._pool.least_loaded, call.prompt_tokens)
         ):
             return cached
@@ -160,4 +161,4 @@ class Placement:
                 own_share, RESERVED_CACHE_SHARE
             )
             has_cache = occupancy < parameters.restore_watermark or not load.call_count
-        return has_cache and _has_slot(load, priority_class)
+        return has_cache and _has_slot(call, load, priority_class)

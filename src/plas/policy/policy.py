@@ -85,6 +85,10 @@ class PlasPolicy:
             self._handle_engine_change(now)
         load.token_share = status.unshared_ratio / load.spec.cache_tokens
         load.blocked_s = status.blocked_s
+        exclusion = status.excluded_tenants, status.excluded_count
+        if exclusion != (load.excluded_tenants, load.excluded_count):
+            load.excluded_tenants, load.excluded_count = exclusion
+            self._next_schedule_at = now
         for owner in status.evicted_programs:
             self._contexts.record_eviction(load, owner)
 

@@ -7,7 +7,7 @@ A policy narrows it to its own type.
 from collections.abc import Collection
 from typing import Protocol
 
-from plas.protocol.engines import EngineSpec
+from plas.protocol.engines import EngineSpec, Sampling
 
 
 class EngineHandle(Protocol):
@@ -42,6 +42,7 @@ class CallRecord(Protocol):
     call_id: str
     parent: str | None
     depends_on: tuple[str, ...]
+    sampling: Sampling
     output_tokens: int
     """The checkpointed output, which the next attempt prefills."""
 
@@ -51,6 +52,7 @@ class OpenCall(Protocol):
     prompt_tokens: int
     parent_tokens: int
     """How many of `prompt_tokens` come from an earlier call of the program."""
+    is_streaming: bool
     runnable_at: float
     wait_started_at: float
     """When the call became runnable or was last known to make progress."""

@@ -307,6 +307,10 @@ class EngineStatus(Report):
     blocked_s: float = 0.0
     """If all slots of a real server hold requests that cannot be preempted, the longest time that
     one of its calls can hold a slot."""
+    excluded_tenants: tuple[str, ...] = ()
+    """The tenants whose long streams get none of the remaining slots of a real server."""
+    excluded_count: int = 0
+    """The part of `waiting_count` that is such streams of the engine's own shard."""
 
 
 class ContextOffered(Report):

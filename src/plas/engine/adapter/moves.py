@@ -10,7 +10,7 @@ from itertools import islice
 
 from plas.engine.adapter.attempt import Attempt
 from plas.engine.adapter.open_requests import OpenRequests
-from plas.policy.batching import PROMOTED_LEVEL, compute_return_time
+from plas.policy.batching import PROMOTED_LEVEL, SHORT_OUTPUT_TOKENS, compute_return_time
 from plas.protocol.engines import ReturnCalls
 
 MAX_MOVED_ATTEMPT = 3
@@ -20,7 +20,6 @@ MAX_DISCARDED_COUNT = 3
 PREEMPTION_DELAY_S = 30.0
 """A request is preempted only if no slot has become free for this long, or for a shorter
 `promotion_threshold_s`. Otherwise the next free slot costs no repeated work."""
-SHORT_OUTPUT_TOKENS = 1024
 MIN_RESERVING_SLOT_COUNT = 8
 """A smaller server would lose too much of its capacity to a reserved slot."""
 RESERVED_SLOT_SHARE = 1 / 32
@@ -83,7 +82,7 @@ def select_overdue_attempts(
 def is_blocked(requests: OpenRequests) -> bool:
     """Return whether only the end of an output can give some promoted calls a slot."""
     has_slot = requests.has_free_slot() or _select_victims(requests)
-    return not has_slot or bool(_list_excluded_tenants(requests))
+    return not has_slot or bool(list_excluded_tenants(requests))
 
 
 def is_excluded_by_reserve(attempt: Attempt, requests: OpenRequests) -> bool:
@@ -91,14 +90,18 @@ def is_excluded_by_reserve(attempt: Attempt, requests: OpenRequests) -> bool:
 
     A long stream cannot be preempted, so its promotion does not open the reserve to it.
     """
-    return _is_long_stream(attempt) and attempt.dispatch.tenant in _list_excluded_tenants(requests)
+    return _is_long_stream(attempt) and attempt.dispatch.tenant in list_excluded_tenants(requests)
+
+
+def count_excluded_attempts(attempts: Iterable[Attempt], tenants: Container[str]) -> int:
+    return sum(_is_long_stream(item) and item.dispatch.tenant in tenants for item in attempts)
 
 
 def _is_long_stream(attempt: Attempt) -> bool:
     return attempt.is_streaming and attempt.count_max_output_tokens() > SHORT_OUTPUT_TOKENS
 
 
-def _list_excluded_tenants(requests: OpenRequests) -> list[str]:
+def list_excluded_tenants(requests: OpenRequests) -> list[str]:
     """If long streams leave only the reserve, return the tenants that hold at least as much.
 
     A measured slot count has no reserve, because only a full server shows that count.

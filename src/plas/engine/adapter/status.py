@@ -6,6 +6,7 @@ from collections.abc import Collection
 import msgspec
 
 from plas.engine.adapter.attempt import Attempt
+from plas.engine.adapter.moves import count_excluded_attempts, list_excluded_tenants
 from plas.engine.adapter.open_requests import OpenRequests
 from plas.policy.batching import PROMOTED_LEVEL
 from plas.protocol.engines import EngineSpec, EngineStatus
@@ -32,6 +33,10 @@ class StatusReporter:
         status = EngineStatus(spec.engine, 0, len(requests.by_attempt), len(waiting))
         status.promoted_count = sum(item.scheduling.level == PROMOTED_LEVEL for item in waiting)
         status.blocked_s = self.blocked_s
+        if tenants := list_excluded_tenants(requests):
+            own_attempts = (item for item in waiting if item.dispatch.engine == spec.engine)
+            status.excluded_tenants = tuple(sorted(tenants))
+            status.excluded_count = count_excluded_attempts(own_attempts, tenants)
         requests.cache.fill_status(status)
         calibration = requests.calibration
         confidence = calibration.get_confidence()
@@ -47,7 +52,11 @@ class StatusReporter:
                 speed=calibration.speed,
                 cost_model=calibration.cost_model,
             )
-        elif not status.evicted_programs:
+        elif (
+            not status.evicted_programs
+            and status.excluded_tenants == previous.excluded_tenants
+            and status.excluded_count == previous.excluded_count
+        ):
             is_similar = math.isclose(
                 status.unshared_ratio, previous.unshared_ratio, rel_tol=UNSHARED_RATIO_TOLERANCE
             )
