@@ -2,6 +2,7 @@
 
 import pytest
 
+from plas.engine.adapter.open_requests import QUEUE_TIMEOUT_S
 from plas.protocol.engines import Abort, Finished, Grant
 from tests.engine.server_harness import LARGE_CEILING_US, Harness
 
@@ -34,3 +35,16 @@ def test_request_of_a_guest_waits_for_its_own_grant_and_lease(harness):
     assert len(harness.open_requests) == 1
     harness.guest.resume(0.0)
     assert len(harness.open_requests) == 2
+
+
+def test_guest_is_served_and_timed_out_while_the_shard_of_its_server_is_suspended(harness):
+    guest = harness.guest
+    harness.engine.suspend(0.0)
+    harness.dispatch_call(8)
+    for attempt_id in (1, 2):
+        harness.dispatch_call(attempt_id, guest=guest)
+    assert len(harness.open_requests) == 2
+    assert 8 not in harness.open_requests
+    while guest.next_event_at <= QUEUE_TIMEOUT_S:
+        guest.advance(guest.next_event_at)
+    assert [(item.attempt_id, item.outcome) for item in guest.reports] == [(2, "aborted")]

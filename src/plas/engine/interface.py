@@ -22,8 +22,10 @@ class Engine(Protocol):
     spec: EngineSpec
     reports: list[EngineReport]
     """The engine appends to this list, and its driver empties it."""
-    next_event_at: float
-    """When `advance` is next due; infinite while there is nothing to do."""
+
+    @property
+    def next_event_at(self) -> float:
+        """When `advance` is next due; infinite while there is nothing to do."""
 
     def handle_command(self, command: EngineCommand, now: float) -> None: ...
 

@@ -101,7 +101,7 @@ class ServerEngine:
         self._is_generic = info.kind == "generic"
         self._attempts: dict[int, Attempt] = {}
         self._waiting: dict[int, Attempt] = {}
-        self._is_suspended = self._is_faulty = False
+        self.is_suspended = self._is_faulty = False
         self._next_review_at = math.inf
         self._status_reporter = StatusReporter(self.spec, self.requests)
 
@@ -236,7 +236,7 @@ class ServerEngine:
 
     def advance(self, now: float) -> None:
         self.next_event_at = math.inf
-        if self._is_suspended:
+        if self.is_suspended and all(guest.is_suspended for guest in self._guests.values()):
             return
         self.requests.update_predictions(now)
         if is_review_due := now >= self._next_review_at:
@@ -276,12 +276,12 @@ class ServerEngine:
         return [attempt.build_work(now) for attempt in self.list_attempts(self.spec.engine)]
 
     def suspend(self, now: float) -> None:
-        """Send no more requests. Open ones cannot be paused, and their grants cover them."""
-        self._is_suspended = True
+        """Send only guests' requests. Open ones cannot be paused, and their grants cover them."""
+        self.is_suspended = True
         self.advance(now)
 
     def resume(self, now: float) -> None:
-        self._is_suspended = False
+        self.is_suspended = False
         self.advance(now)
 
     def _add_report(self, report: Progress | Finished) -> None:
@@ -308,8 +308,8 @@ class ServerEngine:
         for attempt in sorted(self._waiting.values(), key=_get_rank):
             if attempt.conversation is None or attempt.needs_grant():
                 continue
-            guest = self._guests.get(attempt.dispatch.engine)
-            if (guest and guest.is_suspended) or is_excluded_by_reserve(attempt, requests):
+            owner = self._guests.get(attempt.dispatch.engine, self)
+            if owner.is_suspended or is_excluded_by_reserve(attempt, requests):
                 continue
             if not (requests.has_free_slot() or self._preempt_request(attempt, now)):
                 return

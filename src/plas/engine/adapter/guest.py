@@ -32,10 +32,14 @@ class GuestEngine:
     def __init__(self, engine: "ServerEngine", index: int) -> None:
         self.spec = msgspec.structs.replace(engine.spec, engine=index, is_guest=True)
         self.reports: list[EngineReport] = []
-        self.next_event_at = math.inf
         self.is_suspended = False
         self._engine = engine
         self._id_offset = index << ATTEMPT_ID_BITS  # Attempt IDs are unique only in a shard.
+
+    @property
+    def next_event_at(self) -> float:
+        """The group of the server's own shard advances it, unless that group is suspended."""
+        return self._engine.next_event_at if self._engine.is_suspended else math.inf
 
     def add_report(self, report: Progress | Finished) -> None:
         self.reports.append(self._restore_id(report))
@@ -49,7 +53,7 @@ class GuestEngine:
             self._engine.handle_command(forwarded, now)
 
     def advance(self, now: float) -> None:
-        """The group of the server's own shard advances it."""
+        self._engine.advance(now)
 
     def report_progress(self, now: float, min_interval_s: float, streaming_only: bool) -> None:
         self._engine.report_progress(now, min_interval_s, streaming_only)
