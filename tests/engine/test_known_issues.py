@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from plas.engine.adapter.chunks import Chunk
+from plas.engine.adapter.chunks import Chunk, Completion
 from plas.engine.adapter.open_requests import TOKEN_TIMEOUT_S
 from plas.protocol.engines import Sampling
 from tests.engine.server_harness import Harness
@@ -19,10 +19,13 @@ def test_hung_unstreamed_request_with_a_large_max_tokens_times_out():
     assert not harness.open_requests
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a result has no field for a refusal")
-def test_refusal_of_the_server_is_part_of_the_result():
-    harness = Harness("generic")
-    harness.dispatch_call(0, is_streaming=False)
-    chunk = msgspec.convert({"choices": [{"message": {"refusal": "I decline"}}]}, Chunk)
-    harness.engine.accept_chunk(0, chunk, 0.0)
-    assert b"I decline" in msgspec.msgpack.encode(harness.complete_request(0))
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="one call with an ID per fragment has equal deltas"
+)
+def test_tool_call_without_arguments_stays_apart_from_the_next_with_its_index_and_name():
+    completion = Completion()
+    for call_id, arguments in (("a", ""), ("b", '{"path":"src"}')):
+        call = {"index": 0, "id": call_id, "function": {"name": "run", "arguments": arguments}}
+        chunk = {"choices": [{"delta": {"tool_calls": [call]}}]}
+        completion.add_chunk(msgspec.convert(chunk, Chunk))
+    assert len(completion.tool_calls) == 2

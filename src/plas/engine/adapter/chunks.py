@@ -26,6 +26,7 @@ class Delta(msgspec.Struct, gc=False, frozen=True):
     # The reasoning, as SGLang and llama.cpp and as vLLM name it.
     reasoning_content: str | None = None
     reasoning: str | None = None
+    refusal: str | None = None
 
 
 _EMPTY_DELTA = Delta()
@@ -114,7 +115,10 @@ class Completion(msgspec.Struct):
                 for index, tool_call_delta in enumerate(delta.tool_calls or ()):
                     tool_call_delta.index = index
             reasoning = delta.reasoning or delta.reasoning_content
-            if delta.content or reasoning or delta.tool_calls:
+            text = delta.content
+            if delta.refusal and not text:  # A result has no separate field for a refusal.
+                text, self.has_null_content = delta.refusal, False
+            if text or reasoning or delta.tool_calls:
                 self.has_output, self.final_token_count = True, None
                 if not reported_tokens:
                     self.token_count += 1
@@ -122,8 +126,8 @@ class Completion(msgspec.Struct):
                 self.reasoning += reasoning
             for tool_call_delta in delta.tool_calls or ():
                 self._add_tool_call_delta(tool_call_delta)
-            if delta.content:
-                self.text += delta.content
+            if text:
+                self.text += text
             if choice.finish_reason:
                 self.finish_reason = choice.finish_reason
                 if isinstance(stop := choice.stop_reason or choice.matched_stop, str):
