@@ -2,6 +2,8 @@
 
 import pytest
 
+from plas.deploy.data_directory import CellSize
+from plas.deploy.resize_connection import resize_fleet
 from plas.store.interface import StorePermanentError
 from tests.fault_simulation import test_stale_stores
 from tests.fault_simulation.test_stale_stores import SeparateRolesFleet
@@ -58,3 +60,66 @@ def test_unmarked_store_from_before_a_shrink_needs_one_clear(start_fleet):
     fleet.expect_stop(1, "lost acknowledged commit")
     fleet.clear_stop(1)
     assert {type(text) for text in fleet.run_calls("new").values()} == {str}
+
+
+@pytest.mark.parametrize("is_first_cell_lost", [False, True])
+def test_cleared_cell_with_other_shards_waits_for_the_first_cell(start_fleet, is_first_cell_lost):
+    fleet = start_fleet(2, SeparateRolesFleet)
+    results, backup_path = fleet.run_calls(), fleet.back_up(1)
+    expected = {key: results[key] for key in sorted(fleet.list_stored_ids(1))}
+    fleet.resize(2, 2)
+    fleet.stop()
+    fleet.restore(1, backup_path)
+    fleet.start(1)
+    fleet.simulation.run_for(9)
+    fleet.clear_stop(1)
+    fleet.simulation.run_for(30)
+    if is_first_cell_lost:
+        fleet.replace_store(0, None)
+        fleet.start(0)
+        fleet.expect_stop(0, "lost acknowledged commit")
+        fleet.clear_stop(0)
+    fleet.start()
+    assert fleet.send_requests("GET", "/calls/c0", list(expected)) == expected
+
+
+@pytest.mark.parametrize("is_retired_cell_restored", [False, True])
+def test_restore_from_before_the_retirement_of_a_listed_cell(start_fleet, is_retired_cell_restored):
+    fleet = start_fleet(2, SeparateRolesFleet)
+    results, backup_paths = fleet.run_calls(), [fleet.back_up(0), fleet.back_up(1)]
+    program_ids = sorted(results if is_retired_cell_restored else fleet.list_stored_ids(0))
+    fleet.apply_sizes([CellSize("sqlite", 1, 1, 1), CellSize("sqlite", 0, 1, 0)])
+    fleet.run_command(resize_fleet(fleet.config))
+    fleet.simulation.run_for(5)
+    fleet.stop()
+    fleet.restore(0, backup_paths[0])
+    fleet.start(0)
+    fleet.gateway_cell = 0
+    fleet.simulation.run_for(20)
+    if is_retired_cell_restored:
+        fleet.restore(1, backup_paths[1])
+        fleet.start(1)
+    else:
+        fleet.clear_stop(0)
+    expected = {key: results[key] for key in program_ids}
+    assert fleet.send_requests("GET", "/calls/c0", program_ids) == expected
+    assert {type(text) for text in fleet.run_calls("new").values()} == {str}
+
+
+@pytest.mark.xfail(strict=True, raises=StorePermanentError, reason="its position files remain")
+def test_cell_that_a_restore_gave_up_is_added_again(start_fleet):
+    fleet = start_fleet(1, SeparateRolesFleet)
+    results, backup_path, old_sizes = fleet.run_calls(), fleet.back_up(0), fleet.identity.cell_sizes
+    fleet.resize(2)
+    grown_plan = fleet.plan
+    fleet.stop()
+    fleet.restore(0, backup_path)
+    fleet.replace_store(1, None)
+    fleet.apply_sizes(old_sizes)
+    fleet.start()
+    fleet.simulation.run_for(20)
+    fleet.clear_stop(0)
+    fleet.simulation.run_for(5)
+    fleet.plan = grown_plan  # The added cell gets its former addresses.
+    fleet.resize(2)
+    assert fleet.run_calls() == results

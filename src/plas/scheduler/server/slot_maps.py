@@ -1,7 +1,7 @@
 """Keeps a scheduler's slot map equal to the one in its cell's store."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import NoReturn
 
 import msgspec
@@ -40,14 +40,19 @@ def replace_addresses(
 
 
 def has_missed_resize(
-    stored: SlotMap, offered: SlotMap, cell: int, allows_lost_slots: bool = False
+    stored: SlotMap,
+    offered: SlotMap,
+    cell: int,
+    allows_lost_slots: bool = False,
+    lost_cells: Collection[int] = (),
 ) -> bool:
     """Return whether a resize that is absent from `stored` has changed the slots of `cell`.
 
     Every shard stores a map of a resize before its target is planned, and another before it ends.
     Such a store is therefore older than the rest of the fleet. It lacks the programs that were
     moved into it, and has stale copies of those that were moved out. With `allows_lost_slots`, the
-    latter do not count once the resize has ended.
+    latter do not count once the resize has ended. Slots that `stored` gives to `lost_cells` never
+    count.
 
     An intact store can lack an open resize that a release before 0.4.0 has planned. That resize
     counts only with `allows_lost_slots`, which is for a store that is known to be old.
@@ -69,12 +74,16 @@ def has_missed_resize(
         address = assignment.get_shard(slot) if slot < assignment.boundaries[-1] else None
         return address[1] if address and address[0] == cell else None
 
+    def is_in_lost_cell(slot: int) -> bool:
+        assignment = stored.assignment
+        return slot < assignment.boundaries[-1] and assignment.get_shard(slot)[0] in lost_cells
+
     return any(
         (shard := get_own_shard(assignment, slot)) != get_own_shard(stored.assignment, slot)
         and not (shard is None and allows_lost_slots)
         for assignment in assignments
         for slot in {*stored.assignment.boundaries, *assignment.boundaries}
-        if slot < slot_count
+        if slot < slot_count and not is_in_lost_cell(slot)
     )
 
 
@@ -117,11 +126,13 @@ class StoredSlotMap(SlotMapCache):
         """Use the stored map. Once `store_offers` runs, first store the offered one if later."""
         await self.adopt_map(self.offered if self.stores_offers else self.current)
 
-    async def adopt_map(self, slot_map: SlotMap, allows_lost_slots: bool = False) -> None:
+    async def adopt_map(
+        self, slot_map: SlotMap, allows_lost_slots: bool = False, lost_cells: Collection[int] = ()
+    ) -> None:
         """Store `slot_map` if it is later, or stop the cell if its store has missed a resize."""
-        if has_missed_resize(self.current, slot_map, self._cell, allows_lost_slots):
+        if has_missed_resize(self.current, slot_map, self._cell, allows_lost_slots, lost_cells):
             await self._exchange_map(self.current)  # A peer can have stored the resize.
-        if has_missed_resize(self.current, slot_map, self._cell, allows_lost_slots):
+        if has_missed_resize(self.current, slot_map, self._cell, allows_lost_slots, lost_cells):
             await self.stop_cell(
                 slot_map,
                 "a resize that changed its slots; bring back its newest data, or stop the whole "

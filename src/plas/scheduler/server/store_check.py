@@ -103,11 +103,20 @@ class StoreCheck:
 
         If a resize has only moved slots between this cell's shards, the deciding cell undoes that.
         """
-        if self._has_removed_cell():  # The fleet cannot return to a map that gives it slots.
+        lost_cells = self._list_silent_retired_cells() if is_forced else set()
+        if lost_cells or self._has_removed_cell():  # No map may give slots to such a cell again.
             self._answered_maps.update(self._slot_maps.offered)
         latest, has_serving_cell = self._answered_maps.current, self._has_serving_cell()
         deciding_cell = latest.get_deciding_cell()
         is_deciding = deciding_cell not in self._list_required_cells()
+        # A position file can reveal other shards while every other cell is silent.
+        known = max(latest, self._slot_maps.offered, key=lambda slot_map: slot_map.version)
+        if (
+            not (is_deciding or has_serving_cell)
+            and known.get_deciding_cell() == deciding_cell
+            and plan_reverted_map(self._slot_maps.current, known, self._cell)
+        ):
+            return self._wait_for_revert(deciding_cell)
         can_decide = is_forced or (is_deciding and self._has_required_answers())
         has_silent_link = not all(link.has_current_map() for link in self._links.values())
         timeout_s = LATER_CELL_TIMEOUT_S if has_silent_link else OPTIONAL_ANSWER_TIMEOUT_S
@@ -117,12 +126,11 @@ class StoreCheck:
         if reverted and deciding_cell != self._cell:
             if self._is_serving(deciding_cell):
                 self._links[deciding_cell].send_slot_map(reverted)
-            if self._is_serving(deciding_cell) or not is_forced:
-                return self._wait("has been restored with other shards")
+            return self._wait_for_revert(deciding_cell)
         elif deciding_cell == self._cell and (reverted or not has_serving_cell):
             latest = reverted or latest
             latest = replace(latest, version=max(latest.version, restored_at_ms))
-        await self._slot_maps.adopt_map(latest, allows_lost_slots=True)
+        await self._slot_maps.adopt_map(latest, allows_lost_slots=True, lost_cells=lost_cells)
         await self._store.accept_restore()
         logger.info("accepted the restored store, with slot map version %d", latest.version)
         return True
@@ -131,6 +139,20 @@ class StoreCheck:
         """Return whether the stores' map has a cell that is gone from the configuration."""
         entries, offered = self._answered_maps.current.cells, self._slot_maps.offered
         return any(not entries[cell].schedulers for cell in entries.keys() - offered.cells.keys())
+
+    def _list_silent_retired_cells(self) -> set[int]:
+        """Return the stored map's silent cells that a later map and the configuration retire."""
+        stored, offered = self._slot_maps.current, self._slot_maps.offered
+        if offered.version <= stored.version or not self._has_waited(LATER_CELL_TIMEOUT_S):
+            return set()
+        entries = self._config.build_cell_entries()
+        return {
+            cell
+            for cell in (stored.cells.keys() - offered.cells.keys()) & entries.keys()
+            if not entries[cell].shard_count
+            and cell in self._links
+            and not self._links[cell].has_current_map()
+        }
 
     def _list_required_cells(self) -> set[int]:
         """Return the other cells that have shards, except those of a copy's original fleet.
@@ -185,11 +207,21 @@ class StoreCheck:
 
     def _wait(self, state: str) -> bool:
         cells = self._list_silent_cells() or sorted(self._list_required_cells())
-        warning = (
+        return self._warn_after_delay(
             f"the store of cell {self._cell} {state}, so it waits for the slot map of the cells "
             f"{cells}; start them, or serve it as it is with `--clear-rollback` of `plas store` or "
             "`plas up`"
         )
+
+    def _wait_for_revert(self, deciding_cell: int) -> bool:
+        """A forced restore waits too: the later map would stop the cell, and drop its programs."""
+        return self._warn_after_delay(
+            f"the store of cell {self._cell} has been restored with other shards, so it waits "
+            f"until cell {deciding_cell} serves; start that cell, from a backup or with an empty "
+            "store if its data is lost"
+        )
+
+    def _warn_after_delay(self, warning: str) -> bool:
         if warning != self._last_warning and self._has_waited(WARNING_DELAY_S):
             self._last_warning = warning
             logger.warning("%s", warning)
