@@ -129,7 +129,10 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
         config, name, store, create_policy, arguments.cell, arguments.allow_model_rollback
     )
     reload_on_hangup(
-        config, lambda: load_node_config(arguments.config, arguments.cell), server.apply_config
+        config,
+        lambda: load_node_config(arguments.config, arguments.cell),
+        server.apply_config,
+        [rpc.split_address(address)[0]],
     )
     check = StoreCheck(
         config, arguments.cell, store, server.slot_maps, arguments.ignore_unlisted_cells

@@ -10,6 +10,7 @@ import signal
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import uvloop
 
@@ -112,11 +113,11 @@ def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
 
 
 def _renew_certificate_on_hangup(
-    config: ClusterConfig, on_renewal: Callable[[], None] = lambda: None
+    config: ClusterConfig, host: str, on_renewal: Callable[[], None] = lambda: None
 ) -> None:
     """A store has no other setting that a reload changes, so it does not read the file again."""
     if config.tls is not None:
-        reload_on_hangup(config, lambda: config, lambda _config: on_renewal())
+        reload_on_hangup(config, lambda: config, lambda _config: on_renewal(), [host])
 
 
 async def _run_sqlite(config: ClusterConfig, arguments: argparse.Namespace) -> None:
@@ -124,7 +125,9 @@ async def _run_sqlite(config: ClusterConfig, arguments: argparse.Namespace) -> N
     check_listen_address(config, address)
     layout = Layout(arguments.cell, config.get_initial_cell_count(), config.shard_count)
     credentials = build_credentials(config, arguments.cell)
-    _renew_certificate_on_hangup(config)
+    _renew_certificate_on_hangup(
+        config, urlsplit(config.cells[arguments.cell].store).hostname or ""
+    )
     stop_event = asyncio.Event()
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
@@ -140,7 +143,7 @@ async def _run_member(config: ClusterConfig, arguments: argparse.Namespace, lock
     context.inherited_fds.append(lock_fd)
     check_listen_address(config, join_address(context.member.host, context.member.status_port))
     supervisor = MemberSupervisor(context)
-    _renew_certificate_on_hangup(config, supervisor.renew_certificate)
+    _renew_certificate_on_hangup(config, context.member.host, supervisor.renew_certificate)
     running = asyncio.create_task(supervisor.run())
 
     def stop() -> None:

@@ -5,14 +5,14 @@ import logging
 import os
 import signal
 import time
-from collections.abc import Callable, Set
+from collections.abc import Callable, Collection, Set
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from plas.runtime.config import ClusterConfig, ConfigError
-from plas.runtime.security import renew_credentials
+from plas.runtime.security import check_certificate, is_certificate_valid, renew_credentials
 
 RESTART_KEYS = (
     "secret",
@@ -84,11 +84,17 @@ def reload_on_hangup(
     config: ClusterConfig,
     load_config: Callable[[], ClusterConfig],
     apply_config: Callable[[ClusterConfig], None],
+    own_hosts: Collection[str] = (),
 ) -> None:
     """On each SIGHUP, pass the result of `load_config` to `apply_config`. Call it before serving.
 
     If either raises `ConfigError`, the process logs the error and keeps its configuration.
+
+    A listening process passes `own_hosts`. A new certificate must then pass each check that the
+    initial one passes: a gateway's can have another authority, or omit the listening address.
     """
+    hosts = [None, *filter(None, own_hosts)] if own_hosts else []
+    verified_hosts = [h for h in hosts if config.tls and is_certificate_valid(config.tls, h)]
 
     def report_status(started_at: float, error: str | None) -> None:
         if path := os.environ.get(STATUS_FILE_VARIABLE):
@@ -103,6 +109,8 @@ def reload_on_hangup(
                 logger.warning("%s", message)
             if is_requested or reloaded != config:
                 if reloaded.tls is not None:
+                    for host in verified_hosts:
+                        check_certificate(reloaded.tls, host)
                     renew_credentials(reloaded.tls)
                 apply_config(reloaded)
                 config = reloaded

@@ -50,9 +50,13 @@ def build_tls_contexts(tls: TlsSettings) -> tuple[ssl.SSLContext, ssl.SSLContext
         raise ConfigError(f"cannot load the TLS files of {tls}: {error}") from error
 
 
-def check_certificate(tls: TlsSettings, host: str) -> None:
-    """Raise `ConfigError` unless a node that connects to `host` accepts the certificate."""
+def check_certificate(tls: TlsSettings, host: str | None) -> None:
+    """Raise `ConfigError` unless a node that connects to `host` accepts the certificate.
+
+    If `host` is None, only the signature and the validity period are checked.
+    """
     server_context, client_context = build_tls_contexts(tls)
+    client_context.check_hostname = host is not None
     to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
     client = client_context.wrap_bio(to_client, to_server, server_hostname=host)
     server = server_context.wrap_bio(to_server, to_client, server_side=True)
@@ -61,10 +65,18 @@ def check_certificate(tls: TlsSettings, host: str) -> None:
             with suppress(ssl.SSLWantReadError):
                 peer.do_handshake()
     except ssl.SSLError as error:
+        scope = f"for {host}" if host else "now"
         raise ConfigError(
-            f"the certificate {tls.certificate_file} must be valid for {host} and signed by "
+            f"the certificate {tls.certificate_file} must be valid {scope} and signed by "
             f"{tls.ca_file}: {error}"
         ) from error
+
+
+def is_certificate_valid(tls: TlsSettings, host: str | None) -> bool:
+    with suppress(ConfigError):
+        check_certificate(tls, host)
+        return True
+    return False
 
 
 def renew_server_context(tls: TlsSettings, context: ssl.SSLContext | None) -> ssl.SSLContext:
