@@ -1,12 +1,9 @@
 """A restored cluster starts with the settings file of the cluster that it replaces."""
 
-import pytest
-
-from plas.runtime.config import ConfigError
+from plas.deploy.data_directory import read_identity
 from tests.operations.helpers import AUTH_TABLE, run_plas, write_settings
 
 
-@pytest.mark.xfail(strict=True, raises=ConfigError, reason="the table looks like a misspelling")
 def test_table_of_a_tenant_that_came_and_went_since_the_backup(start_cluster, tmp_path):
     arguments = ("--engines", 1, "--config", write_settings(tmp_path, AUTH_TABLE))
     cluster = start_cluster(*arguments)
@@ -16,3 +13,4 @@ def test_table_of_a_tenant_that_came_and_went_since_the_backup(start_cluster, tm
         run_plas("reload", "--data-dir", cluster.data_dir).check_returncode()
     run_plas("restore", tmp_path / "b", "--data-dir", tmp_path / "copy").check_returncode()
     assert start_cluster(*arguments, "--data-dir", tmp_path / "copy").url
+    assert not read_identity(tmp_path / "copy").is_restored  # Later starts check new tables.

@@ -183,8 +183,10 @@ class ClusterFiles:
         models = assign_models(identity, options, is_new=read_identity(data_dir) is None)
         config = build_config(arguments, msgspec.structs.replace(settings, models=models), identity)
         check_policy_settings(config.policy)
-        if running_config is None:
+        # A backup does not know the tenants whose keys were added and removed after it.
+        if running_config is None and not identity.is_restored:
             check_added_tenants(read_last_config(data_dir).get("tenants", {}).keys(), config)
+        identity.is_restored = False
         config, restart_error = merge_reloaded_config(running_config or config, config)
         topology = build_topology(arguments, data_dir, identity, config)
         return ClusterDescription(settings, topology, identity, config, restart_error)

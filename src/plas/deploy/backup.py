@@ -83,6 +83,8 @@ def restore_backup(backup_dir: Path, data_dir: Path, replaces_original: bool = F
         if (directory / IDENTITY_FILE).exists():
             identity = read_json(directory / IDENTITY_FILE, Identity)
             _check_stores(identity, backup_dir)
+            identity.is_restored = True
+            write_json(directory / IDENTITY_FILE, identity)
             if not replaces_original:
                 _assign_fleet_id(identity, directory)
         restored_at_ms = round(1000 * time.time())

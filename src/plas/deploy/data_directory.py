@@ -81,6 +81,8 @@ class Identity(msgspec.Struct):
     """The models that real servers have served. Simulated engines must never answer as them."""
     accepts_any_name: bool = True
     """Whether the last start or reload has mapped every model name to the only model."""
+    is_restored: bool = False
+    """True from `plas restore` until the next start."""
 
 
 def sync_path(path: Path) -> None:
