@@ -16,7 +16,7 @@ the table now tells a lost row from a lost index entry, and a scheduler of the r
 
 **Cost.** One more small row per result, program and indexed call, and two more probes per read key.
 
-**Limits.** If the primary reuses the page before any read has met it, replication empties it on the standbys too. Reads then fail
-instead of answering wrongly. A lost archived prompt fails its follow-up call, and an export does not notice a lost index row.
+**Limits.** If the primary reuses the page before any read has met it, replication empties it on the standbys too. See
+bug-reused-page-returns-another-row.md.
 
 **Tests.** tests/store/test_postgres_lost_rows.py.

@@ -72,3 +72,16 @@ async def test_dropped_rows_are_absent(postgres):
         assert outcome.reads == [ReadResult()] * len(READS)
         assert await store.are_keys_absent(Lookup(0, 2, [KEY], [CALL_KEY]))
         assert postgres.execute("TABLE plas_cell_0.stored_keys") == []
+
+
+async def test_commit_that_only_its_index_has_lost_needs_a_new_index(postgres):
+    statement = "UPDATE pg_index SET indisready = {} WHERE indrelid = 'plas_cell_0.log_0'::regclass"
+    async with connect_store(postgres) as store:
+        await open_and_acquire(store)
+        postgres.execute(statement.format("false"))
+        await store.commit([build_batch(1, record=b"record")])
+        postgres.execute(statement.format("true"))
+        with pytest.raises(StorePermanentError, match=r"REINDEX TABLE plas_cell_0\.log_0"):
+            await store.acquire_shard(0, 1, 1)
+        postgres.execute("REINDEX TABLE plas_cell_0.log_0")
+        assert (await store.acquire_shard(0, 2, 1)).records == [b"record"]

@@ -185,8 +185,10 @@ class PostgresStore:
         """Unlike `trim_log`, this does not wait for the other shards of a segment."""
         rows = """log WHERE shard = $1
                   AND segment BETWEEN get_first_segment($1) AND get_last_segment($1)"""
+        log_start = "(SELECT log_start FROM archive_positions WHERE shard = $1)"
+        # integrity.sql explains the conditions with `+ 0`.
         deletion = f"""DELETE FROM {rows}
-            AND number < (SELECT log_start FROM archive_positions WHERE shard = $1)
+            AND number < {log_start} AND shard + 0 = $1 AND number + 0 < {log_start}
             AND number < (SELECT min(number) FROM {rows}) + {MAX_PURGED_ROW_COUNT}"""
         async with self._use_schema() as connection:
             await connection.execute(deletion, shard)

@@ -61,6 +61,8 @@ _SESSION_SETTINGS = {
     "enable_hashjoin": "off",
     "enable_mergejoin": "off",
     "jit": "off",
+    # An index-only scan returns the key of an index entry even if its row is lost.
+    "enable_indexonlyscan": "off",
 }
 _TIMELINE_QUERY = """
 SELECT CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END

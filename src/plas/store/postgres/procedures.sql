@@ -92,6 +92,7 @@ END $$;
 
 CREATE FUNCTION create_shards(shard_count integer) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+    PERFORM check_shards();
     INSERT INTO shards (shard)
         SELECT generate_series((SELECT count(*) FROM shards), shard_count - 1);
     INSERT INTO archive_positions (shard)
@@ -122,6 +123,10 @@ CREATE FUNCTION get_slice(data bytea, bounds jsonb) RETURNS bytea IMMUTABLE
 
 CREATE FUNCTION apply_batch(batch_shard integer, batch_number bigint, batch jsonb, data bytea)
 RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    dropped_key text;
+    dropped_id bigint;
+    dropped_call_keys bytea[];
 BEGIN
     IF batch['archived_prompts'] <> '[]' THEN
         PERFORM check_references(batch_shard, batch_number, batch['archived_prompts']);
@@ -138,6 +143,9 @@ BEGIN
             'log_start', batch['log_start']),
         get_slice(data, batch['record']), get_slice(data, batch['prompts'])
     FROM log_heads WHERE shard_group = get_group(batch_shard);
+    IF NOT FOUND THEN
+        PERFORM report_lost_row('log_heads', format('shard_group = %s', get_group(batch_shard)));
+    END IF;
     IF batch['results'] <> '[]' THEN
         INSERT INTO results
         SELECT (item -> 2)::bigint, batch_shard, get_group(batch_shard), get_slice(data, item)
@@ -152,36 +160,43 @@ BEGIN
             batch_shard, (item -> 3)::smallint, item ->> 2, get_slice(data, item)
         FROM jsonb_array_elements(batch['programs']) AS item
         ON CONFLICT (shard, key) DO UPDATE SET
-            updated_at = excluded.updated_at, status = excluded.status, state = excluded.state;
+            updated_at = excluded.updated_at, status = excluded.status, state = excluded.state
+        WHERE CASE WHEN (programs.shard, programs.key) = (excluded.shard, excluded.key) THEN true
+            ELSE report_damaged_index('programs') END;
         INSERT INTO stored_keys SELECT batch_shard, 'p', convert_to(item ->> 2, 'UTF8')
         FROM jsonb_array_elements(batch['programs']) AS item ON CONFLICT DO NOTHING;
     END IF;
     IF batch['dropped_results'] <> '[]' THEN
-        DELETE FROM results WHERE shard_group = get_group(batch_shard) AND shard = batch_shard
-        AND id = ANY (ARRAY(SELECT jsonb_array_elements(batch['dropped_results'])::bigint));
-        DELETE FROM stored_keys WHERE shard = batch_shard AND kind = 'r' AND key = ANY (
+        FOR dropped_id IN SELECT jsonb_array_elements(batch['dropped_results'])::bigint LOOP
+            DELETE FROM results WHERE shard_group = get_group(batch_shard) AND shard = batch_shard
+            AND id = dropped_id AND get_row_id(shard, id) = get_row_id(batch_shard, dropped_id);
+        END LOOP;
+        PERFORM delete_stored_keys(batch_shard, 'r',
             ARRAY(SELECT int8send(jsonb_array_elements(batch['dropped_results'])::bigint)));
     END IF;
-    IF batch['dropped_programs'] <> '[]' THEN
-        DELETE FROM programs WHERE shard = batch_shard
-        AND key = ANY (ARRAY(SELECT jsonb_array_elements_text(batch['dropped_programs'])));
-        DELETE FROM stored_keys WHERE shard = batch_shard AND kind = 'p' AND key = ANY (
-            ARRAY(SELECT convert_to(jsonb_array_elements_text(batch['dropped_programs']), 'UTF8')));
+    FOR dropped_key IN SELECT jsonb_array_elements_text(batch['dropped_programs']) LOOP
+        DELETE FROM programs WHERE shard = batch_shard AND key = dropped_key
+        AND get_row_id(shard, key) = get_row_id(batch_shard, dropped_key);
+        PERFORM delete_stored_keys(batch_shard, 'p', ARRAY[convert_to(dropped_key, 'UTF8')]);
+        DELETE FROM call_index
+        WHERE ctid = ANY (ARRAY(SELECT tid FROM list_program_calls(batch_shard, dropped_key)));
         WITH dropped AS (
-            DELETE FROM call_index WHERE shard = batch_shard
-            AND key = ANY (ARRAY(SELECT jsonb_array_elements_text(batch['dropped_programs'])))
-            RETURNING call_key)
-        DELETE FROM stored_keys WHERE shard = batch_shard AND kind = 'c'
-        AND key = ANY (ARRAY(TABLE dropped));
-    END IF;
+            DELETE FROM stored_keys
+            WHERE ctid = ANY (ARRAY(SELECT tid FROM list_child_keys(batch_shard, 'e', dropped_key)))
+            RETURNING substr(key, length(get_child_key(dropped_key, '')) + 1))
+        SELECT ARRAY(TABLE dropped) INTO dropped_call_keys;
+        CONTINUE WHEN dropped_call_keys = '{}';
+        PERFORM delete_stored_keys(batch_shard, 'c', dropped_call_keys);
+    END LOOP;
     IF batch['call_keys'] <> '[]' THEN
-        WITH added AS (
-            INSERT INTO call_index
-            SELECT batch_shard, substr(data, start, 16), item ->> 2
+        WITH entries AS (
+            SELECT batch_shard AS shard, substr(data, start, 16) AS call_key, item ->> 2
             FROM jsonb_array_elements(batch['call_keys']) AS item, generate_series(
                 item[0]::integer, item[0]::integer + item[1]::integer - 1, 16) AS start
-            ON CONFLICT DO NOTHING RETURNING call_key)
-        INSERT INTO stored_keys SELECT batch_shard, 'c', call_key FROM added ON CONFLICT DO NOTHING;
+        ), added AS (INSERT INTO call_index TABLE entries ON CONFLICT DO NOTHING RETURNING *)
+        INSERT INTO stored_keys SELECT batch_shard, 'c'::"char", call_key FROM entries
+        UNION ALL SELECT batch_shard, 'e', get_child_key(key, call_key) FROM added
+        ON CONFLICT DO NOTHING;
     END IF;
 END $$;
 
@@ -218,6 +233,7 @@ BEGIN
         END LOOP;
         SELECT epoch, commit_number INTO stored FROM shards WHERE shard = batch_shard FOR UPDATE;
         IF NOT FOUND THEN  -- The store is older than the shard.
+            PERFORM check_shards();
             statuses[i] := 2;
         ELSIF stored.epoch = batch_epoch AND stored.commit_number = batch_number - 1 THEN
             PERFORM apply_batch(batch_shard, batch_number, batch, data);
@@ -279,11 +295,16 @@ END $$;
 -- `reference` is the JSON form of a `PromptReference`.
 CREATE FUNCTION read_logged_prompt(read_shard integer, reference jsonb) RETURNS bytea
 LANGUAGE plpgsql AS $$
+DECLARE
+    prompt bytea;
 BEGIN
-    RETURN (
-        SELECT substr(prompts, reference[3]::integer + 1, reference[4]::integer) FROM log
-        WHERE shard = read_shard AND number = reference[2]::bigint
-        AND segment BETWEEN get_first_segment(read_shard) AND get_last_segment(read_shard));
+    prompt := (
+        SELECT substr(prompts, reference[3]::integer + 1, reference[4]::integer)
+        FROM find_commit(read_shard, reference[2]::bigint));
+    IF prompt IS NULL THEN
+        PERFORM check_commit(read_shard, reference[2]::bigint);
+    END IF;
+    RETURN prompt;
 END $$;
 
 -- Applies the `archive_changes` of the shard's commits up to `last_number`, in order and once each.
@@ -292,19 +313,23 @@ LANGUAGE plpgsql AS $$
 DECLARE
     applied_number bigint;
     new_log_start bigint;
+    logged_number bigint;
     changes jsonb;
+    dropped_key text;
 BEGIN
     SELECT commit_number INTO applied_number FROM archive_positions
         WHERE shard = archived_shard AND commit_number < last_number FOR UPDATE;
     IF NOT FOUND THEN
         RETURN;
     END IF;
-    FOR changes IN
-        SELECT archive_changes FROM log
+    FOR logged_number, changes IN
+        SELECT number, archive_changes FROM log
         WHERE shard = archived_shard AND number > applied_number AND number <= last_number
         AND segment BETWEEN get_first_segment(archived_shard) AND get_last_segment(archived_shard)
-        ORDER BY number
+        AND shard + 0 = archived_shard ORDER BY number
     LOOP
+        EXIT WHEN logged_number <> applied_number + 1;
+        applied_number := logged_number;
         new_log_start := changes['log_start']::bigint;
         IF changes['added'] <> '[]' THEN
             INSERT INTO archived_prompts (shard, key, call_index, content)
@@ -312,12 +337,20 @@ BEGIN
                 read_logged_prompt(archived_shard, item)
             FROM jsonb_array_elements(changes['added']) AS item
             ON CONFLICT DO NOTHING;
+            INSERT INTO stored_keys
+            SELECT archived_shard, 'a', get_child_key(item ->> 0, int4send(item[1]::integer))
+            FROM jsonb_array_elements(changes['added']) AS item ON CONFLICT DO NOTHING;
         END IF;
-        IF changes['dropped'] <> '[]' THEN
-            DELETE FROM archived_prompts WHERE shard = archived_shard
-            AND key = ANY (ARRAY(SELECT jsonb_array_elements_text(changes['dropped'])));
-        END IF;
+        FOR dropped_key IN SELECT jsonb_array_elements_text(changes['dropped']) LOOP
+            DELETE FROM archived_prompts WHERE shard = archived_shard AND key = dropped_key
+            AND get_row_id(shard, key) = get_row_id(archived_shard, dropped_key);
+            DELETE FROM stored_keys WHERE ctid = ANY (
+                ARRAY(SELECT tid FROM list_child_keys(archived_shard, 'a', dropped_key)));
+        END LOOP;
     END LOOP;
+    IF applied_number < last_number THEN
+        PERFORM report_lost_commit(archived_shard, applied_number + 1);
+    END IF;
     UPDATE archive_positions SET commit_number = last_number, log_start = new_log_start
         WHERE shard = archived_shard;
 END $$;
@@ -355,95 +388,61 @@ BEGIN
     END LOOP;
 END $$;
 
--- A scan marks the index entry of a lost row as dead, and that mark reaches the standbys. A promoted
--- one therefore has the row, but needs a new index.
-CREATE FUNCTION report_lost_row(row_shard integer, row_kind "char", row_key bytea) RETURNS void
-LANGUAGE plpgsql SET enable_seqscan = on SET enable_indexscan = off SET enable_indexonlyscan = off
-AS $$
-DECLARE
-    table_name text := CASE row_kind WHEN 'p' THEN 'programs' WHEN 'c' THEN 'call_index'
-        ELSE 'results_' || get_group(row_shard) END;
-    has_row boolean;
-BEGIN
-    EXECUTE format(
-        'SELECT EXISTS (SELECT FROM %I WHERE shard = $1 AND %s = $2)', table_name,
-        CASE row_kind WHEN 'p' THEN 'convert_to(key, ''UTF8'')' WHEN 'c' THEN 'call_key'
-            ELSE 'int8send(id)' END)
-    INTO has_row USING row_shard, row_key;
-    IF has_row THEN
-        RAISE index_corrupted USING TABLE = table_name, MESSAGE = format(
-            'an index has lost a row; run REINDEX TABLE %s.%s', current_schema(), table_name);
-    END IF;
-    RAISE data_corrupted USING MESSAGE = format(
-        'table %s has lost a row of shard %s', table_name, row_shard);
-END $$;
-
--- Fails if `stored_keys` has a key whose row is missing. One statement reads both, because another
--- commit can add or drop them in between. A stale index entry can lead to the row of another key.
-CREATE FUNCTION check_row(row_shard integer, row_kind "char", row_key bytea) RETURNS void
-LANGUAGE plpgsql AS $$
-BEGIN
-    PERFORM FROM stored_keys WHERE shard = row_shard AND kind = row_kind AND key = row_key
-    AND row_key IS DISTINCT FROM CASE row_kind
-        WHEN 'p' THEN (
-            SELECT convert_to(key, 'UTF8') FROM programs WHERE shard = row_shard
-            AND key = CASE row_kind WHEN 'p' THEN convert_from(row_key, 'UTF8') END COLLATE "C")
-        WHEN 'c' THEN (
-            SELECT call_key FROM call_index WHERE shard = row_shard AND call_key = row_key)
-        ELSE (
-            SELECT int8send(id) FROM results WHERE shard_group = get_group(row_shard)
-            AND shard = row_shard AND id = ('x' || encode(row_key, 'hex'))::bit(64)::bigint)
-    END;
-    IF FOUND THEN
-        PERFORM report_lost_row(row_shard, row_kind, row_key);
-    END IF;
-END $$;
-
 -- `read` is the JSON form of a `Read`: its tag, then its fields.
 CREATE FUNCTION perform_read(read_shard integer, read jsonb)
 RETURNS TABLE (key text, status smallint, value bytea) LANGUAGE plpgsql AS $$
 #variable_conflict use_column
 DECLARE
     item jsonb;
+    listed_key text;
 BEGIN
     IF read ->> 0 = 'program' THEN
-        PERFORM check_row(read_shard, 'p', convert_to(read ->> 1, 'UTF8'));
+        PERFORM check_program(read_shard, read ->> 1);
         FOR item IN SELECT jsonb_array_elements(read[2]) LOOP
-            PERFORM check_row(read_shard, 'c', decode(item ->> 0, 'base64'));
-            value := (
-                SELECT call_key || convert_to(key, 'UTF8') FROM call_index
-                WHERE shard = read_shard AND call_key = decode(item ->> 0, 'base64'));
-            CONTINUE WHEN value IS NULL;
-            RETURN NEXT;
+            PERFORM check_call(read_shard, decode(item ->> 0, 'base64'));
+            RETURN QUERY SELECT NULL::text, NULL::smallint, call_key || convert_to(key, 'UTF8')
+                FROM find_call(read_shard, decode(item ->> 0, 'base64'));
         END LOOP;
-        RETURN QUERY SELECT key, status, state FROM programs
-            WHERE shard = read_shard AND key = read ->> 1;
+        RETURN QUERY SELECT * FROM find_program(read_shard, read ->> 1);
     ELSIF read ->> 0 = 'call_keys' THEN
-        RETURN QUERY SELECT NULL::text, NULL::smallint, call_key FROM call_index
-            WHERE shard = read_shard AND key = read ->> 1;
+        PERFORM check_program_calls(read_shard, read ->> 1);
+        RETURN QUERY SELECT NULL::text, NULL::smallint, call_key
+            FROM list_program_calls(read_shard, read ->> 1);
     ELSIF read ->> 0 = 'keys' THEN
-        PERFORM check_row(read_shard, 'p', key) FROM (
-            SELECT key FROM stored_keys WHERE shard = read_shard AND kind = 'p'
-            AND key > convert_to(read ->> 1, 'UTF8') ORDER BY key LIMIT read[2]::bigint) AS page;
-        RETURN QUERY SELECT key, status, ''::bytea FROM programs
-            WHERE shard = read_shard AND key > read ->> 1 ORDER BY key LIMIT read[2]::bigint;
+        -- The union contains the whole page of keys if either table is intact.
+        FOR listed_key IN
+            SELECT convert_from(bytes, 'UTF8') FROM (
+                (SELECT shard, 'p'::"char" AS kind, convert_to(key, 'UTF8') AS bytes FROM programs
+                 WHERE shard = read_shard AND key > read ->> 1 ORDER BY key LIMIT read[2]::bigint)
+                UNION
+                (SELECT shard, kind, key FROM stored_keys WHERE shard = read_shard AND kind = 'p'
+                 AND key > convert_to(read ->> 1, 'UTF8') ORDER BY key LIMIT read[2]::bigint)
+            ) AS page
+            WHERE shard + 0 = read_shard AND kind::text = 'p'
+            AND bytes > convert_to(read ->> 1, 'UTF8') ORDER BY bytes LIMIT read[2]::bigint
+        LOOP
+            PERFORM check_program(read_shard, listed_key);
+            RETURN QUERY SELECT key, status, ''::bytea FROM find_program(read_shard, listed_key);
+        END LOOP;
     ELSIF read ->> 0 = 'expired' THEN
-        RETURN QUERY SELECT key, status, state FROM programs
+        RETURN QUERY SELECT DISTINCT ON (updated_at, key) key, status, state FROM (
+            SELECT * FROM programs
             WHERE shard = read_shard AND status = 1 AND updated_at < read[1]::double precision
-            ORDER BY updated_at LIMIT read[2]::bigint;
+            AND shard + 0 = read_shard AND status + 0 = 1
+            AND updated_at + 0 < read[1]::double precision
+            ORDER BY updated_at LIMIT read[2]::bigint) AS page ORDER BY updated_at, key;
     ELSE
         FOR item IN SELECT jsonb_array_elements(read[1]) LOOP
             IF read ->> 0 = 'results' THEN
-                PERFORM check_row(read_shard, 'r', int8send(item::bigint));
-                value := (
-                    SELECT body FROM results WHERE shard_group = get_group(read_shard)
-                    AND shard = read_shard AND id = item::bigint);
+                value := (SELECT body FROM find_result(read_shard, item::bigint));
+                PERFORM check_result(read_shard, item::bigint) WHERE value IS NULL;
             ELSE
                 -- A prompt is archived before it leaves the log, so this order cannot miss it.
                 value := read_logged_prompt(read_shard, item);
                 value := coalesce(value, (
-                    SELECT content FROM archived_prompts WHERE shard = read_shard
-                    AND key = item ->> 0 AND call_index = item[1]::integer));
+                    SELECT * FROM find_archived_prompt(read_shard, item ->> 0, item[1]::integer)));
+                PERFORM check_archived_prompt(read_shard, item ->> 0, item[1]::integer)
+                WHERE value IS NULL;
             END IF;
             CONTINUE WHEN value IS NULL;
             RETURN NEXT;
@@ -455,8 +454,9 @@ END $$;
 CREATE FUNCTION is_segment_needed(segment integer, OUT is_needed boolean) LANGUAGE plpgsql AS $$
 BEGIN
     EXECUTE format(
-        'SELECT EXISTS (SELECT FROM archive_positions p
-         WHERE log_start <= (SELECT max(number) FROM log_%s WHERE shard = p.shard))', segment)
+        'SELECT EXISTS (SELECT FROM archive_positions p WHERE (
+             SELECT true FROM log_%s WHERE shard = p.shard AND number >= log_start LIMIT 1))',
+        segment)
     INTO is_needed;
 END $$;
 
@@ -472,6 +472,7 @@ DECLARE
     next_segment integer;
 BEGIN
     PERFORM check_writable();
+    PERFORM check_shards();
     SELECT * INTO head FROM log_heads WHERE shard_group = get_group(trimmed_shard)
         FOR UPDATE SKIP LOCKED;
     IF FOUND THEN
@@ -514,6 +515,7 @@ END $$;
 CREATE PROCEDURE send_heartbeat(scheduler jsonb, OUT membership json) LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM check_writable();
+    PERFORM check_shards();
     INSERT INTO schedulers
     SELECT * FROM jsonb_populate_record(NULL::schedulers, scheduler || '{"heartbeat_count": 1}')
     ON CONFLICT (name) DO UPDATE SET
@@ -621,6 +623,7 @@ BEGIN
     FOR stored IN
         SELECT number, record FROM log WHERE shard = read_shard AND number >= first_number
         AND segment BETWEEN get_first_segment(read_shard) AND get_last_segment(read_shard)
+        AND shard + 0 = read_shard
         AND read_epoch = (SELECT epoch FROM shards WHERE shard = read_shard) ORDER BY number
     LOOP
         EXIT WHEN page_bytes <= 0 OR stored.number <> first_number + cardinality(records);
@@ -631,8 +634,7 @@ BEGIN
         RAISE object_not_in_prerequisite_state
             USING MESSAGE = format('epoch %s of shard %s has ended', read_epoch, read_shard);
     ELSIF cardinality(records) = 0 THEN
-        RAISE data_corrupted USING MESSAGE = format(
-            'the log of shard %s lacks commit %s at epoch %s', read_shard, first_number, read_epoch);
+        PERFORM report_lost_commit(read_shard, first_number);
     END IF;
     COMMIT;
 END $$;

@@ -1,0 +1,174 @@
+-- The routines that reveal a zeroed page, which passes PostgreSQL's checksum and reads as empty.
+-- Every migration runs this file after procedures.sql.
+
+-- PostgreSQL reuses a zeroed page, whose old index entries then lead to rows of other keys, and it
+-- does not recheck an index condition. Lookups therefore also compare `get_row_id`, which no index
+-- covers. The same holds for the conditions with `+ 0`.
+CREATE FUNCTION get_row_id(shard integer, key bytea) RETURNS bytea IMMUTABLE
+    RETURN int4send(shard) || key;
+CREATE FUNCTION get_row_id(shard integer, key bigint) RETURNS bytea IMMUTABLE
+    RETURN get_row_id(shard, int8send(key));
+CREATE FUNCTION get_row_id(shard integer, key text) RETURNS bytea STABLE
+    RETURN get_row_id(shard, convert_to(key, 'UTF8'));
+
+-- `stored_keys` lists a program's archived prompts (kind a) and call index entries (kind e) under a
+-- common prefix.
+CREATE FUNCTION get_child_key(program_key text, suffix bytea) RETURNS bytea STABLE
+    RETURN convert_to(program_key, 'UTF8') || '\x00'::bytea || suffix;
+CREATE FUNCTION list_child_keys(row_shard integer, row_kind "char", program_key text)
+RETURNS TABLE (tid tid, suffix bytea) STABLE LANGUAGE sql AS $$
+    SELECT ctid, substr(key, length(prefix) + 1)
+    FROM stored_keys, (SELECT get_child_key(program_key, '')) AS program (prefix)
+    WHERE shard = row_shard AND kind = row_kind
+    AND key > prefix AND key < convert_to(program_key, 'UTF8') || '\x01'::bytea
+    AND get_row_id(shard, charsend(kind) || substr(key, 1, length(prefix)))
+        = get_row_id(row_shard, charsend(row_kind) || prefix)
+$$;
+
+-- The lookups by key. PostgreSQL inlines them into their callers.
+CREATE FUNCTION find_stored_key(row_shard integer, row_kind "char", row_key bytea)
+RETURNS TABLE (tid tid) STABLE LANGUAGE sql AS $$
+    SELECT ctid FROM stored_keys WHERE shard = row_shard AND kind = row_kind AND key = row_key
+    AND get_row_id(shard, charsend(kind) || key)
+        = get_row_id(row_shard, charsend(row_kind) || row_key) LIMIT 1
+$$;
+CREATE FUNCTION find_result(row_shard integer, result_id bigint)
+RETURNS TABLE (body bytea) STABLE LANGUAGE sql AS $$
+    SELECT body FROM results
+    WHERE shard_group = get_group(row_shard) AND shard = row_shard AND id = result_id
+    AND get_row_id(shard, id) = get_row_id(row_shard, result_id) LIMIT 1
+$$;
+CREATE FUNCTION find_program(row_shard integer, row_key text)
+RETURNS TABLE (key text, status smallint, state bytea) STABLE LANGUAGE sql AS $$
+    SELECT key, status, state FROM programs WHERE shard = row_shard AND key = row_key COLLATE "C"
+    AND get_row_id(shard, key) = get_row_id(row_shard, row_key) LIMIT 1
+$$;
+CREATE FUNCTION find_call(row_shard integer, row_key bytea)
+RETURNS TABLE (call_key bytea, key text) STABLE LANGUAGE sql AS $$
+    SELECT call_key, key FROM call_index WHERE shard = row_shard AND call_key = row_key
+    AND get_row_id(shard, call_key) = get_row_id(row_shard, row_key) LIMIT 1
+$$;
+CREATE FUNCTION list_program_calls(row_shard integer, row_key text)
+RETURNS TABLE (tid tid, call_key bytea) STABLE LANGUAGE sql AS $$
+    SELECT ctid, call_key FROM call_index WHERE shard = row_shard AND key = row_key COLLATE "C"
+    AND get_row_id(shard, key) = get_row_id(row_shard, row_key)
+$$;
+CREATE FUNCTION find_archived_prompt(row_shard integer, row_key text, row_index integer)
+RETURNS TABLE (content bytea) STABLE LANGUAGE sql AS $$
+    SELECT content FROM archived_prompts
+    WHERE shard = row_shard AND key = row_key COLLATE "C" AND call_index = row_index
+    AND get_row_id(shard, key) = get_row_id(row_shard, row_key) AND call_index + 0 = row_index
+    LIMIT 1
+$$;
+CREATE FUNCTION find_commit(row_shard integer, row_number bigint)
+RETURNS TABLE (prompts bytea) STABLE LANGUAGE sql AS $$
+    SELECT prompts FROM log WHERE shard = row_shard AND number = row_number
+    AND segment BETWEEN get_first_segment(row_shard) AND get_last_segment(row_shard)
+    AND get_row_id(shard, number) = get_row_id(row_shard, row_number) LIMIT 1
+$$;
+
+CREATE FUNCTION delete_stored_keys(row_shard integer, row_kind "char", row_keys bytea[])
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    DELETE FROM stored_keys WHERE ctid = ANY (ARRAY(
+        SELECT (SELECT tid FROM find_stored_key(row_shard, row_kind, row_key))
+        FROM unnest(row_keys) AS row_key));
+END $$;
+
+-- It never returns. The result type allows a call in a condition.
+CREATE FUNCTION report_damaged_index(table_name text) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE index_corrupted USING TABLE = table_name, MESSAGE = format(
+        'an index differs from its table; run REINDEX TABLE %s.%s', current_schema(), table_name);
+END $$;
+
+-- A scan marks the index entry of a lost row as dead, and that mark reaches the standbys. A promoted
+-- one therefore has the row, but needs a new index. The error's DETAIL identifies the row.
+CREATE FUNCTION report_lost_row(table_name text, condition text, message text DEFAULT NULL)
+RETURNS void LANGUAGE plpgsql SET enable_seqscan = on SET enable_indexscan = off AS $$
+DECLARE
+    partition_name text;
+BEGIN
+    EXECUTE format('SELECT tableoid::regclass FROM %I WHERE %s LIMIT 1', table_name, condition)
+    INTO partition_name;
+    IF partition_name IS NOT NULL THEN
+        PERFORM report_damaged_index(partition_name);
+    END IF;
+    RAISE data_corrupted USING TABLE = table_name, DETAIL = condition,
+        MESSAGE = coalesce(message, format('table %s has lost a row: %s', table_name, condition));
+END $$;
+
+CREATE FUNCTION report_lost_commit(row_shard integer, row_number bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM report_lost_row(
+        'log',
+        format('shard = %s AND number = %s AND segment BETWEEN %s AND %s',
+            row_shard, row_number, get_first_segment(row_shard), get_last_segment(row_shard)),
+        format('the log of shard %s lacks commit %s', row_shard, row_number));
+END $$;
+
+-- Each check fails if a row is missing although another table proves that it exists. One statement
+-- reads both tables, because another commit can add or drop the row in between.
+CREATE FUNCTION check_result(row_shard integer, result_id bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM report_lost_row(
+        'results_' || get_group(row_shard), format('shard = %s AND id = %s', row_shard, result_id))
+    FROM find_stored_key(row_shard, 'r', int8send(result_id))
+    WHERE NOT EXISTS (SELECT FROM find_result(row_shard, result_id));
+END $$;
+
+CREATE FUNCTION check_program(row_shard integer, row_key text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM report_lost_row('programs', format('shard = %s AND key = %L', row_shard, row_key))
+    FROM find_stored_key(row_shard, 'p', convert_to(row_key, 'UTF8'))
+    WHERE NOT EXISTS (SELECT FROM find_program(row_shard, row_key));
+END $$;
+
+CREATE FUNCTION check_call(row_shard integer, row_key bytea) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM report_lost_row('call_index', format('shard = %s AND call_key = %L', row_shard, row_key))
+    FROM find_stored_key(row_shard, 'c', row_key)
+    WHERE NOT EXISTS (SELECT FROM find_call(row_shard, row_key));
+END $$;
+
+CREATE FUNCTION check_program_calls(row_shard integer, row_key text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM report_lost_row('call_index', format('shard = %s AND call_key = %L', row_shard, suffix))
+    FROM (
+        SELECT suffix FROM list_child_keys(row_shard, 'e', row_key)
+        EXCEPT SELECT call_key FROM list_program_calls(row_shard, row_key)) AS lost;
+END $$;
+
+CREATE FUNCTION check_archived_prompt(row_shard integer, row_key text, row_index integer)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM report_lost_row(
+        'archived_prompts',
+        format('shard = %s AND key = %L AND call_index = %s', row_shard, row_key, row_index))
+    FROM find_stored_key(row_shard, 'a', get_child_key(row_key, int4send(row_index)))
+    WHERE NOT EXISTS (SELECT FROM find_archived_prompt(row_shard, row_key, row_index));
+END $$;
+
+CREATE FUNCTION check_commit(row_shard integer, row_number bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM report_lost_commit(row_shard, row_number) FROM shards JOIN archive_positions USING (shard)
+    WHERE shard = row_shard
+    AND row_number BETWEEN greatest(archive_positions.log_start, 1) AND shards.commit_number
+    AND NOT EXISTS (SELECT FROM find_commit(row_shard, row_number));
+END $$;
+
+-- `shards` and `archive_positions` have the same keys. ORDER BY makes the scans use the indexes.
+CREATE FUNCTION check_shards() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM report_lost_row(table_name, format('shard = %s', shard)) FROM (
+        WITH listed AS (SELECT shard FROM shards ORDER BY shard),
+            archived AS (SELECT shard FROM archive_positions ORDER BY shard)
+        SELECT 'shards', shard FROM (TABLE archived EXCEPT TABLE listed) AS missing
+        UNION ALL
+        SELECT 'archive_positions', shard FROM (TABLE listed EXCEPT TABLE archived) AS missing
+    ) AS lost (table_name, shard);
+END $$;

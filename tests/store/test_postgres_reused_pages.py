@@ -1,0 +1,144 @@
+"""PostgreSQL reuses a zeroed page, whose old index entries then lead to rows of other keys."""
+
+import pytest
+
+from plas.store.interface import (
+    ProgramStatus,
+    ReadCallKeys,
+    ReadExpired,
+    ReadProgram,
+    ReadProgramKeys,
+    ReadPrompts,
+    ReadResult,
+    ReadResults,
+    StorePermanentError,
+)
+from tests.store.test_postgres_proofs import connect_store
+from tests.store.writer import build_batch, open_and_acquire
+
+pytestmark = pytest.mark.anyio
+
+
+@pytest.fixture
+async def store(postgres):
+    async with connect_store(postgres) as store:
+        await open_and_acquire(store)
+        yield store
+
+
+def lose_rows(postgres, table):
+    """Empty `table` but keep its index entries. TRUNCATE skips an index that is not live."""
+    statement = "UPDATE pg_index SET indislive = {} WHERE indrelid = 'plas_cell_0.{}'::regclass"
+    postgres.execute(
+        statement.format("false", table),
+        f"TRUNCATE plas_cell_0.{table}",
+        statement.format("true", table),
+    )
+
+
+async def execute_statement(store, statement):
+    async with store._pool.use_connection() as connection:
+        await connection.execute(statement)
+
+
+async def commit_and_archive(store, number, **parts):
+    [outcome] = await store.commit([build_batch(number, **parts)])
+    await execute_statement(store, "CALL update_archive(0)")
+    return outcome.reads
+
+
+async def write_rows(store, number, key):
+    """Add one row to each table. The result's ID is `number`."""
+    value = key.encode()
+    await commit_and_archive(
+        store,
+        number,
+        record=value,
+        prompts=value,
+        programs=[(key, ProgramStatus.DORMANT, value)],
+        results=[(number, value)],
+        call_keys=[(key, value * 16)],
+        archived_prompts=[(key, 0, number, 0, 1)],
+    )
+
+
+def list_reads(number, key):
+    return [
+        ReadResults([number]),
+        ReadProgram(key, [key.encode() * 16]),
+        ReadCallKeys(key),
+        ReadPrompts([(key, 0, 0, 0, 1)]),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("table", "read"),
+    [
+        ("results_0", ReadResults([1])),
+        ("programs", ReadProgram("a")),
+        ("programs", ReadProgramKeys("", 1)),
+        ("call_index", ReadProgram("other", [b"a" * 16])),
+        ("call_index", ReadCallKeys("a")),
+        ("archived_prompts", ReadPrompts([("a", 0, 0, 0, 1)])),
+        ("log_0", ReadPrompts([("other", 0, 1, 0, 1)])),
+    ],
+)
+async def test_read_of_a_replaced_row_fails(postgres, store, table, read):
+    await write_rows(store, 1, "a")
+    lose_rows(postgres, table)
+    await write_rows(store, 2, "b")
+    with pytest.raises(StorePermanentError, match=r"has lost a row|lacks commit 1"):
+        await store.commit([build_batch(3, reads=[read])])
+
+
+@pytest.mark.parametrize(
+    "table", ["results_0", "programs", "call_index", "archived_prompts", "stored_keys"]
+)
+async def test_drop_of_a_replaced_row_keeps_the_other_row(postgres, store, table):
+    await write_rows(store, 1, "a")
+    lose_rows(postgres, table)
+    await write_rows(store, 2, "b")
+    expected = await commit_and_archive(store, 3, reads=list_reads(2, "b"))
+    drops = {"dropped_results": [1], "dropped_programs": ["a"], "dropped_prompts": ["a"]}
+    await commit_and_archive(store, 4, **drops)
+    assert await commit_and_archive(store, 5, reads=list_reads(2, "b")) == expected
+    assert await commit_and_archive(store, 6, reads=list_reads(1, "a")) == [ReadResult()] * 4
+    assert postgres.execute("SELECT count(*) FROM plas_cell_0.stored_keys") == [(5,)]
+
+
+async def test_write_of_a_replaced_program_keeps_the_other_row(postgres, store):
+    await write_rows(store, 1, "a")
+    lose_rows(postgres, "programs")
+    await write_rows(store, 2, "b")
+    with pytest.raises(StorePermanentError, match=r"REINDEX TABLE plas_cell_0\.programs"):
+        await write_rows(store, 3, "a")
+    assert postgres.execute("SELECT key, state FROM plas_cell_0.programs") == [("b", b"b")]
+
+
+async def test_expired_programs_exclude_a_row_of_another_shard(postgres, store):
+    await write_rows(store, 1, "a")
+    lose_rows(postgres, "programs")
+    await store.acquire_shard(1, 0, 1)
+    await store.commit([build_batch(1, shard=1, programs=[("b", ProgramStatus.DORMANT, b"b")])])
+    assert await commit_and_archive(store, 2, reads=[ReadExpired(1 << 40, 10)]) == [ReadResult()]
+
+
+async def test_archive_does_not_skip_a_replaced_commit(postgres, store):
+    await store.commit([build_batch(1, prompts=b"a", archived_prompts=[("a", 0, 1, 0, 1)])])
+    lose_rows(postgres, "log_0")
+    with pytest.raises(StorePermanentError, match="lacks commit 1"):
+        await write_rows(store, 2, "b")
+
+
+@pytest.mark.parametrize("table", ["log_heads", "shards"])
+async def test_commit_without_its_metadata_row_fails(postgres, store, table):
+    postgres.execute(f"DELETE FROM plas_cell_0.{table}")
+    with pytest.raises(StorePermanentError, match=f"table {table} has lost a row"):
+        await store.commit([build_batch(1)])
+
+
+async def test_log_is_not_trimmed_without_its_archive_position(postgres, store):
+    await write_rows(store, 1, "a")
+    postgres.execute("DELETE FROM plas_cell_0.archive_positions")
+    with pytest.raises(StorePermanentError, match="table archive_positions has lost a row"):
+        await execute_statement(store, "CALL trim_log(0, 0, 0)")
