@@ -30,7 +30,7 @@ def test_call_waits_for_a_slot_of_the_guest_and_is_promoted(guest_host):
     harness.submit("c1")
     harness.host.complete_next(**OVERFLOW)
     harness.advance(21, harness.host, guest_host)
-    dispatches = [guest_host.complete_next() for _ in range(2)]
+    dispatches = guest_host.take_commands(Dispatch)
     assert [dispatch.priority.overdue_in_s for dispatch in dispatches] == [None, 0]
 
 
@@ -60,3 +60,19 @@ def test_call_on_a_guest_can_be_cancelled(guest_host):
     assert guest_host.take_commands(Abort)
     guest_host.complete_next(outcome="aborted")
     assert not guest_host.take_commands(Dispatch)
+
+
+def test_full_guest_gets_one_promoted_call_for_each_slot(guest_host):
+    harness = guest_host.harness
+    guest_host.take_commands(Dispatch)
+    for call_id in ("c1", "c2"):
+        harness.submit(call_id)
+        harness.host.complete_next(**OVERFLOW)
+    harness.advance(19, harness.host, guest_host)
+    assert not guest_host.take_commands(Dispatch)
+    harness.advance(2, harness.host, guest_host)
+    for call_id in ("c1", "c2"):
+        [dispatch] = guest_host.take_commands(Dispatch)
+        assert dispatch.priority.overdue_in_s == 0
+        guest_host.report(build_finished(dispatch))
+        assert harness.get_call(call_id).status == "completed"

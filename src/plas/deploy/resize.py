@@ -45,7 +45,7 @@ MOVED_CALLS_PER_ENGINE_S = 0.5
 CAPACITY_SAMPLE_COUNT = 3
 """An engine that changes its shard is missing from at most one of this many samples."""
 ATTEMPT_TIMEOUT_S = 120.0
-"""A program that still has an attempt this long after its slot moved starts no further call."""
+"""A program that still has an attempt this long after its slot moved defers further calls."""
 MODEL_TIMEOUT_S = 10.0
 """How long the schedulers get to publish a model of the configuration that the fleet lacks."""
 CONCURRENT_MOVES_PER_SHARD = 64

@@ -95,7 +95,7 @@ class ExportProgram(MoveRequest):
 
     offset: int
     defers_calls: bool
-    """If the program has an attempt, it queues no further call for a few seconds."""
+    """If the program has an attempt, it queues only overdue calls for a few seconds."""
 
 
 class ImportProgram(MoveRequest):

@@ -9,6 +9,8 @@ from plas.scheduler.log.records import ShardRecord
 
 RESTART_TIMEOUT_S = 300.0
 """Wall seconds for which an engine that has left still counts."""
+MAX_GUEST_ATTEMPTS_PER_SLOT = 2
+"""A running attempt, and a promoted one for which the adapter can preempt it."""
 
 
 class RecentMaximum:
@@ -73,17 +75,24 @@ class Capacity:
             and not engine.is_draining
         ]
 
-    def select_guest(self, call: OpenCall, guests: list[EngineHandle]) -> EngineHandle | None:
+    def select_guest(
+        self, call: OpenCall, guests: list[EngineHandle], is_promoted: bool
+    ) -> EngineHandle | None:
         """Return the least loaded of `guests` that can hold `call`, unless all are full."""
+        attempts_per_slot = MAX_GUEST_ATTEMPTS_PER_SLOT if is_promoted else 1
         eligible = (
             guest
             for guest in guests
             if self._get_context_tokens(guest) > call.min_context_tokens
-            and guest.attempt_count < guest.spec.max_num_seqs
+            and guest.attempt_count < attempts_per_slot * guest.spec.max_num_seqs
         )
         return min(
             eligible,
-            key=lambda guest: (guest.spec.name in call.avoided_engines, guest.attempt_count),
+            key=lambda guest: (
+                guest.attempt_count >= guest.spec.max_num_seqs,
+                guest.spec.name in call.avoided_engines,
+                guest.attempt_count,
+            ),
             default=None,
         )
 

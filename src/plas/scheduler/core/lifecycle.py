@@ -81,7 +81,7 @@ class Lifecycle:
         """The calls for which `needs_isolation` holds. Only the first one is scheduled."""
         self.suspended_calls: dict[OpenCall, None] = {}
         self._deferral_ticks: dict[Program, int] = {}
-        """The programs that queue no call before their export, with the remaining ticks."""
+        """The remaining ticks of each program that queues only overdue calls before its export."""
         self._recovered_at = 0.0
         self._parent_contexts = ParentContexts()
         self._capacity = capacity
@@ -161,11 +161,13 @@ class Lifecycle:
                 self._enqueue(call, now)
 
     def resume_suspended_calls(self, now: float) -> None:
-        """Queue the calls whose larger engine is available, or has been absent for too long."""
+        """Queue the calls that no longer wait for a larger engine or for an export."""
         capacity = self._capacity
         guests = capacity.list_guests() if self.suspended_calls else []
         for call in sorted(self.suspended_calls, key=lambda call: call.wait_started_at):
-            has_guest = capacity.select_guest(call, guests) is not None
+            if self._is_awaiting_export(call, now):
+                continue
+            has_guest = capacity.select_guest(call, guests, self._is_overdue(call, now)) is not None
             if has_guest or not capacity.is_context_absent(call.min_context_tokens):
                 del self.suspended_calls[call]
                 self._enqueue(call, now)
@@ -173,13 +175,11 @@ class Lifecycle:
     def defer_calls(self, program: Program) -> None:
         self._deferral_ticks[program] = DEFERRAL_TICKS
 
-    def expire_deferrals(self, now: float) -> None:
+    def expire_deferrals(self) -> None:
         for program in list(self._deferral_ticks):
             self._deferral_ticks[program] -= 1
             if not self._deferral_ticks[program]:
                 del self._deferral_ticks[program]
-                if program.is_live:
-                    self._enqueue_deferred(program, now)
 
     def cancel_call(self, call: OpenCall, reason: str, now: float) -> None:
         if call.phase is CallPhase.FINAL:  # The cancellation of a dependency has ended it.
@@ -298,10 +298,11 @@ class Lifecycle:
         if call.queued_at is None:
             call.queued_at = now
         capacity, guest = self._capacity, None
-        if (
+        is_overdue = self._is_overdue(call, now)
+        if self._is_awaiting_export(call, now) or (
             call.min_context_tokens
             and capacity.is_context_absent(call.min_context_tokens)
-            and (guest := capacity.select_guest(call, capacity.list_guests())) is None
+            and (guest := capacity.select_guest(call, capacity.list_guests(), is_overdue)) is None
         ):
             call.phase, call.prompt = CallPhase.SUSPENDED, b""
             self.isolated_calls.pop(call, None)
@@ -316,7 +317,7 @@ class Lifecycle:
             self.held_calls[call] = None
         elif is_isolated and call is not next(iter(self.isolated_calls)):
             call.phase, call.prompt = CallPhase.ISOLATED, b""
-        elif not self._can_schedule_call(program):
+        elif program.scheduled_count >= self._limits.concurrent_calls_per_program:
             # Each whole prompt is a copy, so only the scheduled calls of a fan-out hold one.
             call.phase, call.prompt = CallPhase.DEFERRED, b""
             if program.deferred_calls is None:
@@ -331,16 +332,18 @@ class Lifecycle:
                 self._policy.enqueue_call(call, now)
             else:  # The policy knows only the shard's own engines.
                 capacity.record_engines(now)  # The guest can fail before the next tick.
-                is_promoted = now - call.wait_started_at >= self._promotion_threshold_s
-                priority = Priority(overdue_in_s=0.0 if is_promoted else None)
+                priority = Priority(overdue_in_s=0.0 if is_overdue else None)
                 self._attempts.start_attempt(call, guest, now, priority=priority)
 
-    def _can_schedule_call(self, program: Program) -> bool:
-        limit = self._limits.concurrent_calls_per_program
-        return program.scheduled_count < limit and program not in self._deferral_ticks
+    def _is_overdue(self, call: OpenCall, now: float) -> bool:
+        return now - call.wait_started_at >= self._promotion_threshold_s
+
+    def _is_awaiting_export(self, call: OpenCall, now: float) -> bool:
+        return call.program in self._deferral_ticks and not self._is_overdue(call, now)
 
     def _enqueue_deferred(self, program: Program, now: float) -> None:
-        while program.deferred_calls and self._can_schedule_call(program):
+        limit = self._limits.concurrent_calls_per_program
+        while program.deferred_calls and program.scheduled_count < limit:
             call = next(iter(program.deferred_calls))
             del program.deferred_calls[call]
             # The wait clock starts now: a wait behind the program's own calls earns no promotion.

@@ -14,7 +14,7 @@ class CallPhase(Enum):
     HELD = auto()  # It is runnable, but the hosts have not attached since a takeover.
     DEFERRED = auto()  # It is runnable, but its program is at the limit on concurrent calls.
     ISOLATED = auto()  # It is runnable, but another call that keeps being lost runs first.
-    SUSPENDED = auto()  # It is runnable, but only an engine that is absent can hold its prompt.
+    SUSPENDED = auto()  # It is runnable, but waits for a larger engine or its program's export.
     QUEUED = auto()  # The policy has it.
     BOUND = auto()  # It has an open attempt.
     FINAL = auto()
