@@ -14,8 +14,7 @@ keeps a quorum and admits it again. A standby then catches up as usual. A primar
 Either `b` merely crashed, or `b` and `c` were cut off, elected `c` and committed, and `b` came back on an old disk.
 `a` and `b` see the same messages and disks in both histories, and in the second a commit by `a` would fork the store.
 
-**Cost.** If the lost member was only cut off, it must restart its etcd and PostgreSQL when it returns, and so loses its
-vote. If the stopped member was the primary, the election then waits for that member.
+**Cost.** If the lost member was only cut off, its etcd must [rejoin](bug-etcd-rejoin-costs-standby-its-vote.md) when it returns.
 
 **Test.** `tests/store/election_simulation/test_clean_restarts.py`, and
 `test_commits_continue_after_a_restart_while_a_member_is_down` in `tests/store/test_member_disks.py`.

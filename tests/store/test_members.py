@@ -12,6 +12,7 @@ from pathlib import Path
 
 import httpx
 import msgspec
+import psutil
 import psycopg
 import pytest
 import trustme
@@ -285,6 +286,24 @@ async def test_status_reports_the_disk_and_a_lost_standby(servers: StoreServers)
         while (await retry_until_available(store.read_status)).synchronous_standby_count != 1:
             pass
     await store.close()
+
+
+async def test_standby_keeps_running_while_its_etcd_rejoins(servers: StoreServers) -> None:
+    async with run_writer(create_store(servers.config, 0)) as writer:
+        primary, standby, _ = await wait_for_redundancy(servers)
+        with connect_to(servers, standby) as connection:
+            log_offset = len(standby.log_path.read_text())
+            for process in standby.list_processes():
+                with suppress(psutil.NoSuchProcess):
+                    if process.name() == "etcd":
+                        process.kill()
+            await wait_until(
+                lambda: "joining the etcd" in standby.log_path.read_text()[log_offset:]
+            )
+            await wait_for_redundancy(servers)
+            assert connection.execute("SELECT pg_is_in_recovery()").fetchone() == (True,)
+        primary.kill()
+        await writer.wait_for_commits()
 
 
 async def test_primary_commits_without_an_etcd_quorum(servers: StoreServers) -> None:

@@ -12,7 +12,7 @@ from plas.deploy.member.failover import Failover
 from plas.deploy.member.patroni import LEADER_KEY, format_standby_names
 from plas.deploy.member.peers import STATUS_TIMEOUT_S, PeerStatuses
 from plas.deploy.member.processes import MemberError
-from plas.deploy.member.restarts import complete_restart, prepare_restart
+from plas.deploy.member.restarts import PatroniSession, complete_restart, prepare_restart
 from plas.deploy.member.stalls import Activity, Stall, StallDetector
 from plas.deploy.member.status import DatabaseStatus
 from plas.deploy.member.supervisor import RESTART_DELAY_S
@@ -254,10 +254,11 @@ class SimulatedMember:
             await asyncio.sleep(RESTART_DELAY_S)
 
     async def _run_until_stall(self, stalls):
-        etcd_status, create_task = self.etcd.status, self.cluster.tasks.create_task
+        session = PatroniSession(self.etcd, self.failover)
+        create_task = self.cluster.tasks.create_task
         stall = create_task(stalls.wait_for_stall(lambda: Activity.SLEEPING))
         self._patroni_tasks = [stall, create_task(self._run_patroni())]
-        await wait_until(lambda: stall.done() or self.etcd.status is not etcd_status)
+        await wait_until(lambda: stall.done() or session.needs_restart())
         is_stalled = stall.done()
         for task in self._patroni_tasks:
             task.cancel()

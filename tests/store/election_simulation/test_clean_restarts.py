@@ -11,7 +11,7 @@ from tests.store.election_simulation.cluster import (
     find_violation,
     run_in_virtual_time,
 )
-from tests.store.election_simulation.test_scenarios import assert_commits_continue
+from tests.store.election_simulation.test_scenarios import assert_commits_continue, list_links
 from tests.store.election_simulation.test_sole_standby import isolate_members_and_crash_primaries
 
 
@@ -33,6 +33,21 @@ def test_commits_continue_after_clean_restarts_while_a_member_is_down(names, has
         cluster.members["c"].start()
 
     run_in_virtual_time(cluster.run(restart_members))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_standbys_elect_a_primary_after_a_partition_during_which_the_primary_stopped(seed):
+    cluster = SimulatedCluster(seed)
+
+    async def stop_primary_during_partition():
+        cluster.cut_links.update(list_links("ac") + list_links("bc"))
+        await asyncio.sleep(20)
+        await cluster.members["a"].stop()
+        cluster.cut_links.clear()
+        await assert_commits_continue(cluster, after_s=30)  # Includes the catch-up of `c`.
+        cluster.members["a"].start()
+
+    run_in_virtual_time(cluster.run(stop_primary_during_partition))
 
 
 async def restart_members_among_other_faults(cluster):

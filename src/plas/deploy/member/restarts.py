@@ -10,7 +10,7 @@ import logging
 import msgspec
 
 from plas.deploy.member.context import MemberContext
-from plas.deploy.member.etcd import get_peer_url
+from plas.deploy.member.etcd import EtcdMember, get_peer_url
 from plas.deploy.member.etcd_client import EtcdClient
 from plas.deploy.member.failover import Failover
 from plas.deploy.member.peers import Peers
@@ -21,6 +21,30 @@ ATTEMPT_COUNT = 5
 RETRY_DELAY_S = 0.5
 
 logger = logging.getLogger(__name__)
+
+
+class PatroniSession:
+    """Tracks the etcd sessions that one run of Patroni may use."""
+
+    def __init__(self, etcd: EtcdMember, failover: Failover) -> None:
+        self._etcd = etcd
+        self._failover = failover
+        self._etcd_status = etcd.status
+
+    def needs_restart(self) -> bool:
+        """Patroni must not carry its view of one etcd cluster over to the next.
+
+        A caught-up standby whose etcd only rejoins keeps running, since a restart ends its vote.
+        """
+        if (etcd_status := self._etcd.status) is self._etcd_status:
+            return False
+        status = self._failover.status
+        is_caught_up_standby = status.is_caught_up and status.database.state == "standby"
+        if etcd_status.bootstrap_token or not is_caught_up_standby:
+            return True
+        if etcd_status.is_running:
+            self._etcd_status = etcd_status
+        return False
 
 
 async def prepare_restart(

@@ -28,7 +28,7 @@ from plas.deploy.member.patroni import (
 )
 from plas.deploy.member.peers import Peers
 from plas.deploy.member.processes import MemberError, run_process
-from plas.deploy.member.restarts import complete_restart, prepare_restart
+from plas.deploy.member.restarts import PatroniSession, complete_restart, prepare_restart
 from plas.deploy.member.stalls import Stall, StallDetector, read_activity
 from plas.runtime.config import ConfigError
 from plas.store.postgres.replication import choose_first_primary
@@ -141,7 +141,7 @@ class MemberSupervisor:
             logger.error("waiting for free space in %s", self._context.state_directory)
             await wait_until(lambda: not self._context.is_disk_full())
         await wait_until(lambda: self._etcd.status.has_quorum)
-        etcd_status = self._etcd.status
+        session = PatroniSession(self._etcd, self._failover)
         await complete_restart(self._context, self._failover, self._etcd_client)
         settings, revision = await self._etcd_client.read_key(CONFIG_KEY)
         if settings != self._cluster_settings:
@@ -154,12 +154,11 @@ class MemberSupervisor:
                 self._stalls.wait_for_stall(lambda: read_activity(patroni.pid))
             )
             try:
-                # Patroni must not carry its view of one etcd cluster over to the next.
                 await wait_until(
                     lambda: (
                         (stall.done() and not self._is_draining)
                         or patroni.poll() is not None
-                        or self._etcd.status is not etcd_status
+                        or session.needs_restart()
                     )
                 )
             finally:
