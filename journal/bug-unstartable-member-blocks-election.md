@@ -7,7 +7,7 @@ operator emptied its directory.
 
 **Cause.** That election needs all three. An empty member votes, but one with data must first report its position.
 
-**Fix.** If PostgreSQL itself reports the damage (a wrong checksum of `pg_control`, no valid checkpoint record, or an
+**Fix.** If PostgreSQL itself reports the damage (a short `pg_control` or its wrong checksum, no valid checkpoint record, or an
 invalid page that ends the start) and both peers run as standbys, the member counts as empty. That is the one lost disk
 that the election allows. Its files stay until there is a primary to copy.
 

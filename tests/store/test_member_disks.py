@@ -223,7 +223,7 @@ async def test_member_with_a_damaged_system_id_copies_the_primary(servers):
     await wait_for_redundancy(servers)
 
 
-@pytest.mark.parametrize("damage", ["pg_control", "checkpoint record"])
+@pytest.mark.parametrize("damage", ["pg_control", "empty pg_control", "checkpoint record"])
 async def test_member_that_cannot_start_blocks_no_election_after_a_power_loss(servers, damage):
     async with run_writer(create_store(servers.config, 0)) as writer:
         primary, *_ = members = await wait_for_redundancy(servers)
@@ -233,6 +233,8 @@ async def test_member_that_cannot_start_blocks_no_election_after_a_power_loss(se
         directory = get_postgres_directory(primary)
         if damage == "pg_control":
             invert_bit(directory / "global" / "pg_control", 0)
+        elif damage == "empty pg_control":
+            (directory / "global" / "pg_control").write_bytes(b"")
         else:
             for path in directory.glob("pg_wal/" + "?" * 24):
                 path.write_bytes(bytes(path.stat().st_size))

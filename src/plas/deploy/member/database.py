@@ -40,6 +40,9 @@ LOG_TAIL_BYTES = 64 << 10
 _FATAL_DAMAGE_PATTERN = re.compile(
     rb"(FATAL|PANIC):  (could not locate a valid checkpoint record|invalid page in block)"
 )
+_CONTROL_FILE_DAMAGE_PATTERN = re.compile(
+    rb'CRC checksum does not match|pg_control": read \d+ of \d+'
+)
 _STATUS_QUERY = f"""
 SELECT pg_is_in_recovery() AS is_standby,
     date_part('epoch', pg_postmaster_start_time()) AS started_at,
@@ -139,7 +142,8 @@ class Database:
         process = await asyncio.create_subprocess_exec(
             program, self._directory, stdout=PIPE, stderr=STDOUT, env={}
         )
-        return b"CRC checksum does not match" in (await process.communicate())[0]
+        output, _ = await process.communicate()
+        return _CONTROL_FILE_DAMAGE_PATTERN.search(output) is not None
 
     def get_log_size(self) -> int:
         return self._log_path.stat().st_size if self._log_path.exists() else 0
