@@ -10,7 +10,8 @@
 both gone. Its supervisor then notes, in memory, the position beyond which only the other standby can acknowledge. After
 a crash, the member counts as intact beside that standby, if the standby has caught up and one of the two has reached the
 position. Every acknowledged commit is then on one of them, whatever the crash did to the disk. The note ends before
-another name is added, and with the next restart. A primary with a damaged page gives way by the same rule.
+another name is added, and with the [next restart after a run that replicated](bug-second-crash-beside-lost-member.md).
+A primary with a damaged page gives way by the same rule.
 
 **Remaining.** Until the removal, which takes 2 s after an exit and 15 s after a power loss, nothing proves that the lost
 member has no further commit. A crash in that time still waits for all three.

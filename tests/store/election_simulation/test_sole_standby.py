@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from plas.deploy.member import election
+from plas.deploy.member.context import wait_until
 from tests.store.election_simulation.cluster import (
     FAULT_PHASE_S,
     SimulatedCluster,
@@ -35,6 +36,56 @@ def test_commits_continue_after_crashes_while_another_member_is_down(seed, lost_
         cluster.members["c"].start()
 
     run_in_virtual_time(cluster.run(crash_primaries))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_commits_continue_after_a_second_crash_before_the_election(seed):
+    cluster = SimulatedCluster(seed)
+    primary, _, stopped = cluster.members.values()
+
+    async def crash_primary_twice():
+        stopped.kill()
+        await asyncio.sleep(5)
+        primary.database.stop_server()
+        await wait_until(lambda: primary.failover.status.database.state == "standby")
+        primary.database.stop_server()
+        primary.database.files.wal = primary.database.files.wal[:-10]
+        await assert_commits_continue(cluster, after_s=10)
+        stopped.start()
+
+    run_in_virtual_time(cluster.run(crash_primary_twice))
+
+
+def test_former_primary_that_has_acknowledged_commits_loses_its_vote_in_a_second_crash():
+    cluster = SimulatedCluster(0)
+    crashed, lagging, current = cluster.members.values()
+
+    async def crash_as_primary_and_as_standby():
+        cluster.cut_links.update(list_links("ac") + list_links("bc"))
+        await asyncio.sleep(5)
+        crashed.database.stop_server()
+        crashed.database.files.wal = crashed.database.files.wal[:-10]
+        cluster.cut_links.clear()
+        await cluster.wait_for_recovery()
+        crashed.flush_s, lagging.flush_s = 0.1, 2.0
+        cluster.cut_links.update(list_links("ab", ["wal"]))
+        await asyncio.sleep(30)
+        assert list_primaries(cluster) == [current]
+        assert crashed.failover.status.former_sole_standby
+        crashed.flush_s = lagging.flush_s = current.flush_s
+        await cluster.wait_for_recovery()
+        cluster.cut_links.update(list_links("bc", ["wal"]))
+        await asyncio.sleep(1.5)
+        current.kill()
+        assert len(cluster.acknowledged_wal) > len(lagging.database.files.wal)
+        crashed.database.stop_server()
+        crashed.database.files.wal = lagging.database.files.wal
+        cluster.cut_links.clear()
+        await asyncio.sleep(30)
+        assert not list_primaries(cluster)
+        current.start()
+
+    run_in_virtual_time(cluster.run(crash_as_primary_and_as_standby))
 
 
 @pytest.mark.parametrize("has_returned", [False, True])

@@ -74,6 +74,8 @@ class Failover:
         """A new list after each change of `synchronous_standby_names`, and `None` during one."""
         self.sole_standby: SoleStandby | None = None
         self._former_sole_standby: SoleStandby | None = None
+        self._has_replicated = False
+        """A status of this run of PostgreSQL has shown it streaming, or as a primary."""
         self.has_pending_restart = False
         self.is_primary_restarting = False
         """While this is set, the standbys hold no election."""
@@ -149,8 +151,13 @@ class Failover:
                 # While PostgreSQL was down, its files can have been replaced or partly rewound.
                 self._started_at = database.started_at
                 self._is_caught_up, self._catch_up_position = False, None
-                self._former_sole_standby = self.sole_standby
+                # Without `_has_replicated`, `_update_standby_names` kept the last run out of every
+                # commit, so `_former_sole_standby` still holds.
+                if self._has_replicated or self.sole_standby or not database.has_data():
+                    self._former_sole_standby = self.sole_standby
                 self.sole_standby = self._written_standby_names = None
+                self._has_replicated = False
+            self._has_replicated |= database.is_streaming or database.state == "primary"
             if written_names and written_names is self._written_standby_names:
                 self._record_sole_standby(database, written_names)
             self._has_damaged_data = database.is_damaged or (

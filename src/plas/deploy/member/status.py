@@ -104,7 +104,7 @@ class MemberStatus(msgspec.Struct, frozen=True):
     has_damaged_data: bool = False
     """Since the member started, some run of PostgreSQL has read damage in its current data."""
     former_sole_standby: SoleStandby | None = None
-    """Set if the previous run of PostgreSQL ended as a primary with a sole standby."""
+    """Set if the last run of PostgreSQL that replicated ended as a primary with a sole standby."""
     has_pending_restart: bool = False
     """PostgreSQL is about to restart, to lower its `limits`."""
 
