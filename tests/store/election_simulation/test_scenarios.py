@@ -125,3 +125,53 @@ def test_commits_continue_after_a_crash_of_postgres_just_as_another_member_is_lo
         cluster.members["c"].start()
 
     run_in_virtual_time(cluster.run(crash_primary))
+
+
+@pytest.mark.xfail(strict=True, reason="Without a quorum, etcd cannot admit the standby again")
+def test_commits_continue_after_a_full_disk_on_the_standby_while_another_member_is_down():
+    cluster = SimulatedCluster(0)
+    _, standby, stopped = cluster.members.values()
+
+    async def crash_etcd_and_postgres():
+        stopped.kill()
+        await asyncio.sleep(5)
+        standby.etcd.identity = None  # Its etcd exits, and stays in the member list.
+        standby.database.stop_server()
+        await assert_commits_continue(cluster, after_s=60)
+        stopped.start()
+
+    run_in_virtual_time(cluster.run(crash_etcd_and_postgres))
+
+
+@pytest.mark.xfail(strict=True, reason="That member can hold commits that an old disk lacks")
+def test_commits_continue_after_a_power_loss_if_an_undamaged_member_cannot_start():
+    cluster = SimulatedCluster(0)
+
+    async def restart_members():
+        for member in cluster.members.values():
+            member.kill()
+        cluster.members["c"].patroni_pause_count += 1  # Its PostgreSQL does not start.
+        for member in cluster.members.values():
+            member.start()
+        await assert_commits_continue(cluster, after_s=60)
+        cluster.members["c"].patroni_pause_count -= 1
+
+    run_in_virtual_time(cluster.run(restart_members))
+
+
+@pytest.mark.xfail(strict=True, reason="A member with an unconfirmed promotion needs both peers")
+def test_commits_continue_after_a_crash_during_a_promotion_while_another_member_is_down():
+    cluster = SimulatedCluster(0)
+    *databases, _ = (member.database for member in cluster.members.values())
+
+    async def crash_primary_and_candidate():
+        cluster.members["c"].kill()
+        await asyncio.sleep(5)
+        databases[0].stop_server()
+        while not (candidates := [d for d in databases if d.is_primary]):
+            await asyncio.sleep(0.01)
+        candidates[0].stop_server()
+        await assert_commits_continue(cluster, after_s=60)
+        cluster.members["c"].start()
+
+    run_in_virtual_time(cluster.run(crash_primary_and_candidate))
