@@ -79,6 +79,8 @@ class Failover:
         self.has_pending_restart = False
         self.is_primary_restarting = False
         """While this is set, the standbys hold no election."""
+        self._status_nonce: str | None = None
+        """This member's nonce as of before `status.database` was read."""
         self.status = self._build_status(database.read_file_status(), [])
 
     def find_primary(self) -> MemberStatus | None:
@@ -143,7 +145,7 @@ class Failover:
 
     async def publish_statuses(self) -> None:
         while True:
-            echoed_nonces = self._peers.get_nonces()
+            nonce, echoed_nonces = self._peers.nonce, self._peers.get_nonces()
             written_names = self._written_standby_names
             database = await self._database.read_status()
             self._count_ticks(database)
@@ -167,6 +169,7 @@ class Failover:
                 logger.info("the database's state is %s", database.state)
             self._etcd.is_beside_primary = database.state == "primary"
             self.status = self._build_status(database, echoed_nonces)
+            self._status_nonce = nonce
             self._peers.publish_status(self.status)
             await asyncio.sleep(TICK_S)
 
@@ -197,8 +200,11 @@ class Failover:
                 status = self.status
                 # A damaged primary that has given way restarts with the leader key.
                 is_chosen = status.is_promoting or self._is_candidate()
-                if can_promote(status, self._peers.get_statuses()) and (
-                    is_chosen or not status.has_damaged_data
+                # A status read before the hook began can predate a crash that shortened the WAL.
+                if (
+                    self._status_nonce == self._peers.nonce
+                    and can_promote(status, self._peers.get_statuses())
+                    and (is_chosen or not status.has_damaged_data)
                 ):
                     logger.info("promoting at timeline and LSN %s", status.database.position)
                     self._promoting_ticks = PROMOTION_TICKS
@@ -344,7 +350,7 @@ class Failover:
         elif primary is None or not database.is_following(primary):
             return
         elif self._catch_up_position is None:
-            if await self.is_leader(primary.name):
+            if await self.is_leader(primary.name) and database.started_at == self._started_at:
                 self._catch_up_position = primary.database.position
         elif database.position >= self._catch_up_position:
             logger.info("caught up with the primary %s", primary.name)
