@@ -11,8 +11,16 @@ and a DELETE or an upsert through such an entry hit the other key's row.
 **Fix.** Every lookup, deletion and upsert of a data row also compares the key of the row itself (integrity.sql), and
 sessions use no index-only scans. Lost rows that went unnoticed now raise `data_corrupted` too: archived prompts, a
 program's call index entries, commits that the archive or a prompt needs, and rows of `shards`, `archive_positions` and `log_heads`.
+A TOAST index can lead to another value's chunks in the same way, so new values of over 2,000 bytes have checksums.
+An acquisition in the replicated store checks the shard's newest results, before a write can reuse their page. If two members
+lack data of one table within an hour, the error is permanent, and causes no further handover.
 
-**Cost.** One more row of `stored_keys` per archived prompt and indexed call, which migration 13 fills. Dropped results and
+**Open.** A write can still reuse any other zeroed page first, and replication then empties it on the standbys. SQL cannot tell
+such a page from a new one without a scan of the table. Each read of such a row stops its scheduler, because a read has no
+error of its own. Large values that earlier releases wrote have no checksums.
+
+**Cost.** SHA-256 of large values, and 256 lookups per acquisition.
+One more row of `stored_keys` per archived prompt and indexed call, which migration 13 fills. Dropped results and
 programs take one statement each. Each heartbeat reads `shards` and `archive_positions` once more. None of this was measured.
 
 **Tests.** tests/store/test_postgres_reused_pages.py.

@@ -1,5 +1,8 @@
 """PostgreSQL reuses a zeroed page, whose old index entries then lead to rows of other keys."""
 
+import random
+from functools import partial
+
 import pytest
 
 from plas.store.interface import (
@@ -12,7 +15,9 @@ from plas.store.interface import (
     ReadResult,
     ReadResults,
     StorePermanentError,
+    StoreUnavailableError,
 )
+from plas.store.postgres.replicated import ReplicatedStore
 from tests.store.test_postgres_proofs import connect_store
 from tests.store.writer import build_batch, open_and_acquire
 
@@ -142,3 +147,92 @@ async def test_log_is_not_trimmed_without_its_archive_position(postgres, store):
     postgres.execute("DELETE FROM plas_cell_0.archive_positions")
     with pytest.raises(StorePermanentError, match="table archive_positions has lost a row"):
         await execute_statement(store, "CALL trim_log(0, 0, 0)")
+
+
+def set_toast_index_flag(postgres, table, assignment):
+    postgres.execute(
+        f"""UPDATE pg_index SET {assignment} FROM pg_class
+            WHERE indrelid = reltoastrelid AND oid = 'plas_cell_0.{table}'::regclass"""
+    )
+
+
+@pytest.mark.parametrize(
+    ("table", "read"),
+    [
+        ("results_0", ReadResults([1])),
+        ("programs", ReadProgram("a")),
+        ("programs", ReadExpired(1 << 40, 1)),
+        ("archived_prompts", ReadPrompts([("a", 0, 0, 0, 0)])),
+        ("log_0", ReadPrompts([("other", 0, 1, 40_000, 100_000)])),
+    ],
+)
+async def test_value_with_a_foreign_toast_chunk_is_rejected(postgres, store, table, read):
+    value = random.Random(0).randbytes(100_000)
+    await commit_and_archive(
+        store,
+        1,
+        prompts=bytes(40_000) + value + bytes(40_000),
+        programs=[("a", ProgramStatus.DORMANT, value)],
+        results=[(1, value)],
+        archived_prompts=[("a", 0, 1, 40_000, len(value))],
+    )
+    [result] = await commit_and_archive(store, 2, reads=[read])
+    assert result.values + [program.state for program in result.programs] == [value]
+    [(toast_table,)] = postgres.execute(
+        f"SELECT reltoastrelid::regclass FROM pg_class WHERE oid = 'plas_cell_0.{table}'::regclass"
+    )
+    postgres.execute(
+        "SET allow_system_table_mods = on",
+        f"UPDATE pg_class SET relkind = 'r' WHERE oid = '{toast_table}'::regclass",
+        f"""UPDATE {toast_table} SET chunk_data = overlay(chunk_data PLACING 'other' FROM 1)
+            WHERE chunk_seq = 30""",
+        f"UPDATE pg_class SET relkind = 't' WHERE oid = '{toast_table}'::regclass",
+    )
+    with pytest.raises(StorePermanentError, match="does not match its checksum"):
+        await store.commit([build_batch(3, reads=[read])])
+
+
+async def test_loss_on_a_second_member_causes_no_further_handover(postgres, store):
+    await write_rows(store, 1, "a")
+    postgres.execute("DELETE FROM plas_cell_0.results")
+    store._pool.report_damage = partial(ReplicatedStore._report_damage, store)
+    batch = build_batch(2, reads=[ReadResults([1])])
+    with pytest.raises(StoreUnavailableError, match="has lost a row"):
+        await execute_statement(store, "SELECT check_newest_results(0)")
+    with pytest.raises(StoreUnavailableError, match="has lost a row"):
+        await store.commit([batch])
+    postgres.execute("UPDATE plas_cell_0.loss_reports SET host_index = 1")
+    with pytest.raises(StorePermanentError, match="two store members lack data"):
+        await store.commit([batch])
+
+
+async def test_second_member_rebuilds_its_toast_index(postgres, store):
+    value = random.Random(0).randbytes(20_000)
+    set_toast_index_flag(postgres, "results_0", "indisready = false")
+    await store.commit([build_batch(1, results=[(1, value)])])
+    set_toast_index_flag(postgres, "results_0", "indisready = true")
+    store._pool.report_damage = partial(ReplicatedStore._report_damage, store)
+    batch = build_batch(2, reads=[ReadResults([1])])
+    for _ in range(2):
+        postgres.execute("UPDATE plas_cell_0.loss_reports SET host_index = 1")
+        with pytest.raises(StoreUnavailableError, match="missing chunk"):
+            await store.commit([batch])
+    [outcome] = await store.commit([batch])
+    assert outcome.reads == [ReadResult(values=[value])]
+
+
+@pytest.mark.xfail(strict=True, reason="a write can reuse a zeroed page before a read reveals it")
+async def test_write_does_not_reuse_a_zeroed_page(postgres, store):
+    await write_rows(store, 1, "a")
+    lose_rows(postgres, "programs")
+    with pytest.raises(StorePermanentError):
+        await write_rows(store, 2, "b")
+
+
+@pytest.mark.xfail(strict=True, reason="the read of a lost row fails its whole commit")
+async def test_read_of_a_lost_row_does_not_fail_other_reads(postgres, store):
+    await write_rows(store, 1, "a")
+    lose_rows(postgres, "results_0")
+    await write_rows(store, 2, "b")
+    reads = await commit_and_archive(store, 3, reads=[ReadResults([2]), ReadResults([1])])
+    assert reads[0] == ReadResult(values=[b"b"])

@@ -40,6 +40,13 @@ _ARCHIVE_QUERY = f"""
 SELECT archived_prompts.* FROM archived_prompts NATURAL LEFT JOIN programs
 WHERE status IS DISTINCT FROM {ProgramStatus.DELETED}
 """
+FIRST_PROMPT_KEY_VERSION = 13
+# The key of a prompt that `_ARCHIVE_QUERY` omits would report it as lost.
+_PROMPT_KEY_DELETION = f"""
+DELETE FROM stored_keys WHERE ctid = ANY (ARRAY(
+    SELECT tid FROM programs, LATERAL (SELECT * FROM list_child_keys(shard, 'a', key) OFFSET 0) AS k
+    WHERE status = {ProgramStatus.DELETED}))
+"""
 
 
 async def copy_database(context: MemberContext, member_dir: Path) -> SlotMap | None:
@@ -149,7 +156,8 @@ def _copy_rows(source: psycopg.Connection[Any], copy: psycopg.Connection[Any]) -
         source.cursor("log", binary=True) as rows,
         copy.cursor().copy("COPY log FROM STDIN") as log,
     ):
-        for number, shard, segment, changes, record, prompts in rows.execute(_LOG_QUERY):
+        for number, shard, segment, changes, *stored_values in rows.execute(_LOG_QUERY):
+            record, prompts, *checksums = stored_values  # Schema 13 has added the checksums.
             is_compressed = record.startswith(MARKER)  # Schema 6 has no compressed records.
             record = decompress_value(record)
             record, prompt_ranges = redactor.redact_record(shard, number, record, len(prompts))
@@ -157,7 +165,11 @@ def _copy_rows(source: psycopg.Connection[Any], copy: psycopg.Connection[Any]) -
             for offset, length in prompt_ranges:
                 prompts[offset : offset + length] = bytes(length)
             record = compress_value(record) if is_compressed else record
-            log.write_row((number, shard, segment, Jsonb(changes), record, prompts))
+            if [record, prompts] != stored_values[:2]:
+                checksums = [None] * len(checksums)
+            log.write_row((number, shard, segment, Jsonb(changes), record, prompts, *checksums))
+    if layout["schema_version"] >= FIRST_PROMPT_KEY_VERSION:
+        copy.execute(_PROMPT_KEY_DELETION)
     return redactor.slot_map
 
 

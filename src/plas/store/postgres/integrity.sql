@@ -33,14 +33,15 @@ RETURNS TABLE (tid tid) STABLE LANGUAGE sql AS $$
         = get_row_id(row_shard, charsend(row_kind) || row_key) LIMIT 1
 $$;
 CREATE FUNCTION find_result(row_shard integer, result_id bigint)
-RETURNS TABLE (body bytea) STABLE LANGUAGE sql AS $$
-    SELECT body FROM results
+RETURNS TABLE (body bytea, checksums bytea) STABLE LANGUAGE sql AS $$
+    SELECT body, checksums FROM results
     WHERE shard_group = get_group(row_shard) AND shard = row_shard AND id = result_id
     AND get_row_id(shard, id) = get_row_id(row_shard, result_id) LIMIT 1
 $$;
 CREATE FUNCTION find_program(row_shard integer, row_key text)
-RETURNS TABLE (key text, status smallint, state bytea) STABLE LANGUAGE sql AS $$
-    SELECT key, status, state FROM programs WHERE shard = row_shard AND key = row_key COLLATE "C"
+RETURNS TABLE (key text, status smallint, state bytea, checksums bytea) STABLE LANGUAGE sql AS $$
+    SELECT key, status, state, checksums FROM programs
+    WHERE shard = row_shard AND key = row_key COLLATE "C"
     AND get_row_id(shard, key) = get_row_id(row_shard, row_key) LIMIT 1
 $$;
 CREATE FUNCTION find_call(row_shard integer, row_key bytea)
@@ -54,15 +55,15 @@ RETURNS TABLE (tid tid, call_key bytea) STABLE LANGUAGE sql AS $$
     AND get_row_id(shard, key) = get_row_id(row_shard, row_key)
 $$;
 CREATE FUNCTION find_archived_prompt(row_shard integer, row_key text, row_index integer)
-RETURNS TABLE (content bytea) STABLE LANGUAGE sql AS $$
-    SELECT content FROM archived_prompts
+RETURNS TABLE (content bytea, checksums bytea) STABLE LANGUAGE sql AS $$
+    SELECT content, content_checksums FROM archived_prompts
     WHERE shard = row_shard AND key = row_key COLLATE "C" AND call_index = row_index
     AND get_row_id(shard, key) = get_row_id(row_shard, row_key) AND call_index + 0 = row_index
     LIMIT 1
 $$;
 CREATE FUNCTION find_commit(row_shard integer, row_number bigint)
-RETURNS TABLE (prompts bytea) STABLE LANGUAGE sql AS $$
-    SELECT prompts FROM log WHERE shard = row_shard AND number = row_number
+RETURNS TABLE (prompts bytea, checksums bytea) STABLE LANGUAGE sql AS $$
+    SELECT prompts, prompt_checksums FROM log WHERE shard = row_shard AND number = row_number
     AND segment BETWEEN get_first_segment(row_shard) AND get_last_segment(row_shard)
     AND get_row_id(shard, number) = get_row_id(row_shard, row_number) LIMIT 1
 $$;
@@ -83,7 +84,7 @@ BEGIN
 END $$;
 
 -- A scan marks the index entry of a lost row as dead, and that mark reaches the standbys. A promoted
--- one therefore has the row, but needs a new index. The error's DETAIL identifies the row.
+-- one therefore has the row, but needs a new index.
 CREATE FUNCTION report_lost_row(table_name text, condition text, message text DEFAULT NULL)
 RETURNS void LANGUAGE plpgsql SET enable_seqscan = on SET enable_indexscan = off AS $$
 DECLARE
@@ -94,7 +95,7 @@ BEGIN
     IF partition_name IS NOT NULL THEN
         PERFORM report_damaged_index(partition_name);
     END IF;
-    RAISE data_corrupted USING TABLE = table_name, DETAIL = condition,
+    RAISE data_corrupted USING TABLE = table_name,
         MESSAGE = coalesce(message, format('table %s has lost a row: %s', table_name, condition));
 END $$;
 
@@ -171,4 +172,60 @@ BEGIN
         UNION ALL
         SELECT 'archive_positions', shard FROM (TABLE listed EXCEPT TABLE archived) AS missing
     ) AS lost (table_name, shard);
+END $$;
+
+-- An INSERT tries the table's last page first. If that is zeroed, replication empties it on the
+-- standbys too. A page holds fewer than 256 results.
+CREATE FUNCTION check_newest_results(row_shard integer) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM check_result(row_shard, ('x' || encode(key, 'hex'))::bit(64)::bigint) FROM (
+        SELECT key FROM stored_keys WHERE shard = row_shard AND kind = 'r'
+        ORDER BY key DESC LIMIT 256) AS newest;
+END $$;
+
+-- A value of over 2,000 bytes can be in a TOAST table, whose stale index entries lead to chunks of
+-- other values. Each block of 32 KiB has a checksum of 8 bytes, so that a slice can be verified.
+CREATE FUNCTION hash_blocks(value bytea) RETURNS bytea IMMUTABLE STRICT LANGUAGE plpgsql AS $$
+DECLARE
+    checksums bytea := '';
+BEGIN
+    FOR start IN 1 .. length(value) BY 32768 LOOP
+        checksums := checksums || substr(sha256(substr(value, start, 32768)), 1, 8);
+    END LOOP;
+    RETURN checksums;
+END $$;
+CREATE FUNCTION compute_checksums(value bytea) RETURNS bytea IMMUTABLE LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN CASE WHEN length(value) > 2000 THEN hash_blocks(value) END;
+END $$;
+
+-- Returns `byte_count` bytes of `value` from `byte_offset` on, by default all of it.
+CREATE FUNCTION verify_value(
+    table_name text, value bytea, checksums bytea,
+    byte_offset integer DEFAULT 0, byte_count integer DEFAULT 1073741824
+) RETURNS bytea STABLE LANGUAGE plpgsql AS $$
+DECLARE
+    first_block integer := byte_offset / 32768;
+    block_count integer := (byte_offset % 32768 + byte_count) / 32768 + 1;
+    blocks bytea := substr(value, first_block * 32768 + 1, block_count * 32768);
+BEGIN
+    IF checksums IS NOT NULL
+        AND hash_blocks(blocks) <> substr(checksums, first_block * 8 + 1, block_count * 8)
+    THEN
+        RAISE data_corrupted USING TABLE = table_name,
+            MESSAGE = format('a value in table %s does not match its checksum', table_name);
+    END IF;
+    RETURN substr(blocks, byte_offset % 32768 + 1, byte_count);
+END $$;
+
+-- `age_s` is the age of the host's own report, or null unless another host has a report too.
+CREATE PROCEDURE record_loss(lost_table text, reporter_index integer, OUT age_s double precision)
+LANGUAGE plpgsql AS $$
+BEGIN
+    SET LOCAL synchronous_commit = local;
+    DELETE FROM loss_reports WHERE abs(date_part('epoch', now() - reported_at)) > 3600;
+    INSERT INTO loss_reports VALUES (lost_table, reporter_index) ON CONFLICT DO NOTHING;
+    SELECT date_part('epoch', now() - min(reported_at) FILTER (WHERE host_index = reporter_index))
+    INTO age_s FROM loss_reports WHERE table_name = lost_table HAVING count(*) > 1;
+    COMMIT;
 END $$;

@@ -110,8 +110,8 @@ class PrimaryPool:
             "search_path": schema,
             "plas.host_count": str(len(self.host_urls)),
         }
-        self.report_damage: Callable[[Exception], Awaitable[None]] | None = None
-        """If set, it has the damage repaired, so damaged data is not a permanent error."""
+        self.report_damage: Callable[[Exception, int], Awaitable[None]] | None = None
+        """If set, it has the damage of the host with that index repaired, or raises if it cannot."""
         self._has_connected = False
         self._timelines: dict[int, int] = {}
         """By the index of each reachable primary."""
@@ -131,6 +131,8 @@ class PrimaryPool:
     ) -> AsyncIterator[asyncpg.Connection]:
         """Yield a connection to the primary. Its failures become the errors of `Store`."""
         connection = await self._take_connection()
+        host_index = self._primary_index
+        assert host_index is not None
         try:
             async with asyncio.timeout(timeout_s):
                 if self._checks_reloads and connection not in self._configured_at:
@@ -149,7 +151,7 @@ class PrimaryPool:
             self._discard_connection(connection)
             if self.report_damage and isinstance(error, _DAMAGE_ERRORS + _FILE_ERRORS):
                 logger.error("the PostgreSQL primary has damaged data: %s", error.args[0])
-                await self.report_damage(error)
+                await self.report_damage(error, host_index)
                 raise StoreUnavailableError(f"PostgreSQL failed: {error.args[0]}") from error
             if isinstance(error, _PERMANENT_ERRORS):
                 raise StorePermanentError(f"PostgreSQL failed: {error.args[0]}") from error

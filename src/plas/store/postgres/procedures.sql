@@ -141,14 +141,17 @@ BEGIN
         jsonb_build_object(
             'added', batch['archived_prompts'], 'dropped', batch['dropped_prompts'],
             'log_start', batch['log_start']),
-        get_slice(data, batch['record']), get_slice(data, batch['prompts'])
+        get_slice(data, batch['record']), get_slice(data, batch['prompts']),
+        compute_checksums(get_slice(data, batch['record'])),
+        compute_checksums(get_slice(data, batch['prompts']))
     FROM log_heads WHERE shard_group = get_group(batch_shard);
     IF NOT FOUND THEN
         PERFORM report_lost_row('log_heads', format('shard_group = %s', get_group(batch_shard)));
     END IF;
     IF batch['results'] <> '[]' THEN
         INSERT INTO results
-        SELECT (item -> 2)::bigint, batch_shard, get_group(batch_shard), get_slice(data, item)
+        SELECT (item -> 2)::bigint, batch_shard, get_group(batch_shard), get_slice(data, item),
+            compute_checksums(get_slice(data, item))
         FROM jsonb_array_elements(batch['results']) AS item;
         INSERT INTO stored_keys SELECT batch_shard, 'r', int8send((item -> 2)::bigint)
         FROM jsonb_array_elements(batch['results']) AS item;
@@ -157,10 +160,12 @@ BEGIN
         INSERT INTO programs
         SELECT date_part('epoch', now())
                 - coalesce((batch['idle_durations_s'] -> (item ->> 2))::double precision, 0),
-            batch_shard, (item -> 3)::smallint, item ->> 2, get_slice(data, item)
+            batch_shard, (item -> 3)::smallint, item ->> 2, get_slice(data, item),
+            compute_checksums(get_slice(data, item))
         FROM jsonb_array_elements(batch['programs']) AS item
         ON CONFLICT (shard, key) DO UPDATE SET
-            updated_at = excluded.updated_at, status = excluded.status, state = excluded.state
+            updated_at = excluded.updated_at, status = excluded.status, state = excluded.state,
+            checksums = excluded.checksums
         WHERE CASE WHEN (programs.shard, programs.key) = (excluded.shard, excluded.key) THEN true
             ELSE report_damaged_index('programs') END;
         INSERT INTO stored_keys SELECT batch_shard, 'p', convert_to(item ->> 2, 'UTF8')
@@ -215,7 +220,6 @@ DECLARE
     stored record;
     found_row record;
     read_bytes bigint;
-    earlier_read_bytes bigint;
 BEGIN
     PERFORM check_writable();
     FOR i IN 1 .. jsonb_array_length(batches) LOOP
@@ -254,8 +258,8 @@ BEGIN
         batch_shard := batch['shard']::integer;
         read_bytes := 0;
         FOR read_index IN 0 .. jsonb_array_length(batch['reads']) - 1 LOOP
-            earlier_read_bytes := read_bytes;
-            FOR found_row IN SELECT * FROM perform_read(batch_shard, batch['reads'][read_index])
+            FOR found_row IN
+                SELECT * FROM perform_read(batch_shard, batch['reads'][read_index], max_read_bytes)
             LOOP
                 read_rows := array_append(read_rows, (
                     batch_shard, read_index, found_row.key, found_row.status, found_row.value
@@ -264,9 +268,6 @@ BEGIN
                     WHEN 'results' THEN count_value_bytes(found_row.value)
                     ELSE length(found_row.value)
                 END;
-                -- A list of programs can end early, but a list of values cannot.
-                EXIT WHEN found_row.key IS NOT NULL
-                    AND read_bytes - earlier_read_bytes >= max_read_bytes;
             END LOOP;
             read_counts[i] := read_index + 1;
             EXIT WHEN read_bytes >= max_read_bytes;
@@ -299,7 +300,7 @@ DECLARE
     prompt bytea;
 BEGIN
     prompt := (
-        SELECT substr(prompts, reference[3]::integer + 1, reference[4]::integer)
+        SELECT verify_value('log', prompts, checksums, reference[3]::integer, reference[4]::integer)
         FROM find_commit(read_shard, reference[2]::bigint));
     IF prompt IS NULL THEN
         PERFORM check_commit(read_shard, reference[2]::bigint);
@@ -332,10 +333,11 @@ BEGIN
         applied_number := logged_number;
         new_log_start := changes['log_start']::bigint;
         IF changes['added'] <> '[]' THEN
-            INSERT INTO archived_prompts (shard, key, call_index, content)
-            SELECT archived_shard, item ->> 0, item[1]::integer,
-                read_logged_prompt(archived_shard, item)
-            FROM jsonb_array_elements(changes['added']) AS item
+            INSERT INTO archived_prompts (shard, key, call_index, content, content_checksums)
+            SELECT archived_shard, item ->> 0, item[1]::integer, prompt, compute_checksums(prompt)
+            FROM (
+                SELECT item, read_logged_prompt(archived_shard, item) AS prompt
+                FROM jsonb_array_elements(changes['added']) AS item) AS added
             ON CONFLICT DO NOTHING;
             INSERT INTO stored_keys
             SELECT archived_shard, 'a', get_child_key(item ->> 0, int4send(item[1]::integer))
@@ -388,13 +390,15 @@ BEGIN
     END LOOP;
 END $$;
 
--- `read` is the JSON form of a `Read`: its tag, then its fields.
-CREATE FUNCTION perform_read(read_shard integer, read jsonb)
+-- `read` is the JSON form of a `Read`: its tag, then its fields. `max_read_bytes` ends a list of
+-- programs early, but not a list of values.
+CREATE FUNCTION perform_read(read_shard integer, read jsonb, max_read_bytes bigint)
 RETURNS TABLE (key text, status smallint, value bytea) LANGUAGE plpgsql AS $$
 #variable_conflict use_column
 DECLARE
     item jsonb;
     listed_key text;
+    expired programs;
 BEGIN
     IF read ->> 0 = 'program' THEN
         PERFORM check_program(read_shard, read ->> 1);
@@ -403,7 +407,8 @@ BEGIN
             RETURN QUERY SELECT NULL::text, NULL::smallint, call_key || convert_to(key, 'UTF8')
                 FROM find_call(read_shard, decode(item ->> 0, 'base64'));
         END LOOP;
-        RETURN QUERY SELECT * FROM find_program(read_shard, read ->> 1);
+        RETURN QUERY SELECT key, status, verify_value('programs', state, checksums)
+            FROM find_program(read_shard, read ->> 1);
     ELSIF read ->> 0 = 'call_keys' THEN
         PERFORM check_program_calls(read_shard, read ->> 1);
         RETURN QUERY SELECT NULL::text, NULL::smallint, call_key
@@ -425,22 +430,31 @@ BEGIN
             RETURN QUERY SELECT key, status, ''::bytea FROM find_program(read_shard, listed_key);
         END LOOP;
     ELSIF read ->> 0 = 'expired' THEN
-        RETURN QUERY SELECT DISTINCT ON (updated_at, key) key, status, state FROM (
+        FOR expired IN SELECT DISTINCT ON (updated_at, key) * FROM (
             SELECT * FROM programs
             WHERE shard = read_shard AND status = 1 AND updated_at < read[1]::double precision
             AND shard + 0 = read_shard AND status + 0 = 1
             AND updated_at + 0 < read[1]::double precision
-            ORDER BY updated_at LIMIT read[2]::bigint) AS page ORDER BY updated_at, key;
+            ORDER BY updated_at LIMIT read[2]::bigint) AS page ORDER BY updated_at, key
+        LOOP
+            RETURN QUERY SELECT expired.key, expired.status,
+                verify_value('programs', expired.state, expired.checksums);
+            max_read_bytes := max_read_bytes - length(expired.state);
+            EXIT WHEN max_read_bytes <= 0;
+        END LOOP;
     ELSE
         FOR item IN SELECT jsonb_array_elements(read[1]) LOOP
             IF read ->> 0 = 'results' THEN
-                value := (SELECT body FROM find_result(read_shard, item::bigint));
+                value := (
+                    SELECT verify_value('results', body, checksums)
+                    FROM find_result(read_shard, item::bigint));
                 PERFORM check_result(read_shard, item::bigint) WHERE value IS NULL;
             ELSE
                 -- A prompt is archived before it leaves the log, so this order cannot miss it.
                 value := read_logged_prompt(read_shard, item);
                 value := coalesce(value, (
-                    SELECT * FROM find_archived_prompt(read_shard, item ->> 0, item[1]::integer)));
+                    SELECT verify_value('archived_prompts', content, checksums)
+                    FROM find_archived_prompt(read_shard, item ->> 0, item[1]::integer)));
                 PERFORM check_archived_prompt(read_shard, item ->> 0, item[1]::integer)
                 WHERE value IS NULL;
             END IF;
@@ -621,13 +635,15 @@ DECLARE
 BEGIN
     records := '{}';
     FOR stored IN
-        SELECT number, record FROM log WHERE shard = read_shard AND number >= first_number
+        SELECT number, record, record_checksums FROM log
+        WHERE shard = read_shard AND number >= first_number
         AND segment BETWEEN get_first_segment(read_shard) AND get_last_segment(read_shard)
         AND shard + 0 = read_shard
         AND read_epoch = (SELECT epoch FROM shards WHERE shard = read_shard) ORDER BY number
     LOOP
         EXIT WHEN page_bytes <= 0 OR stored.number <> first_number + cardinality(records);
-        records := array_append(records, stored.record);
+        records := array_append(
+            records, verify_value('log', stored.record, stored.record_checksums));
         page_bytes := page_bytes - count_value_bytes(stored.record);
     END LOOP;
     IF read_epoch <> (SELECT epoch FROM shards WHERE shard = read_shard) THEN

@@ -1,7 +1,8 @@
 """The client of the replicated store, whose members report their disks and their replication."""
 
 import asyncio
-from contextlib import closing
+import re
+from contextlib import closing, suppress
 from typing import TypeVar
 
 import asyncpg
@@ -12,9 +13,9 @@ from plas.protocol.statistics import StoreStatus
 from plas.runtime.config import ClusterConfig
 from plas.runtime.ports import join_address
 from plas.runtime.security import build_credentials
-from plas.store.interface import StoreUnavailableError
+from plas.store.interface import Acquisition, StorePermanentError, StoreUnavailableError
 from plas.store.postgres.client import PostgresStore
-from plas.store.postgres.pool import RESPONSE_TIMEOUT_S
+from plas.store.postgres.pool import RESPONSE_TIMEOUT_S, PrimaryPool
 from plas.store.postgres.replication import (
     CLIENT_ROLE,
     DAMAGE_REPORT_NAME,
@@ -24,6 +25,9 @@ from plas.store.postgres.replication import (
 )
 
 T = TypeVar("T")
+
+TOAST_REINDEX_WINDOW_S = 10.0
+"""For this long, a second member's missing TOAST chunk is attributed to its index."""
 
 
 class MemberReport(msgspec.Struct):
@@ -42,12 +46,21 @@ class ReplicatedStore(PostgresStore):
         self._credentials = build_credentials(config, cell)
         self._pool.report_damage = self._report_damage
 
-    async def _report_damage(self, error: Exception) -> None:
+    async def acquire_shard(self, shard: int, epoch: int, incarnation: int) -> Acquisition | None:
+        with suppress(StorePermanentError):  # A result that no member has must not stop the shard.
+            async with self._use_schema() as connection:
+                await connection.execute("SELECT check_newest_results($1)", shard)
+        return await super().acquire_shard(shard, epoch, incarnation)
+
+    async def _report_damage(self, error: Exception, host_index: int) -> None:
         if isinstance(error, asyncpg.IndexCorruptedError) and (
             table_name := error.as_dict().get("table_name")
         ):
-            async with self._pool.use_connection(timeout_s=None) as connection:
-                await connection.execute(f'REINDEX TABLE "{table_name}"')
+            await _rebuild_indexes(self._pool, table_name)
+            return
+        if isinstance(error, asyncpg.DataCorruptedError) and await _handle_repeated_loss(
+            self._pool, error, host_index
+        ):
             return
         async with self._pool.use_connection() as connection:
             await connection.execute(
@@ -65,6 +78,40 @@ class ReplicatedStore(PostgresStore):
         if report.store.unready_member_count is None:
             raise StoreUnavailableError(f"the member at {address} is not the primary")
         return msgspec.structs.replace(report.store, size_bytes=size_bytes)
+
+
+async def _rebuild_indexes(pool: PrimaryPool, table_name: str) -> None:
+    """If `table_name` is a TOAST table, this reindexes its owner, which includes it."""
+    query = """SELECT owner.relname FROM pg_class toast JOIN pg_class owner
+               ON owner.reltoastrelid = toast.oid WHERE toast.relname = $1"""
+    async with pool.use_connection(timeout_s=None) as connection:
+        owner_name = await connection.fetchval(query, table_name)
+        await connection.execute(f'REINDEX TABLE "{owner_name or table_name}"')
+
+
+async def _handle_repeated_loss(
+    pool: PrimaryPool, error: asyncpg.DataCorruptedError, host_index: int
+) -> bool:
+    """Return false unless another member has lacked data of the same table.
+
+    In that case the loss has been replicated, and a further handover cannot help. This then returns
+    true if a retry can succeed, and otherwise raises `StorePermanentError`.
+    """
+    toast_match = re.search(r" (pg_toast_\d+)$", error.args[0])
+    table_name = toast_match[1] if toast_match else error.as_dict().get("table_name")
+    if table_name is None:
+        return False
+    age_s = None
+    with suppress(StoreUnavailableError):
+        async with pool.use_connection() as connection:
+            call = "CALL record_loss($1, $2, NULL)"
+            age_s = await connection.fetchval(call, table_name, host_index)
+    if age_s is None:
+        return False
+    if not toast_match or age_s >= TOAST_REINDEX_WINDOW_S:
+        raise StorePermanentError(f"two store members lack data: {error.args[0]}") from error
+    await _rebuild_indexes(pool, table_name)
+    return True
 
 
 async def read_member_status(address: str, credentials: rpc.Credentials, status_type: type[T]) -> T:

@@ -10,3 +10,17 @@ INSERT INTO stored_keys
     FROM archived_prompts
     UNION ALL SELECT shard, 'e', convert_to(key, 'UTF8') || '\x00'::bytea || call_key FROM call_index
     ON CONFLICT DO NOTHING;
+
+-- See `compute_checksums`. They are null in the rows that earlier releases have written.
+ALTER TABLE log ADD record_checksums bytea, ADD prompt_checksums bytea;
+ALTER TABLE results ADD checksums bytea;
+ALTER TABLE programs ADD checksums bytea;
+ALTER TABLE archived_prompts ADD content_checksums bytea;
+
+-- The members of the replicated store that have recently lacked data of a table.
+CREATE TABLE loss_reports (
+    table_name text NOT NULL,
+    host_index integer NOT NULL,
+    reported_at timestamptz NOT NULL DEFAULT now(),
+    PRIMARY KEY (table_name, host_index)
+);
