@@ -18,6 +18,7 @@ from plas.store.interface import SCHEMA_VERSION, StorePermanentError, StoreUnava
 POLL_INTERVAL_S = 0.1
 RESPONSE_TIMEOUT_S = 2.0
 PRIMARY_WAIT_S = 1.0
+CLOSE_TIMEOUT_S = 0.3
 OPERATION_TIMEOUT_S = 60.0
 """Covers the loss of a single connection. A shorter one would only queue retries on a row lock."""
 MAX_IDLE_S = 5.0
@@ -111,8 +112,9 @@ class PrimaryPool:
             "plas.host_count": str(len(self.host_urls)),
         }
         self.report_damage: Callable[[Exception, int], Awaitable[None]] | None = None
-        """If set, it has the damage of the host with that index repaired, or raises if it cannot."""
+        """If set, it starts the repair of the host with that index, or raises if it cannot."""
         self._has_connected = False
+        self._is_closing = False
         self._timelines: dict[int, int] = {}
         """By the index of each reachable primary."""
         self._errors: dict[int, Exception] = {}
@@ -161,6 +163,10 @@ class PrimaryPool:
         self._idle_connections.append((connection, time.monotonic()))
 
     async def close(self) -> None:
+        # If cancelled just after its TCP handshake, asyncpg leaves an unretrieved exception behind.
+        self._is_closing = True
+        if self._monitors:
+            await asyncio.wait(self._monitors, timeout=CLOSE_TIMEOUT_S)
         for monitor in self._monitors:
             monitor.cancel()
         await asyncio.gather(*self._monitors, return_exceptions=True)
@@ -231,7 +237,7 @@ class PrimaryPool:
         )
 
     async def _monitor_host(self, index: int) -> None:
-        while True:
+        while not self._is_closing:
             try:
                 await self._poll_host(index)
             except (*CONNECTION_ERRORS, ValueError) as error:
@@ -243,7 +249,7 @@ class PrimaryPool:
         connection = await self._connect(index)
         self._errors.pop(index, None)
         try:
-            while True:
+            while not self._is_closing:
                 timeline = await connection.fetchval(_TIMELINE_QUERY, timeout=RESPONSE_TIMEOUT_S)
                 self._record_timeline(index, timeline)
                 await asyncio.sleep(POLL_INTERVAL_S)
