@@ -39,10 +39,10 @@ def test_logit_bias_of_llama_cpp_is_forwarded(scripted, logit_bias):
     assert json.loads(submit.sampling.options) == {"logit_bias": logit_bias}
 
 
-def test_tool_without_a_type_is_forwarded(scripted):
+def test_tool_without_a_type_gets_the_type_function(scripted):
     tools = [{"function": {"name": "run"}}]
     submit = receive_submit(scripted, tools=tools, tool_choice="required")
-    assert json.loads(submit.content)[0]["content"] == tools
+    assert json.loads(submit.content)[0]["content"] == [tools[0] | {"type": "function"}]
 
 
 def test_conversation_can_open_with_an_empty_message(http):

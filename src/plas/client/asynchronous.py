@@ -24,6 +24,7 @@ DEFAULT_URL = "http://127.0.0.1:8000"
 POLL_WAIT_S = 30.0
 MIN_ADMISSION_POLL_INTERVAL_S = 0.05
 MAX_ADMISSION_POLL_INTERVAL_S = 1.0
+UNADMITTED_STATUSES = (400, 404, 413, 429)
 MISSING_DEPENDENCY_CODES = ("unknown_dependency", "model_not_found")
 """A call without a model has none until its program has an admitted call."""
 
@@ -109,7 +110,8 @@ class AsyncClient:
         except (TypeError, ValueError, RecursionError) as error:
             raise _build_encoding_error("request", error) from error
         submissions, tenant = self._open_submissions, self._tenant
-        self._call_models.record_model((tenant, program_id, call_id), request.model or self._model)
+        model = request.model or self._model or None
+        self._call_models.record_model((tenant, program_id, call_id), model)
         earlier_dependencies = {
             dependency_id: futures
             for dependency_id in (request.parent, *(request.depends_on or ()))
@@ -122,6 +124,8 @@ class AsyncClient:
                 return _decode_call(await send())
             except ApiError as error:
                 if not earlier_dependencies or error.code not in MISSING_DEPENDENCY_CODES:
+                    if model is None and error.status in UNADMITTED_STATUSES:
+                        self._call_models.remove_unnamed_submission((tenant, program_id, call_id))
                     raise
             # The call has overtaken a dependency that was resubmitted or redirected.
             client = self.with_model(request.model) if request.model else self

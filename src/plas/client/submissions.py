@@ -15,16 +15,25 @@ class CallModels:
     """The models of recent calls, so that a read of one needs no other model's cell."""
 
     def __init__(self) -> None:
-        self._models: OrderedDict[CallKey, str | None] = OrderedDict()
+        self._models: OrderedDict[CallKey, dict[str | None, int]] = OrderedDict()
+        """The number of submissions of each call, by model."""
 
     def record_model(self, key: CallKey, model: str | None) -> None:
         """A call ID has no model if its submissions name several, or if any names none."""
-        self._models[key] = model if self._models.get(key, model) == model else None
+        counts = self._models.setdefault(key, {})
+        counts[model] = counts.get(model, 0) + 1
         if len(self._models) > MAX_CALL_MODEL_COUNT:
             self._models.popitem(last=False)
 
+    def remove_unnamed_submission(self, key: CallKey) -> None:
+        """Undo one `record_model(key, None)`, for a submission that no model has admitted."""
+        counts = self._models.get(key, {})
+        if (count := counts.pop(None, 0)) > 1:
+            counts[None] = count - 1
+
     def get_model(self, key: CallKey) -> str | None:
-        return self._models.get(key)
+        counts = self._models.get(key, {})
+        return next(iter(counts)) if len(counts) == 1 else None
 
 
 class OpenSubmissions:

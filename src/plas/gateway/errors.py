@@ -14,6 +14,7 @@ MIN_RETRY_AFTER_S = 0.001
 MAX_MESSAGE_LENGTH = 500
 
 _STATUSES = {
+    "model_required": 400,
     "program_not_found": 404,
     "call_not_found": 404,
     "program_deleted": 410,

@@ -31,6 +31,12 @@ class ModelRoutes:
         self.table = table
         self._needs_routes = table.needs_routes()
         self._get_route = lru_cache(MAX_CACHED_ROUTE_COUNT)(table.build_route)
+        self._successor_indexes: dict[str, set[int]] = {}
+        """By name, the models that took a model's calls while it was retired."""
+        for models in table.former_models:
+            for model in models:
+                if model.is_retired and (index := find_model(models, model.name)) is not None:
+                    self._successor_indexes.setdefault(model.name, set()).add(index)
 
     def select_first_step(
         self, requested_name: str, min_mode: RouteMode = RouteMode.JOIN, is_explicit: bool = False
@@ -81,18 +87,20 @@ class ModelRoutes:
         return index
 
     def list_model_indexes(self, requested_name: str) -> list[int]:
-        """Return the model of that name, the models that an alias has meant, or with "", all."""
+        """Return the named model and its successors, the models of an alias, or for "", all."""
         if not self._needs_routes:
             return [0]
         if requested_name in self.table.list_served_names():  # A deletion must not reach others.
-            return [self.select_model_index(requested_name)]
+            index = self.select_model_index(requested_name)
+            return sorted({index, *self._successor_indexes.get(requested_name, ())})
         if route := self._get_route(requested_name):
             return sorted({step.model_index for step in route})
         raise self.build_unknown_model_error(requested_name)
 
-    def find_retired_model(self, name: str) -> int | None:
-        models = enumerate(self.table.models)
-        return next((i for i, model in models if model.is_retired and model.name == name), None)
+    def is_successor(self, model_index: int, name: str) -> bool:
+        """Return whether `name` belongs to another model than `model_index`, which it reaches."""
+        models = self.table.models
+        return models[model_index].name != name and any(model.name == name for model in models)
 
     def build_unknown_model_error(self, requested_name: str) -> HttpError:
         cause = (

@@ -50,7 +50,8 @@ class ProgramSearch:
     in exactly one model. The search starts again if a shard has a later model table.
 
     A retired model's name can also be an alias of its successor. A request for a whole program then
-    reaches the successor's part only if a call of that part has used the retired name.
+    reaches the successor's part only if a call of that part has used the retired name. A shard
+    can report that as ambiguous, so a finish or deletion is sent only after a read has succeeded.
     """
 
     def __init__(
@@ -71,13 +72,22 @@ class ProgramSearch:
         self._replies: list[calls.AnyReply] = []
         self._errors: list[HttpError] = []
         self._is_finding_call = False
+        self._is_checking_parts = False
 
     def start(self) -> None:
         routes, request = self._owners.model_routes, self._request
         indexes = routes.list_model_indexes(self._model_name)
         request.table_version = routes.table.version
         self._is_finding_call = isinstance(request, calls.CancelCall) and len(indexes) > 1
-        if self._is_finding_call:
+        is_change = isinstance(request, calls.FinishProgram | calls.DeleteProgram)
+        self._is_checking_parts = is_change and any(
+            routes.is_successor(index, self._model_name) for index in indexes
+        )
+        if self._is_checking_parts:
+            request = calls.GetProgram(0, 0, request.tenant, request.program_id)
+            request.table_version = routes.table.version
+            request.connection_id = self._request.connection_id
+        elif self._is_finding_call:
             assert isinstance(request, calls.CancelCall)
             ids = (request.tenant, request.program_id, request.call_id)
             request = calls.GetCall(
@@ -116,12 +126,14 @@ class ProgramSearch:
     def _start_branches(self, request: calls.Request, model_indexes: list[int]) -> None:
         self._branches, self._replies, self._errors = [], [], []
         wait_s = max(self._wait_deadline - time.monotonic(), 0.0)
-        retired_index = self._owners.model_routes.find_retired_model(self._model_name)
+        routes, name = self._owners.model_routes, self._model_name
+        # A retired name finds a call like any alias.
+        is_filtered = type(request) is not calls.GetCall or name in routes.table.list_served_names()
         try:
             for index in model_indexes:
                 branch, branch_request = _Branch(self, index), copy(request)
-                is_successor = retired_index not in (None, index)
-                if is_successor and isinstance(branch_request, calls.WholeProgramRequest):
+                is_successor = is_filtered and routes.is_successor(index, name)
+                if is_successor and isinstance(branch_request, calls.NameFilteredRequest):
                     branch_request.required_model_name = self._model_name
                 cell = self._owners.locate(branch_request, index)
                 self._owners.start(branch, cell, branch_request, wait_s)
@@ -131,6 +143,8 @@ class ProgramSearch:
             raise
 
     def _send_combined_outcome(self, call_count: int) -> None:
+        if error := next((item for item in self._errors if item.code == "model_required"), None):
+            raise error
         states = [reply for reply in self._replies if isinstance(reply, calls.ProgramState)]
         if not states and max(len(self._replies), call_count) > 1:
             message = (
@@ -144,6 +158,9 @@ class ProgramSearch:
             self._is_finding_call = False
             indexes = [branch.model_index for branch in self._branches if branch.has_call]
             self._start_branches(self._request, indexes)
+        elif self._is_checking_parts:
+            self._is_checking_parts = False
+            self._start_branches(self._request, [branch.model_index for branch in self._branches])
         else:
             self._receiver.handle_reply(_combine_states(states) if states else self._replies[0])
 

@@ -40,6 +40,7 @@ ErrorCode = Literal[
     "other_model",  # `Submit.route_step` does not admit the call. The gateway takes the next step.
     "other_model_table",  # The gateway starts the route again.
     "connection_replaced",  # The client has resent the request on a later connection.
+    "model_required",  # The program began without a name, which can mean `required_model_name`.
     "program_not_found",
     "call_not_found",
     "program_deleted",
@@ -156,6 +157,7 @@ class GetCall(Request):
     claimant: str = ""
     """If this resends a `Submit` with a `retry_key`, its `call_id`. The reply is the error
     `call_claimed` if another request has joined the call since."""
+    required_model_name: str = ""
 
 
 class CancelCall(Request):
@@ -198,9 +200,9 @@ class DeleteProgram(Request):
     required_model_name: str = ""
 
 
-WholeProgramRequest = GetResults | GetProgram | FinishProgram | DeleteProgram
+NameFilteredRequest = GetCall | GetResults | GetProgram | FinishProgram | DeleteProgram
 """With `required_model_name`, the reply is `program_not_found` unless a call has used that name."""
-SearchRequest = GetCall | CancelCall | WholeProgramRequest
+SearchRequest = NameFilteredRequest | CancelCall
 """A gateway sends these to every model that can have the program. See `GetCall.table_version`."""
 
 

@@ -42,6 +42,10 @@ NO_TOKEN_LIMIT = -1
 TokenLimit = Annotated[int, msgspec.Meta(ge=NO_TOKEN_LIMIT, le=MAX_TOKEN_COUNT)]
 
 
+class _ToolType(msgspec.Struct, gc=False):
+    type: str | msgspec.UnsetType = msgspec.UNSET
+
+
 class StreamOptions(msgspec.Struct, gc=False):
     include_usage: bool | None = None
 
@@ -127,6 +131,8 @@ class ChatCompletion(msgspec.Struct, gc=False):
 
 _TEXT_CHUNK = b'%b[{"index":0,"delta":{"content":%b},"finish_reason":null}]}\n\n'
 _request_decoder = BodyDecoder(_RawChatRequest)
+_tool_types_decoder = msgspec.json.Decoder(list[_ToolType] | None)
+_tool_fields_decoder = msgspec.json.Decoder(list[dict[str, msgspec.Raw]])
 _tools_decoder = msgspec.json.Decoder(list[msgspec.Raw])
 _tool_name_decoder = msgspec.json.Decoder(ToolName)
 _encode = msgspec.json.Encoder().encode
@@ -222,12 +228,23 @@ def decode_chat_request(
     body.ignore_eos = bool(body.ignore_eos)
     if isinstance(body.tool_choice, ChatToolChoice):
         _apply_tool_choice(body, body.tool_choice)
+    _add_tool_types(body)
     call = CallInput(
         body.messages, encode_tools(body.tools), body, separator=detect_separator(data)
     )
     call.extensions = extensions
     includes_usage = bool(body.stream_options and body.stream_options.include_usage)
     return body, call, ChatRenderer(body.model, includes_usage)
+
+
+def _add_tool_types(body: _RawChatRequest) -> None:
+    """Give each tool the `type` that llama.cpp requires. Complete tools keep their bytes."""
+    if body.tools and any(
+        tool.type is msgspec.UNSET
+        for tool in decode_json(_tool_types_decoder, body.tools, "`tools`") or ()
+    ):
+        tools = decode_json(_tool_fields_decoder, body.tools, "`tools`")
+        body.tools = msgspec.Raw(_encode([{"type": "function", **tool} for tool in tools]))
 
 
 def _apply_tool_choice(body: _RawChatRequest, choice: ChatToolChoice) -> None:

@@ -1,10 +1,10 @@
 """Decides whether a shard's model is the one for a new call. No other code admits by model."""
 
 from plas.protocol.call_keys import DIGEST_BYTES, hash_id, split_bytes
-from plas.protocol.calls import ProgramRequest, SearchRequest, Submit, WholeProgramRequest
+from plas.protocol.calls import GetCall, NameFilteredRequest, ProgramRequest, SearchRequest, Submit
 from plas.protocol.models import ModelTable, RouteMode, RouteObstacle
 from plas.scheduler.core.state import Program
-from plas.scheduler.core.submission import RequestError, has_used_model_name
+from plas.scheduler.core.submission import UNRECORDED_MODEL_NAME, RequestError, has_used_model_name
 
 MAX_MODEL_NAME_COUNT = 64
 
@@ -14,8 +14,16 @@ def check_search(table: ModelTable | None, program: Program, request: ProgramReq
     version = request.table_version if isinstance(request, SearchRequest) else None
     if version is not None and table and version < table.version and table.needs_routes():
         raise _build_table_error()
-    name = request.required_model_name if isinstance(request, WholeProgramRequest) else ""
-    if not has_used_model_name(program, name):
+    name = request.required_model_name if isinstance(request, NameFilteredRequest) else ""
+    if name and program.call_count and name not in program.model_names:
+        names = (item for item in program.model_names if item != UNRECORDED_MODEL_NAME)
+        first_name = next(names, "")
+        if not (first_name or program.is_deleted or isinstance(request, GetCall)):
+            raise RequestError(
+                "model_required",
+                f"program {request.program_id!r} has a part outside the model {name!r} without "
+                "a model name; omit the query parameter `model`, or name that part's model",
+            )
         message = f"program {request.program_id!r} has no call for the model {name!r}"
         raise RequestError("program_not_found", message)
 
@@ -56,7 +64,7 @@ def check_route(table: ModelTable | None, program: Program, request: Submit) -> 
         raise _build_model_error(step.obstacle)
     if not name and step.mode == RouteMode.CONTINUE and _lacks_dependency(program, request):
         raise _build_model_error(RouteObstacle.UNKNOWN_DEPENDENCY)
-    if not is_pinned and len(names) >= MAX_MODEL_NAME_COUNT:
+    if name and name not in names and len(names) >= MAX_MODEL_NAME_COUNT:
         raise RequestError(
             "program_too_large",
             f"program {program.program_id!r} has used {len(names)} names for one model, and the "
@@ -72,7 +80,9 @@ def record_model_name(program: Program, request: Submit) -> None:
     step, names = request.route_step, program.model_names
     if step is None:
         program.model_names = ()
-    elif (names or not program.call_count) and step.requested_name not in names:
+    elif step.requested_name not in names:
+        if program.call_count and not names:
+            names = (UNRECORDED_MODEL_NAME,)
         program.model_names = (*names, step.requested_name)
 
 

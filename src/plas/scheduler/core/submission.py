@@ -28,6 +28,9 @@ MAC_SUFFIX_OFFSET = 20
 # A longer `body_mac` ends in an unkeyed checksum of the whole request.
 MAX_MAC_BYTES_WITHOUT_CHECKSUM = 31
 
+UNRECORDED_MODEL_NAME = "<unrecorded>"
+"""Starts `Program.model_names` if the first calls ran while the fleet accepted any name."""
+
 
 class RequestError(Exception):
     def __init__(
@@ -71,8 +74,9 @@ def find_call(program: Program, call_id: str) -> OpenCall | CallSummary | None:
 
 
 def has_used_model_name(program: Program, name: str) -> bool:
-    """An empty `name`, like a program that has recorded no names, matches every name."""
-    return not (name and program.model_names) or name in program.model_names
+    """An empty `name`, like a program with a call of an unrecorded name, matches every name."""
+    names = program.model_names
+    return not (name and names) or name in names or names[0] == UNRECORDED_MODEL_NAME
 
 
 def find_submitted_call(program: Program, request: Submit) -> OpenCall | CallSummary | None:
