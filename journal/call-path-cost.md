@@ -16,3 +16,14 @@ plas bench --rate 2000 --schedulers 1 --gateways 1 --engine-hosts 1 --workers 1 
 
 The median CPU time rose by 9% and 5%, and the ranges overlap. PostgreSQL's new checks and the connection per
 request to a real server were not measured.
+
+A second series, with the same command, compared 71cd3cd:
+
+| API | Release | CPU per call, µs | Median latency, ms |
+|---|---|---|---|
+| Native | 0.3.0 | 920, 861, 873 | 14.0, 12.4, 13.1 |
+| Native | 71cd3cd | 1,014, 965, 948 | 15.3, 14.6, 14.2 |
+| Chat | 0.3.0 | 1,061, 1,005, 971 | 17.1, 13.9, 13.7 |
+| Chat | 71cd3cd | 1,176, 964, 943 | 20.6, 13.7, 13.0 |
+
+A native call takes 11% more CPU time and 1.5 ms longer. The ranges of chat calls overlap.
