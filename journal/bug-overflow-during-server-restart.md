@@ -10,6 +10,7 @@ failed for good.
 **Fix:** The shard remembers its largest context of the last 5 minutes, also in its log. A call that
 only an absent engine can hold is suspended until that engine returns or the time has passed. The
 log has the time of the loss, since a model that tested this fix saw each takeover restart it.
+An engine counts from its enrolment, because the reproduction could crash it before the next tick.
 
 **Cost:** For 5 minutes after the largest server is removed, an oversized prompt waits before it
 fails. No fix is possible for that: a removal looks like a restart, and the failure is final.

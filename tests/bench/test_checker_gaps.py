@@ -116,3 +116,10 @@ def test_stopped_replay_passes_and_another_tenants_key_is_an_error(tmp_path, mon
         process = run_command("check", history_path, "--url", cluster.url)
     assert process.returncode == 2
     assert "belongs to tenant 'b'" in process.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="only a ledger or a reread shows that the call was running")
+def test_long_unstreamed_call_of_a_stopped_replay_passes_without_ledgers():
+    run = Run(ledger=None)
+    run.add_call_c(Abandoned(20.0 + 2 * BOUND_S, *KEY, "c"))
+    assert run.list_failed_checks() == []

@@ -16,12 +16,13 @@ __all__ = ["start_fleet"]
 CALL_COUNT = 8
 
 
-def start_clients(fleet, retry_count, output_tokens):
+def start_clients(fleet, retry_count, output_tokens, has_program_id=False):
     """The process's task returns the responses."""
     client = HttpClient(fleet, "t", random.Random(0))
-    headers = {"x-stainless-retry-count": str(retry_count)}
 
     async def fetch(index):
+        headers = {"x-stainless-retry-count": str(retry_count)}
+        headers |= {"x-program-id": f"p{index}"} if has_program_id else {}
         body = {"model": "m", "messages": [{"role": "user", "content": f"topic {index}"}]}
         body |= {"max_tokens": output_tokens, "simulation": {"output_tokens": output_tokens}}
         return await client._send_request(Request("POST", "/v1/chat/completions", headers, body))
@@ -42,10 +43,13 @@ def check_single_runs(fleet, clients):
 
 
 @pytest.mark.parametrize("output_tokens", [100, 4000], ids=["ended", "running"])
-@pytest.mark.parametrize("event", ["takeover", "resize", "unfinished resize"])
-def test_retry_joins_its_call(start_fleet, monkeypatch, event, output_tokens):
+@pytest.mark.parametrize(
+    ("event", "has_program_id"),
+    [("takeover", False), ("resize", False), ("resize", True), ("unfinished resize", False)],
+)
+def test_retry_joins_its_call(start_fleet, monkeypatch, event, has_program_id, output_tokens):
     fleet = start_fleet()
-    clients = start_clients(fleet, 0, output_tokens)
+    clients = start_clients(fleet, 0, output_tokens, has_program_id)
     fleet.simulation.run_for(0.3)
     fleet.stop(0, ["gateway"])
     clients.kill()
@@ -59,7 +63,7 @@ def test_retry_joins_its_call(start_fleet, monkeypatch, event, output_tokens):
         fleet.simulation.run_for(40)
     else:
         interrupt_resize_at_its_sweep(fleet, monkeypatch)
-    check_single_runs(fleet, start_clients(fleet, 1, output_tokens))
+    check_single_runs(fleet, start_clients(fleet, 1, output_tokens, has_program_id))
 
 
 @pytest.mark.parametrize("is_killed", [False, True])

@@ -94,3 +94,11 @@ def test_takeover_does_not_extend_the_wait_for_a_larger_engine(absent_host):
         harness.advance(1, harness.host)
         harness.host.complete_next(**OVERFLOW)
     assert harness.get_call("c0").status == "failed"
+
+
+def test_engine_that_fails_before_its_first_tick_is_remembered(build_harness):
+    harness = build_harness(spec_fields={"context_tokens": 32_000})
+    harness.add_host(context_tokens=64_000).report(EngineFailed(0))
+    harness.submit("c0")
+    harness.host.complete_next(**OVERFLOW)
+    assert harness.get_call("c0").status == "waiting"

@@ -146,3 +146,17 @@ def test_only_a_scheduler_that_is_slower_than_its_peers_loses_its_shards(
             row.round_trip_us = 1000 * round_trip_ms
         table.observe(membership, HEARTBEAT_INTERVAL_S)
     assert table.plan_owners(2) == dict(enumerate(expected_owners))
+
+
+@pytest.mark.parametrize(
+    "silence_s",
+    [
+        65,
+        pytest.param(6, marks=pytest.mark.xfail(strict=True, reason="a pause counts as replay")),
+    ],
+)
+def test_lease_expires_after_a_pause_during_a_replay(silence_s):
+    table = LeaseTable()
+    table.observe_replay(600)
+    observe_silent_peer(table, round(silence_s / HEARTBEAT_INTERVAL_S))
+    assert [row.incarnation for row in table.list_live()] == [1]

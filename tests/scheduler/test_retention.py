@@ -51,8 +51,12 @@ def test_result_is_retained_from_the_end_of_a_store_outage(
     assert harness.send(calls.GetCall, "c0")[0].code == "program_deleted"
 
 
-def test_program_is_retained_while_its_next_call_is_rejected(build_harness):
-    harness = build_harness(Limits(active_programs_per_engine=2))
+@pytest.mark.parametrize(
+    "idle_timeout_s",
+    [1000, pytest.param(5, marks=pytest.mark.xfail(strict=True, reason="its row is not renewed"))],
+)
+def test_program_is_retained_while_its_next_call_is_rejected(build_harness, idle_timeout_s):
+    harness = build_harness(Limits(active_programs_per_engine=2), idle_timeout_s=idle_timeout_s)
     for harness.program_id in "abc":
         harness.submit("c0")
         harness.host.complete_next()
@@ -61,3 +65,13 @@ def test_program_is_retained_while_its_next_call_is_rejected(build_harness):
     for _ in range(4):
         advance_with_retention(harness, RETENTION_S // 2)
         assert harness.submit("c1")[0].code == "shard_at_capacity"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log omits `last_active_at`")
+def test_takeover_does_not_restart_the_retention(harness):
+    harness.submit("c0")
+    harness.host.complete_next()
+    advance_with_retention(harness, RETENTION_S - 1)
+    harness.restart()
+    advance_with_retention(harness, 3)
+    assert isinstance(harness.send(calls.GetCall, "c0")[0], calls.Error)

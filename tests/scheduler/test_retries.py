@@ -86,7 +86,7 @@ def test_call_whose_result_is_read_after_a_takeover_is_not_abandoned(harness):
     submit(harness, "first")
     harness.restart()
     harness.host.complete_next()
-    assert submit(harness, "unmarked")[0].call_id == "unmarked"
+    assert submit(harness, "early-retry", is_retry=True)[0].call_id == "early-retry"
     harness.program_id = "program-first"
     assert harness.get_call("first").status == "completed"
     harness.advance(5, harness.host)

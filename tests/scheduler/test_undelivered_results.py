@@ -153,3 +153,29 @@ def test_retry_does_not_join_a_result_that_a_resize_has_purged(build_harness, mo
     harness.shard.handle_resize_request(GATEWAY_PEER, PurgeProgram(-1, 0, move), harness.now)
     harness.commit()
     assert isinstance(submit(harness, "retry", is_retry=True)[0], calls.Admitted)
+
+
+def test_connected_client_keeps_its_call_at_a_takeover(harness):
+    submit(harness, "first")
+    harness.restart()
+    assert get_call_id(submit(harness, "other-client", is_retry=True)[0]) == "other-client"
+    harness.advance(3, harness.host)
+    assert get_call_id(submit(harness, "retry", is_retry=True)[0]) == "first"
+
+
+def test_claim_on_a_program_that_is_due_for_eviction_survives_a_takeover(harness):
+    submit(harness, "first")
+    harness.shard.waiters.silent_peers = {GATEWAY_PEER}
+    harness.host.complete_next()
+    harness.shard.programs.evict_idle(0, 0.0, harness.now)
+    harness.commit()
+    assert get_call_id(submit(harness, "other-client", is_retry=True)[0]) == "first"
+    harness.restart()
+    assert isinstance(resend(harness, "first")[0], calls.Error)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dormant program logs no claim")
+def test_claim_of_an_ended_programs_uncommitted_result_survives_a_takeover(harness):
+    test_claim_of_an_uncommitted_result_excludes_the_first_gateway(harness)
+    harness.restart()
+    assert isinstance(resend(harness, "first")[0], calls.Error)

@@ -11,7 +11,7 @@ A live program logs its abandonments and claims, so they survive a takeover and 
 """
 
 import math
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from enum import Enum
 
 import msgspec
@@ -24,6 +24,8 @@ from plas.scheduler.log.records import AbandonmentRecord, CallSummary
 
 RETRY_WINDOW_S = 60.0
 """Wall seconds after its abandonment in which a retry can join a call."""
+RESEND_WINDOW_S = 2.0
+"""Wall seconds after a takeover in which connected clients' gateways resend their requests."""
 MAX_UNLOGGED_CLAIM_COUNT = 1 << 15
 
 
@@ -42,6 +44,7 @@ class AbandonedCall(msgspec.Struct, eq=False, gc=False):
     cause: Abandonment
     abandoned_at: float
     needs_marked_retry: bool
+    awaits_resend: bool = False
 
 
 class AbandonedCalls:
@@ -64,6 +67,7 @@ class AbandonedCalls:
         }
         self._unlogged_claimants: OrderedDict[tuple[str, str], str] = OrderedDict()
         """By program key and call ID, `Program.claimants` of programs that were not live."""
+        self._awaiting_resend: deque[AbandonedCall] = deque()
 
     def add(self, call: OpenCall, cause: Abandonment, now: float) -> None:
         """Record that `call` has no waiter. A call with a client-chosen ID is never abandoned."""
@@ -89,8 +93,12 @@ class AbandonedCalls:
                     program, call_id, record.retry_key, call, cause, now, record.needs_marked_retry
                 )
             )
-        for call in program.open_calls.values():
-            self.add(call, cause, now)
+        for call_id, call in program.open_calls.items():
+            key = (program.tenant, program.program_id, call_id)
+            if call.record.retry_key and key not in self._by_call:
+                self.add(call, cause, now)
+                self._by_call[key].awaits_resend = True
+                self._awaiting_resend.append(self._by_call[key])
 
     def discard(self, tenant: str, program_id: str, call_id: str) -> None:
         """Forget the call, because a request receives its result or it will have none."""
@@ -181,6 +189,9 @@ class AbandonedCalls:
 
     def take_expired(self, now: float) -> list[OpenCall]:
         """Forget the calls that no retry has claimed in time, and return the open ones."""
+        awaiting = self._awaiting_resend
+        while awaiting and self._get_age_s(awaiting[0], now) >= RESEND_WINDOW_S:
+            awaiting.popleft().awaits_resend = False
         expired_calls = []
         for cause, open_calls in self._open_calls.items():
             timeout_s = cause.value
@@ -202,7 +213,8 @@ class AbandonedCalls:
         if entries is None:
             return None
         entry = next(reversed(entries))
-        return entry if is_retry or not entry.needs_marked_retry else None
+        is_eligible = is_retry or not entry.needs_marked_retry
+        return entry if is_eligible and not entry.awaits_resend else None
 
     def _insert(self, entry: AbandonedCall) -> None:
         program, call_id = entry.program, entry.call_id

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from plas.policy.interface import Policy
 from plas.protocol.models import ModelTable
+from plas.scheduler.core.capacity import Capacity
 from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs
@@ -29,6 +30,7 @@ class Enrolment:
         programs: Programs,
         lifecycle: Lifecycle,
         usage: UsageTotals,
+        capacity: Capacity,
         time_scale: float,
         now: float,
         *,
@@ -41,6 +43,7 @@ class Enrolment:
         self._programs = programs
         self._lifecycle = lifecycle
         self._usage = usage
+        self._capacity = capacity
         self._attach_deadline = now + ATTACH_TIMEOUT_S * time_scale if is_takeover else now
         self._start_deadline = now
         self._time_scale = time_scale
@@ -66,7 +69,7 @@ class Enrolment:
         if spec.model == hosts.model:
             engine.is_enrolled, hosts.had_servers = True, spec.is_server
             self._policy.add_engine(engine, now)
-            hosts.announce_context_tokens()
+            self._capacity.record_engines(now)  # The engine can fail before the next tick.
         elif hosts.model:
             logger.error(
                 "engine %s gets no calls, because it serves the model %r and its cell serves %r; "

@@ -162,7 +162,7 @@ class Programs:
 
         Their retention counts from their last activity, or from `commit_stalled_at` if later.
         """
-        while self.idle:
+        for _ in range(len(self.idle)):
             program = next(iter(self.idle.values()))
             is_due = (
                 now - program.last_active_at >= self._idle_timeout_s
@@ -172,6 +172,9 @@ class Programs:
                 )
                 or self.idle_bytes > max_live_count * MEAN_IDLE_HISTORY_BYTES
             )
+            if is_due and program.abandonments:  # Only a live program logs a claim.
+                self.idle.move_to_end(program.key)
+                continue
             if not (is_due and self._prepare_eviction(program)):
                 return
             self._make_dormant(program, now)

@@ -189,7 +189,15 @@ class Shard:
             promotion_threshold_s=settings.promotion_threshold_s,
         )
         self._enrolment = Enrolment(
-            policy, hosts, programs, lifecycle, usage, time_scale, now, is_takeover=self.epoch > 1
+            policy,
+            hosts,
+            programs,
+            lifecycle,
+            usage,
+            self._capacity,
+            time_scale,
+            now,
+            is_takeover=self.epoch > 1,
         )
         self._counts = TokenCounts(commits, hosts, self.epoch << EPOCH_SHIFT, time_scale)
         self._reports = ReportHandler(

@@ -99,7 +99,7 @@ class Importer:
             ProgramStatus.DORMANT,
             encode_record(snapshot),
         )
-        if snapshot.record.calls or page.is_continuable:
+        if snapshot.record.calls or snapshot.record.abandonments or page.is_continuable:
             self._take_over_program(key, snapshot, page.exported_at, now)
             if (program := self._programs.live.get(key)) is not None:
                 self._commits.mark_changed(program)

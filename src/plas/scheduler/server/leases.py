@@ -9,6 +9,8 @@ SUSPICION_S = 0.5
 LEASE_S = 3.0
 REMOVAL_S = 60.0
 REPLAY_GRACE_FACTOR = 3.0
+MAX_REPLAY_GRACE_S = 60.0
+"""A pause of the process during a replay looks like a long replay."""
 CONNECTIVITY_DEBOUNCE_S = 2.0
 """Exceeds the skew with which schedulers see the same gateway or engine host fail or return."""
 
@@ -84,7 +86,8 @@ class LeaseTable:
 
         A peer that has taken the shard during that silence is about to be silent for as long.
         """
-        self._grace_s = max(self._grace_s, REPLAY_GRACE_FACTOR * duration_s)
+        grace_s = min(REPLAY_GRACE_FACTOR * duration_s, MAX_REPLAY_GRACE_S)
+        self._grace_s = max(self._grace_s, grace_s)
 
     def observe_outage(self) -> None:
         self._transitions_s.clear()
