@@ -9,8 +9,8 @@ removed.
 
 **Fix.** They include it, and the shard that first merges them adds the excess to its own bucket. It does not add the
 part within the limit: that would reject a compliant tenant after several shards have merged into one.
-A model that tested this fix saw a shrink under load forgive the excess step by step, as the share fell. A lower share
-or limit now leaves the excess unchanged.
+A model that tested this fix saw a shrink under load forgive the excess step by step, as the share fell. That is open.
+Keeping the excess at a lower share fixed it, but turned 10 s of rejections into 50 s after a growth, and was undone.
 
 **Cost.** None.
 

@@ -13,7 +13,7 @@ tokens as a time at the rate that applied when they were used.
 call when it ends, also if it is cancelled or deleted after its start, and adds the output that the engine reports
 after the abort. The bucket holds tokens, and is logged in the tenant's usage record by the commit of the result.
 A model that tested this fix got 429 after a resize, because the old shard kept all tokens at a part of the rate.
-The part of the level that was within the limit now shrinks with the rate.
+The level now shrinks with the rate.
 
 **Cost.** Three more numbers in each logged usage record.
 

@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock, Mock
 from plas.engine.adapter import health
 from plas.engine.adapter.chunks import Completion
 from plas.engine.adapter.client import ServerClient, ServerError
-from plas.engine.adapter.discovery import ModelMismatchError, fetch_model
+from plas.engine.adapter.discovery import fetch_model
 from tests.engine.helpers import TIMEOUT_S
 from tests.engine.server_harness import Harness
 
@@ -52,19 +52,15 @@ def test_result_does_not_wait_for_the_probe_of_another(monkeypatch):
     assert probe.call_count == 2
 
 
-def test_results_skip_a_hung_probe_until_a_periodic_one_succeeds(monkeypatch):
+def test_result_after_a_hung_probe_gets_its_own(monkeypatch):
     timeout = ServerError("timeout")
     timeout.__cause__ = TimeoutError()
-    probe = AsyncMock(side_effect=[timeout, None, ModelMismatchError("ends the loop"), None])
-    monkeypatch.setattr(health, "fetch_model", probe)
+    monkeypatch.setattr(health, "fetch_model", probe := AsyncMock(side_effect=[timeout, None]))
 
     async def check_completions():
         breaker = create_breaker()
         for _ in range(2):
             await breaker.check_completion(Completion())
-        assert probe.call_count == 1
-        await breaker.wait_for_fault()
-        await breaker.check_completion(Completion())
-        assert probe.call_count == 4
 
     asyncio.run(check_completions())
+    assert probe.call_count == 2

@@ -60,3 +60,10 @@ def test_program_with_overlapping_long_calls_becomes_exportable(build_harness):
         harness.submit(f"c{index}")
         attempt_counts.append(len(program.attempts))
     assert 0 in attempt_counts
+
+
+def test_overdue_call_releases_the_later_calls_of_its_program(harness):
+    renew_deferral(harness, THRESHOLD_S // 2)
+    harness.submit("c2")
+    renew_deferral(harness, THRESHOLD_S // 2 + 1)
+    assert len(harness.host.take_commands(Dispatch)) == 2

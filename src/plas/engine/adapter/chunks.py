@@ -26,7 +26,7 @@ class Delta(msgspec.Struct, gc=False, frozen=True):
     # The reasoning, as SGLang and llama.cpp and as vLLM name it.
     reasoning_content: str | None = None
     reasoning: str | None = None
-    refusal: str | None = None
+    refusal: object = None
 
 
 _EMPTY_DELTA = Delta()
@@ -116,7 +116,8 @@ class Completion(msgspec.Struct):
                     tool_call_delta.index = index
             reasoning = delta.reasoning or delta.reasoning_content
             text = delta.content
-            if delta.refusal and not text:  # A result has no separate field for a refusal.
+            # A result has no separate field for a refusal.
+            if delta.refusal and isinstance(delta.refusal, str) and not text:
                 text, self.has_null_content = delta.refusal, False
             if text or reasoning or delta.tool_calls:
                 self.has_output, self.final_token_count = True, None

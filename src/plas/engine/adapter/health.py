@@ -65,8 +65,6 @@ class CircuitBreaker:
         self._healthy_until = 0.0
         self._fault: ServerError | None = None
         self._has_answered = False
-        self._is_model_list_hung = False
-        """A probe that followed a response has timed out, and no probe has succeeded since."""
         self._has_failure = asyncio.Event()
         self._check_result: asyncio.Future[bool] = asyncio.Future()
 
@@ -85,15 +83,12 @@ class CircuitBreaker:
         if info.response_model and name not in ("", info.model, info.response_model):
             await self._raise_fault(ModelMismatchError(f"it has answered with the model {name!r}"))
         # A server can repeat the request's `model`, and a proxy can name any of its deployments.
-        if self._is_model_list_hung:
-            return
         try:
             await fetch_model(self._client, info.model)
         except ModelMismatchError as error:
             await self._raise_fault(error)
-        except ServerError as error:
-            # A server that stops after a whole response causes no second run.
-            self._is_model_list_hung = isinstance(error.__cause__, TimeoutError)
+        except ServerError:
+            pass  # A server that stops after a whole response causes no second run.
 
     async def check_rejection(self) -> None:
         """Return unless the server rejects all requests, and another one can take its calls."""
@@ -153,7 +148,6 @@ class CircuitBreaker:
                 return
             try:
                 await fetch_model(self._client, self._info.model)
-                self._is_model_list_hung = False
             except ModelMismatchError:
                 raise
             except ServerError as error:

@@ -167,6 +167,8 @@ class Lifecycle:
         for call in sorted(self.suspended_calls, key=lambda call: call.wait_started_at):
             if self._is_awaiting_export(call, now):
                 continue
+            # If each call waited for its own threshold, they would overlap as before.
+            self._deferral_ticks.pop(call.program, None)
             has_guest = capacity.select_guest(call, guests, self._is_overdue(call, now)) is not None
             if has_guest or not capacity.is_context_absent(call.min_context_tokens):
                 del self.suspended_calls[call]

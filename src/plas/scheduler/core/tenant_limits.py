@@ -85,8 +85,6 @@ class TenantLimits:
         if (record := self._usage.find_record(tenant)) is None:
             return 0.0
         rate = self._tokens_per_s[tenant]
-        # The tokens that were within a higher limit or share stay within the lower one.
-        former_rate = max(rate, record.bucket_tokens_per_s)
-        allowed_tokens = min(record.bucket_tokens, former_rate * TOKEN_WINDOW_S)
-        token_count = record.bucket_tokens - allowed_tokens * (1 - rate / former_rate)
+        # A lower limit or share does not increase the time in which earlier tokens are amortized.
+        token_count = record.bucket_tokens * rate / max(rate, record.bucket_tokens_per_s)
         return max(token_count - rate * (now - record.bucket_updated_at), 0.0)
