@@ -6,10 +6,9 @@
 
 **Cause.** A result waited for the running probe and then for its own, and ignored their timeouts.
 
-**Fix.** Each result has its own, concurrent probe. After one has timed out, results skip theirs until a periodic probe
-succeeds.
+**Fix.** Each result has its own, concurrent probe.
 
-**Cost.** Results no longer share probes. A list that answers within 3 s still delays each result once: a shorter wait
+**Cost.** Results no longer share probes. A slow list still delays each result once, by up to 3 s: a shorter wait
 would commit a replaced model's answers.
 
 **Tests.** tests/engine/test_model_probe.py.

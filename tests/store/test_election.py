@@ -98,6 +98,9 @@ def test_standby_is_unready_if_it_lags_by_more_than_wal_keep_size(lag_bytes, unr
 def test_upstream_is_found_although_patroni_writes_its_host_in_lower_case(tmp_path) -> None:
     member = StoreMemberSettings(name="b", host="DB2.Example.com")
     context = SimpleNamespace(
-        members={"b": member}, state_directory=tmp_path, postgres_directory=tmp_path
+        members={"b": member},
+        state_directory=tmp_path,
+        postgres_directory=tmp_path,
+        log_directory=tmp_path,
     )
     assert Database(context)._find_member_name("host=db2.example.com port=5432") == "b"

@@ -21,6 +21,7 @@ async def test_only_a_base_backup_is_written_back(
     context = SimpleNamespace(
         state_directory=tmp_path,
         postgres_directory=tmp_path,
+        log_directory=tmp_path,
         rewind_marker_path=tmp_path / "rewinding",
     )
     control_path, table_path = tmp_path / "global" / "pg_control", tmp_path / "global" / "1262"
