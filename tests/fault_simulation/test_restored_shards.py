@@ -123,3 +123,27 @@ def test_cell_that_a_restore_gave_up_is_added_again(start_fleet):
     fleet.plan = grown_plan  # The added cell gets its former addresses.
     fleet.resize(2)
     assert fleet.run_calls() == results
+
+
+@pytest.mark.parametrize(("old_shard_count", "new_shard_count"), [(2, 1), (1, 2)])
+def test_restore_from_before_a_retirement_and_a_change_of_the_shard_count(
+    start_fleet, old_shard_count, new_shard_count
+):
+    fleet = start_fleet(2, SeparateRolesFleet)
+    if old_shard_count > 1:
+        fleet.resize(2, old_shard_count)
+    results, backup_path = fleet.run_calls(), fleet.back_up(0)
+    expected = {key: results[key] for key in sorted(fleet.list_stored_ids(0))}
+    kept_size = CellSize("sqlite", new_shard_count, 1, new_shard_count)
+    fleet.apply_sizes([kept_size, CellSize("sqlite", 0, 1, 0)])
+    fleet.run_command(resize_fleet(fleet.config))
+    fleet.simulation.run_for(5)
+    fleet.stop()
+    fleet.restore(0, backup_path)
+    fleet.start(0)
+    fleet.gateway_cell = 0
+    fleet.simulation.run_for(20)
+    fleet.clear_stop(0)
+    assert fleet.send_requests("GET", "/calls/c0", list(expected)) == expected
+    assert {type(text) for text in fleet.run_calls("new").values()} == {str}
+    assert fleet.read_slot_map(0).get_shard_count(0) == old_shard_count

@@ -7,7 +7,7 @@ many slots after the existing ones, and only its own cells get them.
 
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from itertools import accumulate, pairwise
 
 import msgspec
@@ -200,24 +200,32 @@ def interpolate_assignment(source: Assignment, target: Assignment, progress: flo
     return _merge_ranges(ranges)
 
 
-def revert_shards(current: SlotMap, former: SlotMap, cell: int) -> SlotMap | None:
+def revert_shards(
+    current: SlotMap, former: SlotMap, cell: int, lost_cells: Collection[int] = ()
+) -> SlotMap | None:
     """Return the successor of `current` in which the slots of `cell` have their `former` shards.
 
-    Return None if one of them was another cell's, or if a resize is open.
+    Return None if one of them was another cell's, or if a resize is open. The slots of
+    `lost_cells` have no programs, so any former shard of `cell` can take them.
     """
     if current.resize or former.resize or cell not in current.cells.keys() & former.cells.keys():
         return None
     ranges: list[SlotRange] = []
-    new, old = current.assignment, former.assignment
+    new, old, shard_count = current.assignment, former.assignment, former.get_shard_count(cell)
     for start, end in pairwise(sorted({*new.boundaries, *old.boundaries})):
-        if (shard := new.get_shard(start))[0] == cell and (
-            start >= old.boundaries[-1] or (shard := old.get_shard(start))[0] != cell
-        ):
-            return None
+        if (shard := new.get_shard(start))[0] == cell:
+            if start >= old.boundaries[-1]:
+                return None
+            if (former_shard := old.get_shard(start))[0] == cell:
+                shard = former_shard
+            elif former_shard[0] in lost_cells and shard_count:
+                shard = (cell, shard[1] % shard_count)
+            else:
+                return None
         ranges.append((start, end, shard))
         if end == new.boundaries[-1]:
             break
-    entry = replace(current.cells[cell], shard_count=former.get_shard_count(cell))
+    entry = replace(current.cells[cell], shard_count=shard_count)
     return replace(
         current,
         version=current.version + 1,

@@ -87,10 +87,14 @@ def has_missed_resize(
     )
 
 
-def plan_reverted_map(restored: SlotMap, latest: SlotMap, cell: int) -> SlotMap | None:
+def plan_reverted_map(
+    restored: SlotMap, latest: SlotMap, cell: int, lost_cells: Collection[int] = ()
+) -> SlotMap | None:
     """Return a successor of `latest` for a restored store that can serve it, but not `latest`."""
-    is_needed = has_missed_resize(restored, latest, cell, allows_lost_slots=True)
-    return revert_shards(latest, restored, cell) if is_needed else None
+    is_needed = has_missed_resize(
+        restored, latest, cell, allows_lost_slots=True, lost_cells=lost_cells
+    )
+    return revert_shards(latest, restored, cell, lost_cells) if is_needed else None
 
 
 class StoredSlotMap(SlotMapCache):

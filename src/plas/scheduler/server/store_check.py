@@ -114,7 +114,7 @@ class StoreCheck:
         if (
             not (is_deciding or has_serving_cell)
             and known.get_deciding_cell() == deciding_cell
-            and plan_reverted_map(self._slot_maps.current, known, self._cell)
+            and plan_reverted_map(self._slot_maps.current, known, self._cell, lost_cells)
         ):
             return self._wait_for_revert(deciding_cell)
         can_decide = is_forced or (is_deciding and self._has_required_answers())
@@ -122,7 +122,7 @@ class StoreCheck:
         timeout_s = LATER_CELL_TIMEOUT_S if has_silent_link else OPTIONAL_ANSWER_TIMEOUT_S
         if not (has_serving_cell or (can_decide and self._has_waited(timeout_s))):
             return self._wait("has been restored")
-        reverted = plan_reverted_map(self._slot_maps.current, latest, self._cell)
+        reverted = plan_reverted_map(self._slot_maps.current, latest, self._cell, lost_cells)
         if reverted and deciding_cell != self._cell:
             if self._is_serving(deciding_cell):
                 self._links[deciding_cell].send_slot_map(reverted)
