@@ -10,7 +10,6 @@ reconnection.
 **Fix.** Before a reload, each listening node repeats those checks that its certificate passed at its start: the
 signature and validity period, and the node's own host.
 
-**Cost.** A gateway on a wildcard address does not know its name, so that is not checked. Nor is a certificate whose
-predecessor `ca_file` did not sign.
+**Cost.** A gateway knows neither the name nor the authority that its clients use, so it checks only the validity period.
 
 **Test.** `tests/operations/test_certificate_check.py`.

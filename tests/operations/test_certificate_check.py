@@ -17,6 +17,8 @@ from plas.runtime.reload import reload_on_hangup
         ("127.0.0.1", "127.0.0.1", None, True),
         ("127.0.0.1", "localhost", None, False),
         ("0.0.0.0", "localhost", None, True),
+        (None, "localhost", None, True),
+        (None, "127.0.0.1", datetime(2020, 1, 1, tzinfo=UTC), False),
         ("0.0.0.0", "127.0.0.1", datetime(2020, 1, 1, tzinfo=UTC), False),
     ],
 )
@@ -30,6 +32,8 @@ def test_reload_applies_only_a_usable_certificate(
     config, loop, apply_config = ClusterConfig([CellSettings()], tls=tls), Mock(), Mock()
     monkeypatch.setattr(asyncio, "get_running_loop", lambda: loop)
     reload_on_hangup(config, lambda: config, apply_config, [own_host])
+    if own_host is None:  # A gateway's clients can trust another authority.
+        authority = trustme.CA()
     certificate = authority.issue_cert(new_name, not_after=not_after)
     certificate.private_key_and_cert_chain_pem.write_to_path(path)
     _, handle_hangup = loop.add_signal_handler.call_args.args

@@ -14,11 +14,9 @@ import uvloop
 
 from plas.cli.node_config import load_node_config
 from plas.gateway.server import build_gateway, listen, serve
-from plas.protocol.rpc import split_address
 from plas.runtime.config import ClusterConfig
 from plas.runtime.garbage_collection import configure_garbage_collector, retain_free_heap
 from plas.runtime.reload import reload_on_hangup
-from plas.runtime.security import check_listen_address
 
 DEFAULT_ADDRESS = "127.0.0.1:8000"
 
@@ -50,13 +48,11 @@ async def _run_gateway(config: ClusterConfig, arguments: argparse.Namespace) -> 
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, drain_requested.set)
     gateway = build_gateway(config, arguments.cell)
     addresses = arguments.listen or [DEFAULT_ADDRESS]
-    for address in addresses:
-        check_listen_address(config, address)
     reload_on_hangup(
         config,
         lambda: load_node_config(arguments.config, arguments.cell),
         gateway.apply_config,
-        [split_address(address)[0] for address in addresses],
+        own_hosts=[None],
     )
     await listen(gateway, addresses, arguments.reuse_port)
     logger.info("listening on %s", ", ".join(addresses))

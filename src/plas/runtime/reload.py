@@ -84,14 +84,14 @@ def reload_on_hangup(
     config: ClusterConfig,
     load_config: Callable[[], ClusterConfig],
     apply_config: Callable[[ClusterConfig], None],
-    own_hosts: Collection[str] = (),
+    own_hosts: Collection[str | None] = (),
 ) -> None:
     """On each SIGHUP, pass the result of `load_config` to `apply_config`. Call it before serving.
 
     If either raises `ConfigError`, the process logs the error and keeps its configuration.
 
     A listening process passes `own_hosts`. A new certificate must then pass each check that the
-    initial one passes: a gateway's can have another authority, or omit the listening address.
+    initial one passes. A gateway's host is None: its clients can use any name and authority.
     """
     hosts = [None, *filter(None, own_hosts)] if own_hosts else []
     verified_hosts = [h for h in hosts if config.tls and is_certificate_valid(config.tls, h)]

@@ -4,7 +4,11 @@ import ipaddress
 import re
 import ssl
 from contextlib import suppress
+from datetime import UTC, datetime
+from pathlib import Path
 from weakref import WeakSet
+
+from cryptography import x509
 
 from plas.protocol.base import PROTOCOL_VERSION
 from plas.protocol.rpc import Credentials, split_address
@@ -53,10 +57,12 @@ def build_tls_contexts(tls: TlsSettings) -> tuple[ssl.SSLContext, ssl.SSLContext
 def check_certificate(tls: TlsSettings, host: str | None) -> None:
     """Raise `ConfigError` unless a node that connects to `host` accepts the certificate.
 
-    If `host` is None, only the signature and the validity period are checked.
+    If `host` is None, only the validity period is checked.
     """
     server_context, client_context = build_tls_contexts(tls)
-    client_context.check_hostname = host is not None
+    if host is None:
+        _check_validity_period(tls.certificate_file)
+        return
     to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
     client = client_context.wrap_bio(to_client, to_server, server_hostname=host)
     server = server_context.wrap_bio(to_server, to_client, server_side=True)
@@ -65,11 +71,20 @@ def check_certificate(tls: TlsSettings, host: str | None) -> None:
             with suppress(ssl.SSLWantReadError):
                 peer.do_handshake()
     except ssl.SSLError as error:
-        scope = f"for {host}" if host else "now"
         raise ConfigError(
-            f"the certificate {tls.certificate_file} must be valid {scope} and signed by "
+            f"the certificate {tls.certificate_file} must be valid for {host} and signed by "
             f"{tls.ca_file}: {error}"
         ) from error
+
+
+def _check_validity_period(certificate_file: str) -> None:
+    try:
+        certificate = x509.load_pem_x509_certificate(Path(certificate_file).read_bytes())
+    except (OSError, ValueError) as error:
+        raise ConfigError(f"cannot load the certificate {certificate_file}: {error}") from error
+    start, end = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+    if not start <= datetime.now(UTC) <= end:
+        raise ConfigError(f"the certificate {certificate_file} is valid only from {start} to {end}")
 
 
 def is_certificate_valid(tls: TlsSettings, host: str | None) -> bool:
