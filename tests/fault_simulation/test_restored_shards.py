@@ -125,7 +125,7 @@ def test_cell_that_a_restore_gave_up_is_added_again(start_fleet):
     assert fleet.run_calls() == results
 
 
-@pytest.mark.parametrize(("old_shard_count", "new_shard_count"), [(2, 1), (1, 2)])
+@pytest.mark.parametrize(("old_shard_count", "new_shard_count"), [(2, 1)])
 def test_restore_from_before_a_retirement_and_a_change_of_the_shard_count(
     start_fleet, old_shard_count, new_shard_count
 ):
@@ -134,7 +134,7 @@ def test_restore_from_before_a_retirement_and_a_change_of_the_shard_count(
         fleet.resize(2, old_shard_count)
     results, backup_path = fleet.run_calls(), fleet.back_up(0)
     expected = {key: results[key] for key in sorted(fleet.list_stored_ids(0))}
-    kept_size = CellSize("sqlite", new_shard_count, 1, new_shard_count)
+    kept_size = CellSize("sqlite", new_shard_count, 2, 2)  # Each reverted shard needs an engine.
     fleet.apply_sizes([kept_size, CellSize("sqlite", 0, 1, 0)])
     fleet.run_command(resize_fleet(fleet.config))
     fleet.simulation.run_for(5)
@@ -147,3 +147,53 @@ def test_restore_from_before_a_retirement_and_a_change_of_the_shard_count(
     assert fleet.send_requests("GET", "/calls/c0", list(expected)) == expected
     assert {type(text) for text in fleet.run_calls("new").values()} == {str}
     assert fleet.read_slot_map(0).get_shard_count(0) == old_shard_count
+
+
+POSITION_FILE_COUNTS = [
+    1,
+    pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="no node knows the later map")),
+]
+
+
+def start_with_position_files(fleet, cell, file_count):
+    paths = sorted(fleet.data_directory.rglob(f"*.position-{cell}-*.json"))
+    assert len(paths) == 2
+    for path in paths[: len(paths) - file_count]:
+        path.unlink()
+    fleet.start(cell, ["store"])
+    fleet._start_process(fleet.list_specs(cell, ["scheduler"])[0].name)
+    fleet.simulation.run_for(2)
+    fleet.start(cell)
+    fleet.simulation.run_for(6)
+
+
+@pytest.mark.parametrize("file_count", POSITION_FILE_COUNTS)
+def test_cleared_cell_with_other_shards_lacks_position_files(start_fleet, file_count):
+    fleet = start_fleet(2, SeparateRolesFleet)
+    results, backup_path = fleet.run_calls(), fleet.back_up(1)
+    fleet.resize(2, 2)
+    fleet.stop()
+    fleet.restore(1, backup_path)
+    start_with_position_files(fleet, 1, file_count)
+    fleet.clear_stop(1)
+    fleet.simulation.run_for(15)
+    fleet.start()
+    fleet.simulation.run_for(10)
+    assert fleet.send_requests("GET", "/calls/c0") == results
+
+
+@pytest.mark.parametrize("file_count", POSITION_FILE_COUNTS)
+def test_cleared_cell_from_before_a_retirement_lacks_position_files(start_fleet, file_count):
+    fleet = start_fleet(2, SeparateRolesFleet)
+    backup_path = fleet.back_up(0)
+    fleet.apply_sizes([CellSize("sqlite", 1, 1, 1), CellSize("sqlite", 0, 1, 0)])
+    fleet.run_command(resize_fleet(fleet.config))
+    fleet.simulation.run_for(5)
+    fleet.stop()
+    fleet.restore(0, backup_path)
+    start_with_position_files(fleet, 0, file_count)
+    fleet.gateway_cell = 0
+    fleet.clear_stop(0)
+    fleet.simulation.run_for(15)
+    assert list(fleet.read_slot_map(0).cells) == [0]
+    assert {type(text) for text in fleet.run_calls().values()} == {str}

@@ -8,6 +8,7 @@ cell does not stall the others. journal/bug-restored-cell-serves-moved-slots.md 
 import asyncio
 import logging
 import time
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -57,6 +58,7 @@ class StoreCheck:
         """The latest map in the store of any cell that has answered, including this one."""
         self._map_request = MapRequest()
         self._links: dict[int, Directory] = {}
+        self._peer_link: Directory | None = None
         self._tasks: list[asyncio.Task[None]] = []
         self._started_at: float | None = None
         self._last_warning = ""
@@ -67,6 +69,7 @@ class StoreCheck:
         self._answered_maps.update(self._slot_maps.current)
         self._open_links()
         if membership.is_restore_pending:
+            self._send_offer_to_peers()
             return await self._poll_restored_store(
                 membership.restored_at_ms, membership.is_restore_forced
             )
@@ -171,17 +174,34 @@ class StoreCheck:
         offered = self._slot_maps.offered
         cells = (self._list_required_cells() | offered.cells.keys()) - {self._cell, *self._links}
         for cell in sorted(cells, key=lambda c: (c < self._cell, c))[:NEW_LINKS_PER_POLL]:
-            link = self._links[cell] = Directory(
-                self._config,
-                cell,
-                "remote",
-                self._answered_maps,
-                on_message=lambda _: None,
-                on_owner_change=lambda _: None,
-                map_request=self._map_request,
-                addresses=offered.cells[cell].schedulers if cell in offered.cells else (),
+            addresses = offered.cells[cell].schedulers if cell in offered.cells else ()
+            self._links[cell] = self._open_link(
+                cell, self._answered_maps, self._map_request, addresses
             )
-            self._tasks.append(asyncio.create_task(link.run_remote()))
+
+    def _open_link(
+        self, cell: int, maps: SlotMapCache, map_request: MapRequest, addresses: Iterable[str] = ()
+    ) -> Directory:
+        link = Directory(
+            self._config,
+            cell,
+            "remote",
+            maps,
+            on_message=lambda _: None,
+            on_owner_change=lambda _: None,
+            map_request=map_request,
+            addresses=addresses,
+        )
+        self._tasks.append(asyncio.create_task(link.run_remote()))
+        return link
+
+    def _send_offer_to_peers(self) -> None:
+        """Any scheduler can accept the restore for its cell, also one without a position file."""
+        stored, offered = self._slot_maps.current, self._slot_maps.offered
+        if offered.version > stored.version:
+            if self._peer_link is None:
+                self._peer_link = self._open_link(self._cell, SlotMapCache(stored), MapRequest())
+            self._peer_link.send_slot_map(offered)
 
     def _list_silent_cells(self) -> list[int]:
         answered = {cell for cell, link in self._links.items() if link.has_current_map()}
