@@ -70,3 +70,13 @@ def test_sdk_ignores_a_rejected_submission_without_a_model(fleet):
     fleet.client.submit_call("p", "c", build_call("large"))
     submit_call(fleet, "p", "c", "small").raise_for_status()
     assert fleet.client.wait_for_call("p", "c").model == "large"
+
+
+@pytest.mark.xfail(strict=True, reason="the name still reaches the model's former successor")
+def test_results_can_be_listed_after_the_rollback_of_a_retirement(fleet):
+    fleet.start(ALIASES)
+    submit_call(fleet, "p", "old", "large").raise_for_status()
+    assert fleet.reload(RETIRED_NAME_AS_ALIAS).returncode == 0
+    submit_call(fleet, "p", "new", "large").raise_for_status()
+    assert fleet.reload(ALIASES).returncode == 0
+    assert fleet.http.get("/v1/programs/p/results?model=large").status_code == 200

@@ -179,3 +179,12 @@ def test_claim_of_an_ended_programs_uncommitted_result_survives_a_takeover(harne
     test_claim_of_an_uncommitted_result_excludes_the_first_gateway(harness)
     harness.restart()
     assert isinstance(resend(harness, "first")[0], calls.Error)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the retry is admitted, not held")
+def test_retry_just_after_a_takeover_joins_the_call_of_a_lost_gateway(harness):
+    submit(harness, "first")
+    harness.restart()
+    replies = submit(harness, "retry", is_retry=True)
+    harness.advance(3, harness.host)
+    assert get_call_id(replies[0]) == "first"

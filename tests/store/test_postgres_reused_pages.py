@@ -236,3 +236,14 @@ async def test_read_of_a_lost_row_does_not_fail_other_reads(postgres, store):
     await write_rows(store, 2, "b")
     reads = await commit_and_archive(store, 3, reads=[ReadResults([2]), ReadResults([1])])
     assert reads[0] == ReadResult(values=[b"b"])
+
+
+@pytest.mark.xfail(strict=True, raises=StorePermanentError, reason="a report names only the table")
+async def test_loss_of_another_row_on_a_second_member_causes_a_handover(postgres, store):
+    await store.commit([build_batch(1, results=[(1, b"a"), (2, b"b")])])
+    store._pool.report_damage = partial(ReplicatedStore._report_damage, store)
+    for result_id in (1, 2):
+        postgres.execute("UPDATE plas_cell_0.loss_reports SET host_index = 1")
+        postgres.execute(f"DELETE FROM plas_cell_0.results WHERE id = {result_id}")
+        with pytest.raises(StoreUnavailableError, match="has lost a row"):
+            await store.commit([build_batch(2, reads=[ReadResults([result_id])])])
