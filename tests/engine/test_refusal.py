@@ -1,4 +1,4 @@
-"""A server's `refusal` reaches the client as the text of the result."""
+"""A server's `refusal` is part of the result."""
 
 import msgspec
 

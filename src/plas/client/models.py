@@ -30,6 +30,7 @@ class Output(msgspec.Struct):
     role: str = "assistant"
     content: str | None = None
     tool_calls: list[dict[str, Any]] | None = None
+    refusal: str | None = None
 
 
 class Usage(msgspec.Struct, gc=False):

@@ -7,7 +7,7 @@ import msgspec
 from plas.gateway.identifiers import MAX_ID_LENGTH
 from plas.gateway.sampling import Parameters, Tool
 from plas.protocol import calls
-from plas.protocol.chat import ChatMessage, ToolCall, decode_tool_calls
+from plas.protocol.chat import ChatMessage, ToolCall, decode_tool_calls, split_refusal
 
 CallId = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_ID_LENGTH)]
 
@@ -29,6 +29,7 @@ class Output(msgspec.Struct, gc=False, omit_defaults=True):
     reasoning_content: str | None = None
     reasoning: str | None = None
     """Equals `reasoning_content`. Clients know one name or the other."""
+    refusal: str | None = None
 
 
 class Usage(msgspec.Struct, gc=False):
@@ -101,7 +102,8 @@ def build_timing(timing: calls.Timing) -> Timing:
 
 def build_output(call: calls.Call) -> Output:
     tool_calls, reasoning = decode_tool_calls(call.tool_calls) or None, call.reasoning or None
-    return Output("assistant", call.text, tool_calls, reasoning, reasoning)
+    content, refusal = split_refusal(call.text, call.details)
+    return Output("assistant", content, tool_calls, reasoning, reasoning, refusal or None)
 
 
 def build_call_response(program_id: str, call: calls.Call) -> CallResponse:

@@ -49,6 +49,8 @@ class AnswerDetails(msgspec.Struct, gc=False, omit_defaults=True):
     prompt_tokens_details: dict[str, Any] | None = None
     completion_tokens_details: dict[str, Any] | None = None
     has_null_content: bool = False
+    refusal_length: int = 0
+    """The server's `refusal` is this many last characters of the text, which follow-ups repeat."""
 
 
 _details_decoder = msgspec.json.Decoder(AnswerDetails)
@@ -77,6 +79,12 @@ def decode_details(details: bytes, cached_tokens: int) -> AnswerDetails:
     if details:
         return _details_decoder.decode(details)
     return AnswerDetails({"cached_tokens": cached_tokens})
+
+
+def split_refusal(text: str, details: bytes) -> tuple[str, str]:
+    """Return the content and the refusal of the `Call` that has `text` and `details`."""
+    index = len(text) - decode_details(details, 0).refusal_length
+    return text[:index], text[index:]
 
 
 def get_token_count(usage_details: dict[str, Any] | None, name: str) -> int | None:

@@ -201,6 +201,7 @@ class Work(_TimedReport):
 
 TEXT_CHANNEL = -1
 REASONING_CHANNEL = -2
+REFUSAL_CHANNEL = -3
 
 
 class OutputDelta(msgspec.Struct, array_like=True, gc=False):
@@ -210,7 +211,7 @@ class OutputDelta(msgspec.Struct, array_like=True, gc=False):
     """
 
     channel: int
-    """`TEXT_CHANNEL`, `REASONING_CHANNEL`, or the index of a tool call for its arguments."""
+    """One of the `_CHANNEL` constants, or the index of a tool call for its arguments."""
     offset: int
     """Index of the first character of `text` in its channel."""
     text: str

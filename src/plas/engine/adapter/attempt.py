@@ -170,7 +170,8 @@ class Attempt:
     def build_finished(self, outcome: Outcome, reason: str, now: float) -> Finished:
         """Describe the end of the attempt, whose requests have all been settled."""
         output = self.output
-        text, tool_calls = output.completion.text, output.encode_tool_calls()
+        text = output.completion.text + output.completion.refusal
+        tool_calls = output.encode_tool_calls()
         return Finished(
             engine=self.dispatch.engine,
             attempt_id=self.dispatch.attempt_id,

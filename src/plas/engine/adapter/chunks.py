@@ -83,6 +83,7 @@ class Completion(msgspec.Struct):
     """The name in the response, if it has one."""
     text: str = ""
     reasoning: str = ""
+    refusal: str = ""
     tool_calls: list[ToolCall] = []
     has_output: bool = False
     has_null_content: bool = False
@@ -116,10 +117,9 @@ class Completion(msgspec.Struct):
                     tool_call_delta.index = index
             reasoning = delta.reasoning or delta.reasoning_content
             text = delta.content
-            # A result has no separate field for a refusal.
-            if delta.refusal and isinstance(delta.refusal, str) and not text:
-                text, self.has_null_content = delta.refusal, False
-            if text or reasoning or delta.tool_calls:
+            refusal = delta.refusal if isinstance(delta.refusal, str) else ""
+            self.refusal += refusal
+            if text or reasoning or refusal or delta.tool_calls:
                 self.has_output, self.final_token_count = True, None
                 if not reported_tokens:
                     self.token_count += 1

@@ -5,7 +5,13 @@ from xxhash import xxh3_64_hexdigest
 
 from plas.engine.adapter.chunks import Completion
 from plas.protocol.chat import AnswerDetails, ToolCall, is_json
-from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL, Dispatch, OutputDelta
+from plas.protocol.engines import (
+    REASONING_CHANNEL,
+    REFUSAL_CHANNEL,
+    TEXT_CHANNEL,
+    Dispatch,
+    OutputDelta,
+)
 
 
 class Output:
@@ -34,12 +40,14 @@ class Output:
 
     def encode_details(self) -> bytes:
         """Return `Finished.details`."""
-        if (usage := self.completion.usage) is None:
+        usage, refusal = self.completion.usage, self.completion.refusal
+        if usage is None and not refusal:
             return b""
         details = AnswerDetails(
-            usage.prompt_tokens_details,
-            usage.completion_tokens_details,
+            usage.prompt_tokens_details if usage else None,
+            usage.completion_tokens_details if usage else None,
             self.completion.has_null_content,
+            len(refusal),
         )
         return msgspec.json.encode(details)
 
@@ -52,6 +60,7 @@ class Output:
         deltas = [
             self._take_delta(REASONING_CHANNEL, completion.reasoning),
             self._take_delta(TEXT_CHANNEL, completion.text),
+            self._take_delta(REFUSAL_CHANNEL, completion.refusal),
         ]
         deltas = [delta for delta in deltas if delta.text]
         for index, tool_call in enumerate(self._list_tool_calls()):

@@ -29,8 +29,8 @@ from plas.gateway.sampling import (
     Parameters,
 )
 from plas.protocol.calls import Admitted, Call
-from plas.protocol.chat import AnswerDetails, ToolCall, decode_details
-from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
+from plas.protocol.chat import AnswerDetails, ToolCall, decode_details, split_refusal
+from plas.protocol.engines import REASONING_CHANNEL, REFUSAL_CHANNEL, TEXT_CHANNEL
 
 MessageT = TypeVar("MessageT")
 ToolsT = TypeVar("ToolsT")
@@ -110,6 +110,7 @@ class AssistantMessage(msgspec.Struct, gc=False, omit_defaults=True):
     reasoning_content: str | None = None
     reasoning: str | None = None
     """Equals `reasoning_content`. Clients know one name or the other."""
+    refusal: str | None = None
 
 
 class Choice(msgspec.Struct, gc=False):
@@ -151,9 +152,12 @@ class ChatRenderer(Renderer):
             decode_details(call.details, call.cached_tokens),
             call.reasoning or None,
         )
-        content = None if details.has_null_content else call.text
+        text, refusal = split_refusal(call.text, call.details)
+        content = None if details.has_null_content else text
         tool_calls = self._decode_tool_calls(call) or None
-        message = AssistantMessage("assistant", content, tool_calls, reasoning, reasoning)
+        message = AssistantMessage(
+            "assistant", content, tool_calls, reasoning, reasoning, refusal or None
+        )
         return _encode(
             ChatCompletion(
                 f"chatcmpl-{call.call_id}",
@@ -190,6 +194,8 @@ class ChatRenderer(Renderer):
             return _TEXT_CHUNK % (self._chunk_start, value)
         if channel == REASONING_CHANNEL:
             return self._render_chunk(b'{"reasoning_content":%b,"reasoning":%b}' % (value, value))
+        if channel == REFUSAL_CHANNEL:
+            return self._render_chunk(b'{"refusal":%b}' % value)
         return self._render_chunk(
             b'{"tool_calls":[{"index":%d,"function":{"arguments":%b}}]}' % (channel, value)
         )

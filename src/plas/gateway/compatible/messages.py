@@ -25,8 +25,8 @@ from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.prompts import PromptEncoder
 from plas.gateway.sampling import JsonObject
 from plas.protocol.calls import Admitted, Call, CountTokens, TokenCount
-from plas.protocol.chat import ToolCall, decode_details, get_token_count
-from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
+from plas.protocol.chat import ToolCall, decode_details, get_token_count, split_refusal
+from plas.protocol.engines import REASONING_CHANNEL, REFUSAL_CHANNEL, TEXT_CHANNEL
 from plas.protocol.segments import count_tokens
 
 SIGNATURE = "unsigned"
@@ -88,6 +88,7 @@ _DELTA_EVENT = (
 )
 _DELTA_FIELDS = {
     TEXT_CHANNEL: b'"type":"text_delta","text"',
+    REFUSAL_CHANNEL: b'"type":"text_delta","text"',
     REASONING_CHANNEL: b'"type":"thinking_delta","thinking"',
 }
 _ARGUMENTS_FIELDS = b'"type":"input_json_delta","partial_json"'
@@ -110,8 +111,7 @@ class MessageRenderer(Renderer):
         message = self._build_empty_message(call, _build_usage(call))
         if call.reasoning:
             message.content.append(ThinkingBlock(call.reasoning, SIGNATURE))
-        if call.text:
-            message.content.append(TextBlock(call.text))
+        message.content += map(TextBlock, filter(None, split_refusal(call.text, call.details)))
         message.content += map(_build_tool_use, self._decode_tool_calls(call))
         message.stop_reason, message.stop_sequence = _get_stop_reason(call), call.stop_sequence
         return _encode(message)
@@ -132,7 +132,7 @@ class MessageRenderer(Renderer):
     def _render_delta(self, channel: int, text: str) -> bytes:
         events = b""
         if channel != self._channel and channel < 0:
-            block = TextBlock("") if channel == TEXT_CHANNEL else ThinkingBlock("", "")
+            block = ThinkingBlock("", "") if channel == REASONING_CHANNEL else TextBlock("")
             events = self._start_block(channel, block)
         fields = _DELTA_FIELDS.get(channel, _ARGUMENTS_FIELDS)
         return events + _DELTA_EVENT % (self._block_indexes[channel], fields, _encode(text))
@@ -214,7 +214,9 @@ def _get_stop_reason(call: Call) -> str:
         return _STOP_REASONS[call.finish_reason]
     if call.stop_sequence:
         return "stop_sequence"
-    return "tool_use" if call.tool_calls else "end_turn"
+    if call.tool_calls:
+        return "tool_use"
+    return "refusal" if split_refusal(call.text, call.details)[1] else "end_turn"
 
 
 def _build_usage(call: Call) -> MessageUsage:

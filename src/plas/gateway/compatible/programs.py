@@ -9,6 +9,7 @@ from collections.abc import Sequence
 import msgspec
 from xxhash import xxh3_64, xxh3_64_hexdigest
 
+from plas.gateway.errors import decode_json
 from plas.gateway.hashing import EncodedMessage
 from plas.gateway.identifiers import DERIVED_ID_PREFIX, MAX_ID_LENGTH, is_valid_id
 from plas.gateway.prompts import decode_message
@@ -39,6 +40,13 @@ MAX_ROOT_LENGTH = MAX_ID_LENGTH - len(SUCCESSOR_SEPARATOR + xxh3_64_hexdigest(b"
 class Session(msgspec.Struct, gc=False):
     root: str
     is_subagent: bool
+
+
+class _EchoedRefusal(msgspec.Struct, gc=False):
+    refusal: object = None
+
+
+_refusal_decoder = msgspec.json.Decoder(_EchoedRefusal)
 
 
 def find_session(headers: dict[bytes, bytes]) -> Session | None:
@@ -87,6 +95,9 @@ def build_reply_alias(messages: Sequence[EncodedMessage], stop: str | list[str] 
         message = decode_message(messages, index)
         if message.role == "assistant":
             previous = decode_message(messages, index - 1)
+            refusal = decode_json(_refusal_decoder, messages[index], "messages", index).refusal
+            if isinstance(refusal, str) and not isinstance(message.content, list):
+                message.content = (message.content or "") + refusal
             if stop:
                 _cut_at_stop_sequence(message, [stop] if isinstance(stop, str) else stop)
             return build_message_segment(previous) + build_message_segment(message)

@@ -5,8 +5,8 @@ from abc import ABC, abstractmethod
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.tool_call_ids import tag_tool_call_id
 from plas.protocol.calls import Admitted, Call, TextDelta
-from plas.protocol.chat import ToolCall, decode_tool_calls, is_json
-from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
+from plas.protocol.chat import ToolCall, decode_tool_calls, is_json, split_refusal
+from plas.protocol.engines import REASONING_CHANNEL, REFUSAL_CHANNEL, TEXT_CHANNEL
 
 
 class Renderer(ABC):
@@ -67,7 +67,8 @@ class Renderer(ABC):
 
     def render_stream_end(self, call: Call) -> bytes:
         """Render the unsent output of the completed `call`, and the events that end a stream."""
-        texts = {REASONING_CHANNEL: call.reasoning, TEXT_CHANNEL: call.text}
+        content, refusal = split_refusal(call.text, call.details)
+        texts = {REASONING_CHANNEL: call.reasoning, TEXT_CHANNEL: content, REFUSAL_CHANNEL: refusal}
         tools = []
         for index, tool_call in enumerate(decode_tool_calls(call.tool_calls)):
             texts[index] = self._repair_arguments(tool_call.function.arguments)

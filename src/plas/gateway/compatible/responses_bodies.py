@@ -15,10 +15,14 @@ class OutputText(msgspec.Struct, gc=False, tag="output_text"):
     annotations: list[JsonObject] = []
 
 
+class Refusal(msgspec.Struct, gc=False, tag="refusal"):
+    refusal: str
+
+
 class MessageItem(msgspec.Struct, gc=False, tag="message"):
     id: str
     status: Status
-    content: list[OutputText]
+    content: list[OutputText | Refusal]
     role: Literal["assistant"] = "assistant"
 
 

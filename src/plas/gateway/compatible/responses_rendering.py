@@ -21,6 +21,7 @@ from plas.gateway.compatible.responses_bodies import (
     OutputTokensDetails,
     ReasoningItem,
     ReasoningText,
+    Refusal,
     Response,
     ResponseUsage,
     Status,
@@ -30,8 +31,8 @@ from plas.gateway.compatible.responses_chain import ResponseId, build_previous_r
 from plas.gateway.compatible.responses_request import OfferedTool, ResponsesRequest
 from plas.gateway.http.exchange import HttpError
 from plas.protocol.calls import Admitted, Call
-from plas.protocol.chat import decode_details, decode_tool_calls, get_token_count
-from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
+from plas.protocol.chat import decode_details, decode_tool_calls, get_token_count, split_refusal
+from plas.protocol.engines import REASONING_CHANNEL, REFUSAL_CHANNEL, TEXT_CHANNEL
 
 _INCOMPLETE_REASONS: dict[str | None, str] = {
     "length": "max_output_tokens",
@@ -49,6 +50,8 @@ _DELTA_FORMATS = {
     CustomToolCallItem: (b"custom_tool_call_input", b""),
 }
 """The name and the further fields of the delta events of each type of item."""
+_REFUSAL_DELTA_FORMAT = (b"refusal", b',"content_index":0')
+_PART_TYPES = {TEXT_CHANNEL: OutputText, REASONING_CHANNEL: ReasoningText, REFUSAL_CHANNEL: Refusal}
 
 _encode = msgspec.json.Encoder().encode
 
@@ -91,9 +94,14 @@ class ResponseRenderer(Renderer):
         if call.reasoning:
             item_id = self._build_item_id(REASONING_CHANNEL)
             output.append(ReasoningItem(item_id, "completed", [ReasoningText(call.reasoning)]))
-        if call.text or not call.tool_calls:
+        text, refusal = split_refusal(call.text, call.details)
+        if text or not (refusal or call.tool_calls):
             item_id = self._build_item_id(TEXT_CHANNEL)
-            output.append(MessageItem(item_id, "completed", [OutputText(call.text)]))
+            self._item_indexes[TEXT_CHANNEL] = len(output)
+            output.append(MessageItem(item_id, "completed", [OutputText(text)]))
+        if refusal:
+            item_id = self._build_item_id(REFUSAL_CHANNEL)
+            output.append(MessageItem(item_id, "completed", [Refusal(refusal)]))
         self._verbatim_channels = self._find_cut_inputs(call)
         for index, tool_call in enumerate(self._decode_tool_calls(call)):
             item = self._build_tool_item(index, tool_call.id, tool_call.function.name)
@@ -117,7 +125,7 @@ class ResponseRenderer(Renderer):
         if self._channel is None:
             return self._render_event("in_progress", response=self._response)
         # At `in_progress`, the JavaScript SDK would replace the output that it has accumulated.
-        return self._render_delta_event(self._item_indexes[self._channel], "")
+        return self._render_delta_event(self._channel, "")
 
     def render_stream_error(self, error: HttpError) -> bytes:
         # The API has a fixed set of codes, and clients retry `server_error`.
@@ -149,13 +157,12 @@ class ResponseRenderer(Renderer):
         events = b""
         if channel != self._channel and channel < 0:
             events = self._add_text_item(channel, len(self._sent_texts[channel]) - len(text))
-        index = self._item_indexes[channel]
-        item = self._response.output[index]
+        item = self._response.output[self._item_indexes[channel]]
         if type(item) is CustomToolCallItem and channel not in self._verbatim_channels:
             reader = self._input_readers.setdefault(channel, InputReader())
             if not (text := reader.read_new_input(self._sent_texts[channel])):
                 return b""
-        return events + self._render_delta_event(index, text)
+        return events + self._render_delta_event(channel, text)
 
     def _render_late_arguments(self, channel: int, text: str) -> bytes:
         events = super()._render_late_arguments(channel, text)
@@ -164,9 +171,10 @@ class ResponseRenderer(Renderer):
         self._complete_tool_item(channel, item, item.status, self._sent_texts[channel] + text)
         return events
 
-    def _render_delta_event(self, index: int, text: str) -> bytes:
+    def _render_delta_event(self, channel: int, text: str) -> bytes:
+        index, is_refusal = self._item_indexes[channel], channel == REFUSAL_CHANNEL
         item = self._response.output[index]
-        name, fields = _DELTA_FORMATS[type(item)]
+        name, fields = _REFUSAL_DELTA_FORMAT if is_refusal else _DELTA_FORMATS[type(item)]
         values = (name, name, self._event_count, _encode(item.id), index, _encode(text), fields)
         self._event_count += 1
         return _DELTA_EVENT % values
@@ -181,11 +189,11 @@ class ResponseRenderer(Renderer):
         return events + self._render_event(status, response=self._response)
 
     def _add_text_item(self, channel: int, offset: int) -> bytes:
-        item_id, is_text = self._build_item_id(channel), channel == TEXT_CHANNEL
+        item_id, is_text = self._build_item_id(channel), channel != REASONING_CHANNEL
         item = (MessageItem if is_text else ReasoningItem)(item_id, "in_progress", [])
         events = self._add_item(channel, item)
         self._item_offset = offset
-        part = OutputText("") if is_text else ReasoningText("")
+        part = _PART_TYPES[channel]("")
         return events + self._render_item_event("content_part.added", content_index=0, part=part)
 
     def _add_item(self, channel: int, item: OutputItem) -> bytes:
@@ -207,13 +215,16 @@ class ResponseRenderer(Renderer):
                 reader = self._input_readers.get(self._channel, InputReader())
                 is_verbatim = self._channel in self._verbatim_channels
                 remainder = "" if is_verbatim else reader.read_remaining_input(text)
-                events = self._render_delta_event(index, remainder) if remainder else b""
+                events = self._render_delta_event(self._channel, remainder) if remainder else b""
                 events += render("custom_tool_call_input.done", input=item.input)
             else:
                 events = render("function_call_arguments.done", name=item.name, arguments=text)
         else:
             item.status, text = status, text[self._item_offset :]
-            if isinstance(item, MessageItem):
+            if isinstance(item, MessageItem) and self._channel == REFUSAL_CHANNEL:
+                item.content = [Refusal(text)]
+                events = render("refusal.done", content_index=0, refusal=text)
+            elif isinstance(item, MessageItem):
                 item.content = [OutputText(text)]
                 events = render("output_text.done", content_index=0, text=text, logprobs=[])
             else:
@@ -229,8 +240,10 @@ class ResponseRenderer(Renderer):
         self._response.model = call.model or self._response.model
 
     def _build_item_id(self, channel: int) -> str:
-        prefix = "msg" if channel == TEXT_CHANNEL else "rs"
-        index = len(self._response.output) if channel in self._item_indexes else 0
+        is_reasoning = channel == REASONING_CHANNEL
+        prefix = "rs" if is_reasoning else "msg"
+        prefix_channels = {channel} if is_reasoning else {TEXT_CHANNEL, REFUSAL_CHANNEL}
+        index = len(self._response.output) if self._item_indexes.keys() & prefix_channels else 0
         if self._id.is_stored:
             return self._id.encode_item_id(prefix, index)
         return f"{prefix}_{self._id.call_id}" + (f"_{index}" if index else "")
