@@ -118,8 +118,11 @@ def test_stopped_replay_passes_and_another_tenants_key_is_an_error(tmp_path, mon
     assert "belongs to tenant 'b'" in process.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="only a ledger or a reread shows that the call was running")
-def test_long_unstreamed_call_of_a_stopped_replay_passes_without_ledgers():
+@pytest.mark.parametrize(
+    ("reread_records", "expected"),
+    [([], ["evidence"]), ([Failure(1000.0, *KEY, "c", 404)], ["P4"])],
+)
+def test_long_unstreamed_call_without_a_ledger_needs_a_reread(reread_records, expected):
     run = Run(ledger=None)
-    run.add_call_c(Abandoned(20.0 + 2 * BOUND_S, *KEY, "c"))
-    assert run.list_failed_checks() == []
+    run.add_call_c(Abandoned(20.0 + 2 * BOUND_S, *KEY, "c"), *reread_records)
+    assert run.list_failed_checks() == expected

@@ -73,7 +73,10 @@ def check_admission(evidence: Evidence, program: ProgramLog) -> Iterator[Violati
         message = None
         last_failure = call.failures[-1] if call.failures else None
         is_dropped = _is_dropped_before_abandonment(evidence, call)
-        if call.get_acknowledged_at() is None and (is_dropped or not call.is_abandoned()):
+        if is_dropped and call.is_abandoned():
+            reason = "the call was either dropped or still running; pass --ledger or --url"
+            yield build_violation("evidence", program, call.call_id, reason)
+        elif call.get_acknowledged_at() is None and (is_dropped or not call.is_abandoned()):
             if call.pendings:
                 message = "the call was admitted and has no result"
             elif is_dropped or call.find_submitted_at() is not None:
