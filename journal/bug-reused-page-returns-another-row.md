@@ -13,11 +13,11 @@ sessions use no index-only scans. Lost rows that went unnoticed now raise `data_
 program's call index entries, commits that the archive or a prompt needs, and rows of `shards`, `archive_positions` and `log_heads`.
 A TOAST index can lead to another value's chunks in the same way, so new values of over 2,000 bytes have checksums.
 An acquisition in the replicated store checks the shard's newest results, before a write can reuse their page. If two members
-lack data of one table within an hour, the error is permanent, and causes no further handover.
+lack the same row within an hour, the error is permanent, and causes no further handover.
 
 **Open.** A write can still reuse any other zeroed page first, and replication then empties it on the standbys. SQL cannot tell
 such a page from a new one without a scan of the table. Each read of such a row stops its scheduler, because a read has no
-error of its own. Large values that earlier releases wrote have no checksums.
+error of its own. Migration 14 adds the checksums of earlier releases' large values, except in the log, which ages out.
 
 **Cost.** SHA-256 of large values, and 256 lookups per acquisition.
 One more row of `stored_keys` per archived prompt and indexed call, which migration 13 fills. Dropped results and

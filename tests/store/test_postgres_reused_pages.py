@@ -17,9 +17,10 @@ from plas.store.interface import (
     StorePermanentError,
     StoreUnavailableError,
 )
+from plas.store.migrations.catalog import list_migrations
 from plas.store.postgres.replicated import ReplicatedStore
 from tests.store.test_postgres_proofs import connect_store
-from tests.store.writer import build_batch, open_and_acquire
+from tests.store.writer import LAYOUT, build_batch, open_and_acquire
 
 pytestmark = pytest.mark.anyio
 
@@ -238,7 +239,6 @@ async def test_read_of_a_lost_row_does_not_fail_other_reads(postgres, store):
     assert reads[0] == ReadResult(values=[b"b"])
 
 
-@pytest.mark.xfail(strict=True, raises=StorePermanentError, reason="a report names only the table")
 async def test_loss_of_another_row_on_a_second_member_causes_a_handover(postgres, store):
     await store.commit([build_batch(1, results=[(1, b"a"), (2, b"b")])])
     store._pool.report_damage = partial(ReplicatedStore._report_damage, store)
@@ -247,3 +247,27 @@ async def test_loss_of_another_row_on_a_second_member_causes_a_handover(postgres
         postgres.execute(f"DELETE FROM plas_cell_0.results WHERE id = {result_id}")
         with pytest.raises(StoreUnavailableError, match="has lost a row"):
             await store.commit([build_batch(2, reads=[ReadResults([result_id])])])
+
+
+@pytest.mark.parametrize("has_lost_chunks", [False, True])
+async def test_migration_adds_the_checksums_of_large_values(postgres, monkeypatch, has_lost_chunks):
+    value = f"'\\x{random.Random(0).randbytes(100_000).hex()}'"
+    async with connect_store(postgres) as store:
+        with monkeypatch.context() as patch:
+            migrations = [item for item in list_migrations("postgres", None) if item[0] <= 12]
+            patch.setattr("plas.store.postgres.migration.list_migrations", lambda *_: migrations)
+            await store.create_missing_schema(LAYOUT)
+        set_toast_index_flag(postgres, "programs", f"indisready = {not has_lost_chunks}")
+        postgres.execute(
+            f"INSERT INTO plas_cell_0.results VALUES (1, 0, 0, {value})",
+            f"INSERT INTO plas_cell_0.programs VALUES (0, 0, 1, 'a', {value})",
+            f"INSERT INTO plas_cell_0.archived_prompts VALUES (0, 'a', {value}, 0)",
+        )
+        set_toast_index_flag(postgres, "programs", "indisready = true")
+        await store.open(LAYOUT)
+    [(expected, *checksums)] = postgres.execute(
+        "SET search_path = plas_cell_0",
+        f"""SELECT compute_checksums({value}), r.checksums, content_checksums, p.checksums
+            FROM results r, programs p, archived_prompts""",
+    )
+    assert checksums == [expected, expected, None if has_lost_chunks else expected]

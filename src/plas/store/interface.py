@@ -8,7 +8,7 @@ import msgspec
 
 from plas.protocol.statistics import StoreStatus
 
-SCHEMA_VERSION = 13
+SCHEMA_VERSION = 14
 LOG_PAGE_BYTES = 8 << 20
 """A takeover reads the log in pages, each of which ends once it has this size."""
 MAX_PURGED_ROW_COUNT = 256

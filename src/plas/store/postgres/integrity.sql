@@ -213,19 +213,20 @@ BEGIN
         AND hash_blocks(blocks) <> substr(checksums, first_block * 8 + 1, block_count * 8)
     THEN
         RAISE data_corrupted USING TABLE = table_name,
-            MESSAGE = format('a value in table %s does not match its checksum', table_name);
+            MESSAGE = format('a value in table %s does not match its checksum %s',
+                table_name, encode(substr(checksums, 1, 8), 'hex'));
     END IF;
     RETURN substr(blocks, byte_offset % 32768 + 1, byte_count);
 END $$;
 
--- `age_s` is the age of the host's own report, or null unless another host has a report too.
-CREATE PROCEDURE record_loss(lost_table text, reporter_index integer, OUT age_s double precision)
+-- `age_s` is the age of the host's own report, or null unless another host has the same one.
+CREATE PROCEDURE record_loss(loss_message text, reporter_index integer, OUT age_s double precision)
 LANGUAGE plpgsql AS $$
 BEGIN
     SET LOCAL synchronous_commit = local;
     DELETE FROM loss_reports WHERE abs(date_part('epoch', now() - reported_at)) > 3600;
-    INSERT INTO loss_reports VALUES (lost_table, reporter_index) ON CONFLICT DO NOTHING;
+    INSERT INTO loss_reports VALUES (loss_message, reporter_index) ON CONFLICT DO NOTHING;
     SELECT date_part('epoch', now() - min(reported_at) FILTER (WHERE host_index = reporter_index))
-    INTO age_s FROM loss_reports WHERE table_name = lost_table HAVING count(*) > 1;
+    INTO age_s FROM loss_reports WHERE message = loss_message HAVING count(*) > 1;
     COMMIT;
 END $$;

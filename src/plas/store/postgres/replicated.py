@@ -92,7 +92,7 @@ async def _rebuild_indexes(pool: PrimaryPool, table_name: str) -> None:
 async def _handle_repeated_loss(
     pool: PrimaryPool, error: asyncpg.DataCorruptedError, host_index: int
 ) -> bool:
-    """Return false unless another member has lacked data of the same table.
+    """Return false unless another member has lacked the same row or value.
 
     In that case the loss has been replicated, and a further handover cannot help. This then returns
     true if a retry can succeed, and otherwise raises `StorePermanentError`.
@@ -105,7 +105,7 @@ async def _handle_repeated_loss(
     with suppress(StoreUnavailableError):
         async with pool.use_connection() as connection:
             call = "CALL record_loss($1, $2, NULL)"
-            age_s = await connection.fetchval(call, table_name, host_index)
+            age_s = await connection.fetchval(call, error.args[0], host_index)
     if age_s is None:
         return False
     if not toast_match or age_s >= TOAST_REINDEX_WINDOW_S:

@@ -10,7 +10,11 @@ from plas.store.migrations.catalog import (
     compute_initial_shard,
     list_migrations,
 )
-from plas.store.sqlite.checksums import fill_checksums, register_checksum_function
+from plas.store.sqlite.checksums import (
+    create_shard_triggers,
+    fill_checksums,
+    register_checksum_function,
+)
 
 
 def read_schema_version(connection: sqlite3.Connection, layout: Layout) -> int | None:
@@ -66,6 +70,7 @@ def migrate_database(connection: sqlite3.Connection, layout: Layout) -> None:
                 INSERT INTO shards (shard)
                     VALUES {", ".join(f"({shard})" for shard in range(layout.shard_count))};"""
         else:
+            create_shard_triggers(connection)
             script = f"UPDATE shards SET epoch = epoch + 1 WHERE epoch > 0; {script}"
         connection.create_function("compute_initial_shard", 2, compute_initial_shard)
         with connection:
