@@ -14,3 +14,8 @@ return to the backup's shards was planned.
 
 **Test.** `test_restore_from_before_a_retirement_and_a_change_of_the_shard_count` in
 `tests/fault_simulation/test_restored_shards.py`.
+
+Its case from one shard to two once timed out and was removed. The fault was the test's: it gave two shards one engine,
+so the resize rightly waited for another. It also expected one shard afterwards, although the added shard has only the
+retired cell's slots and needs no revert. This test and two others took the expected results from the table `programs`,
+which has no live program, and so compared none. They now select them by the slot map.

@@ -10,7 +10,7 @@ stopped the cell and was stored, after which the shards could not be reverted.
 
 **Fix.** A restored cell whose shards can be reverted waits for the deciding cell, also when forced. Its warning says
 so, and no longer advises a clear. Without any position file or a running node, the cell cannot know of the later map, and
-still stops once it learns of it; restore the backup again then.
+stops once it learns of it, but [keeps its programs](bug-cleared-restore-without-position-files.md).
 
 **Cost.** A deciding cell that is lost for good must first be started from a backup or an empty store.
 

@@ -12,7 +12,7 @@ addresses.
 has `shard_count = 0`. That cell's former slots cause no stop, since the clear has given it up. Any other missed move
 still does.
 
-**Cost.** Without a position file or a running node, no later map is known, and the bug remains.
+**Cost.** None. [Another entry](bug-cleared-restore-without-position-files.md) covers a cell that knows no later map.
 
 **Test.** `test_restore_from_before_the_retirement_of_a_listed_cell` in
 `tests/fault_simulation/test_restored_shards.py`.

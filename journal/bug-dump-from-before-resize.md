@@ -14,7 +14,7 @@ missed resize stores the later map. A position file names its fleet and cell.
 The same model showed two more paths. Ending the wait for a lost cell skipped the decision, and now only forces it. A restored cell with its
 backup's configuration decided after 1 s although running nodes named a later cell, and now [waits for it](bug-restored-cell-replaces-slot-map.md).
 
-**Cost.** A cell that has lost commits and also missed a resize stops twice, once for each cause.
+**Cost.** A cell that has lost commits and also missed a resize [can stop twice](bug-outdated-store-stops-twice.md), once for each cause.
 
 **Tests.** tests/operations/test_external_restore.py, and `test_restored_cell_keeps_every_program_if_the_added_cell_is_lost` in
 tests/fault_simulation/test_stale_stores.py.

@@ -8,11 +8,13 @@ acknowledged commit".
 **Cause.** The schedulers of the cell that was given up have left their position files, which look like evidence of a
 lost store.
 
-**Fix.** Open, and not attempted. The files could be ignored if the fleet's later map lacks the cell, but they are
-checked before any other cell answers, and a resize can add the cell to the map by then. Deferring the check risks
-serving a store that really was lost.
+**Fix.** An added cell with an empty store defers the stop until a serving cell has answered. If that cell's map is not
+older than the file's and gives the cell no slot, the fleet needs nothing from the former store. The scheduler then
+records a restore, which makes the earlier positions obsolete, also those of running gateways. The wait is safe: a resize
+assigns no slot before the cell serves.
 
-**Cost.** The operator deletes that cell's position files with its store.
+**Cost.** An added cell that has really lost its store stops up to 10 s later while no other cell answers. It still needs
+one `--clear-rollback` if no other cell serves in that time, or if a scheduler without a file has used the new store first.
 
-**Test.** The expected failure `test_cell_that_a_restore_gave_up_is_added_again` in
+**Test.** `test_cell_that_a_restore_gave_up_is_added_again` and `test_added_cell_that_has_lost_its_store_stops` in
 `tests/fault_simulation/test_restored_shards.py`.

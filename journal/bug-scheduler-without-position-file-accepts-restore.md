@@ -8,10 +8,8 @@ of the shard count, 6 of 60 results were lost. After another cell's retirement, 
 **Cause.** Only the scheduler with the file knew the later map, but either could accept the restore for the cell.
 
 **Fix.** While a restore is pending, a scheduler sends a later map to its cell's other schedulers, as a gateway that had
-kept running would. The bug stays open if no running node knows the later map at the clear: nothing then distinguishes
-the backup's map from the latest.
+kept running would. [Another entry](bug-cleared-restore-without-position-files.md) covers a cell without any file.
 
 **Cost.** One connection to each scheduler of the cell during that wait.
 
 **Test.** The two tests `test_cleared_cell_*_lacks_position_files` in `tests/fault_simulation/test_restored_shards.py`.
-Their cases without any file are expected failures.

@@ -6,9 +6,17 @@ from plas.deploy.data_directory import CellSize
 from plas.deploy.resize_connection import resize_fleet
 from plas.store.interface import StorePermanentError
 from tests.fault_simulation import test_stale_stores
-from tests.fault_simulation.test_stale_stores import SeparateRolesFleet
+from tests.fault_simulation.test_stale_stores import ROLES, SeparateRolesFleet
 
 start_fleet = test_stale_stores.start_fleet
+
+
+def select_results(results, slot_map, cell):
+    selected = {
+        key: results[key] for key in results if slot_map.locate_program("t", key)[0] == cell
+    }
+    assert selected
+    return selected
 
 
 @pytest.mark.parametrize("role", ["gateway", "engine"])
@@ -48,7 +56,6 @@ def test_cell_from_before_a_change_of_its_shard_count_keeps_its_programs(
     assert (fleet.run_calls(), fleet.run_calls("c1")) == (results, later_results)
 
 
-@pytest.mark.xfail(strict=True, raises=StorePermanentError, reason="each loss has its own stop")
 def test_unmarked_store_from_before_a_shrink_needs_one_clear(start_fleet):
     fleet = start_fleet(3, SeparateRolesFleet)
     old_copy = fleet.back_up(1)
@@ -57,7 +64,7 @@ def test_unmarked_store_from_before_a_shrink_needs_one_clear(start_fleet):
     fleet.stop(1, ["store", "scheduler"])
     fleet.replace_store(1, old_copy)
     fleet.start()
-    fleet.expect_stop(1, "lost acknowledged commit")
+    fleet.expect_stop(1, "older than a resize")
     fleet.clear_stop(1)
     assert {type(text) for text in fleet.run_calls("new").values()} == {str}
 
@@ -66,7 +73,7 @@ def test_unmarked_store_from_before_a_shrink_needs_one_clear(start_fleet):
 def test_cleared_cell_with_other_shards_waits_for_the_first_cell(start_fleet, is_first_cell_lost):
     fleet = start_fleet(2, SeparateRolesFleet)
     results, backup_path = fleet.run_calls(), fleet.back_up(1)
-    expected = {key: results[key] for key in sorted(fleet.list_stored_ids(1))}
+    expected = select_results(results, fleet.config.build_initial_map(), 1)
     fleet.resize(2, 2)
     fleet.stop()
     fleet.restore(1, backup_path)
@@ -87,7 +94,8 @@ def test_cleared_cell_with_other_shards_waits_for_the_first_cell(start_fleet, is
 def test_restore_from_before_the_retirement_of_a_listed_cell(start_fleet, is_retired_cell_restored):
     fleet = start_fleet(2, SeparateRolesFleet)
     results, backup_paths = fleet.run_calls(), [fleet.back_up(0), fleet.back_up(1)]
-    program_ids = sorted(results if is_retired_cell_restored else fleet.list_stored_ids(0))
+    own_results = select_results(results, fleet.config.build_initial_map(), 0)
+    program_ids = sorted(results if is_retired_cell_restored else own_results)
     fleet.apply_sizes([CellSize("sqlite", 1, 1, 1), CellSize("sqlite", 0, 1, 0)])
     fleet.run_command(resize_fleet(fleet.config))
     fleet.simulation.run_for(5)
@@ -106,13 +114,15 @@ def test_restore_from_before_the_retirement_of_a_listed_cell(start_fleet, is_ret
     assert {type(text) for text in fleet.run_calls("new").values()} == {str}
 
 
-@pytest.mark.xfail(strict=True, raises=StorePermanentError, reason="its position files remain")
-def test_cell_that_a_restore_gave_up_is_added_again(start_fleet):
+@pytest.mark.parametrize("stopped_roles", [ROLES, ["store", "scheduler"]])
+def test_cell_that_a_restore_gave_up_is_added_again(start_fleet, stopped_roles):
     fleet = start_fleet(1, SeparateRolesFleet)
     results, backup_path, old_sizes = fleet.run_calls(), fleet.back_up(0), fleet.identity.cell_sizes
     fleet.resize(2)
     grown_plan = fleet.plan
-    fleet.stop()
+    fleet.run_calls()
+    fleet.stop(1)
+    fleet.stop(0, stopped_roles)
     fleet.restore(0, backup_path)
     fleet.replace_store(1, None)
     fleet.apply_sizes(old_sizes)
@@ -123,9 +133,39 @@ def test_cell_that_a_restore_gave_up_is_added_again(start_fleet):
     fleet.plan = grown_plan  # The added cell gets its former addresses.
     fleet.resize(2)
     assert fleet.run_calls() == results
+    fleet.stop()
+    fleet.start()
+    assert fleet.run_calls() == results
 
 
-@pytest.mark.parametrize(("old_shard_count", "new_shard_count"), [(2, 1)])
+@pytest.mark.parametrize(
+    ("stopped_cell", "message"), [(1, "older than a resize"), (None, "lost acknowledged commit")]
+)
+def test_added_cell_that_has_lost_its_store_stops(start_fleet, stopped_cell, message):
+    fleet = start_fleet(1, SeparateRolesFleet)
+    fleet.resize(2)
+    fleet.run_calls()
+    fleet.stop(stopped_cell)
+    fleet.replace_store(1, None)
+    fleet.start(1)
+    fleet.expect_stop(1, message)
+
+
+def test_unmarked_stores_of_all_cells_return_to_before_a_shrink(start_fleet):
+    fleet = start_fleet(2, SeparateRolesFleet)
+    results, old_copies = fleet.run_calls(), [fleet.back_up(0), fleet.back_up(1)]
+    retire_cell(fleet, 1)
+    for cell, old_copy in enumerate(old_copies):
+        fleet.replace_store(cell, old_copy)
+    fleet.start(0)
+    fleet.expect_stop(0, "lost acknowledged commit")
+    fleet.start(1, ["store"])
+    fleet.clear_stop(0)
+    fleet.clear_stop(1)
+    assert fleet.send_requests("GET", "/calls/c0") == results
+
+
+@pytest.mark.parametrize(("old_shard_count", "new_shard_count"), [(2, 1), (1, 2)])
 def test_restore_from_before_a_retirement_and_a_change_of_the_shard_count(
     start_fleet, old_shard_count, new_shard_count
 ):
@@ -133,7 +173,7 @@ def test_restore_from_before_a_retirement_and_a_change_of_the_shard_count(
     if old_shard_count > 1:
         fleet.resize(2, old_shard_count)
     results, backup_path = fleet.run_calls(), fleet.back_up(0)
-    expected = {key: results[key] for key in sorted(fleet.list_stored_ids(0))}
+    expected = select_results(results, fleet.config.build_initial_map(), 0)
     kept_size = CellSize("sqlite", new_shard_count, 2, 2)  # Each reverted shard needs an engine.
     fleet.apply_sizes([kept_size, CellSize("sqlite", 0, 1, 0)])
     fleet.run_command(resize_fleet(fleet.config))
@@ -146,13 +186,18 @@ def test_restore_from_before_a_retirement_and_a_change_of_the_shard_count(
     fleet.clear_stop(0)
     assert fleet.send_requests("GET", "/calls/c0", list(expected)) == expected
     assert {type(text) for text in fleet.run_calls("new").values()} == {str}
-    assert fleet.read_slot_map(0).get_shard_count(0) == old_shard_count
+    # An added shard has only the retired cell's slots, so it needs no revert.
+    assert fleet.read_slot_map(0).get_shard_count(0) == 2
 
 
-POSITION_FILE_COUNTS = [
-    1,
-    pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="no node knows the later map")),
-]
+def retire_cell(fleet, cell):
+    """Give `cell` no shards but keep its addresses, and then stop the fleet."""
+    sizes = list(fleet.identity.cell_sizes)
+    sizes[cell] = CellSize("sqlite", 0, 1, 0)
+    fleet.apply_sizes(sizes)
+    fleet.run_command(resize_fleet(fleet.config))
+    fleet.simulation.run_for(5)
+    fleet.stop()
 
 
 def start_with_position_files(fleet, cell, file_count):
@@ -167,7 +212,7 @@ def start_with_position_files(fleet, cell, file_count):
     fleet.simulation.run_for(6)
 
 
-@pytest.mark.parametrize("file_count", POSITION_FILE_COUNTS)
+@pytest.mark.parametrize("file_count", [1, 0])
 def test_cleared_cell_with_other_shards_lacks_position_files(start_fleet, file_count):
     fleet = start_fleet(2, SeparateRolesFleet)
     results, backup_path = fleet.run_calls(), fleet.back_up(1)
@@ -178,22 +223,88 @@ def test_cleared_cell_with_other_shards_lacks_position_files(start_fleet, file_c
     fleet.clear_stop(1)
     fleet.simulation.run_for(15)
     fleet.start()
+    if not file_count:
+        clear_next_stop(fleet, 1)
     fleet.simulation.run_for(10)
     assert fleet.send_requests("GET", "/calls/c0") == results
 
 
-@pytest.mark.parametrize("file_count", POSITION_FILE_COUNTS)
-def test_cleared_cell_from_before_a_retirement_lacks_position_files(start_fleet, file_count):
-    fleet = start_fleet(2, SeparateRolesFleet)
-    backup_path = fleet.back_up(0)
-    fleet.apply_sizes([CellSize("sqlite", 1, 1, 1), CellSize("sqlite", 0, 1, 0)])
-    fleet.run_command(resize_fleet(fleet.config))
+def clear_next_stop(fleet, cell):
+    with pytest.raises(StorePermanentError, match=f"cell {cell} is older than"):
+        fleet.simulation.run_for(30)
+    fleet.stop(cell, ["scheduler"])
+    fleet.simulation._errors.clear()
+    fleet.clear_stop(cell)
+
+
+@pytest.mark.parametrize("cell", [0, 1])
+def test_unmarked_store_with_other_shards_keeps_its_programs(start_fleet, cell):
+    fleet = start_fleet(2)
+    results, old_copy = fleet.run_calls(), fleet.back_up(cell)
+    fleet.resize(2, 2)
+    fleet.stop()
+    fleet.replace_store(cell, old_copy)
+    fleet.start(1 - cell)
     fleet.simulation.run_for(5)
+    fleet.start()
+    clear_next_stop(fleet, cell)
+    assert fleet.send_requests("GET", "/calls/c0") == results
+
+
+def test_intact_cell_keeps_its_programs_after_the_first_cell_was_cleared_alone(start_fleet):
+    fleet = start_fleet(2)
+    results, backup_path = fleet.run_calls(), fleet.back_up(0)
+    fleet.resize(2, 2)
     fleet.stop()
     fleet.restore(0, backup_path)
-    start_with_position_files(fleet, 0, file_count)
-    fleet.gateway_cell = 0
+    fleet.start(0)
     fleet.clear_stop(0)
     fleet.simulation.run_for(15)
-    assert list(fleet.read_slot_map(0).cells) == [0]
+    fleet.start()
+    clear_next_stop(fleet, 1)
+    assert fleet.send_requests("GET", "/calls/c0") == results
+
+
+@pytest.mark.parametrize(("cell", "file_count"), [(0, 1), (0, 0), (1, 0)])
+def test_cleared_cell_from_before_a_retirement_lacks_position_files(start_fleet, cell, file_count):
+    fleet = start_fleet(2, SeparateRolesFleet)
+    results, backup_path = fleet.run_calls(), fleet.back_up(cell)
+    expected = select_results(results, fleet.config.build_initial_map(), cell)
+    retire_cell(fleet, 1 - cell)
+    fleet.restore(cell, backup_path)
+    start_with_position_files(fleet, cell, file_count)
+    fleet.gateway_cell = cell
+    fleet.clear_stop(cell)
+    fleet.simulation.run_for(15)
+    assert list(fleet.read_slot_map(cell).cells) == [cell]
+    assert fleet.send_requests("GET", "/calls/c0", list(expected)) == expected
+    assert {type(text) for text in fleet.run_calls("new").values()} == {str}
+    fleet.run_command(resize_fleet(fleet.config))
+
+
+def test_cell_from_before_a_removal_waits_for_a_clear_without_position_files(start_fleet):
+    fleet = start_fleet(2)
+    backup_path = fleet.back_up(0)
+    fleet.resize(1)
+    fleet.stop()
+    fleet.restore(0, backup_path)
+    fleet.start()
+    fleet.simulation.run_for(20)
+    fleet.clear_stop(0)
     assert {type(text) for text in fleet.run_calls().values()} == {str}
+
+
+def test_cleared_cell_waits_for_a_cell_that_can_have_the_retired_cells_programs(start_fleet):
+    fleet = start_fleet(3)
+    results, backup_path = fleet.run_calls(), fleet.back_up(0)
+    expected = select_results(results, fleet.config.build_initial_map(), 0)
+    retire_cell(fleet, 1)
+    expected |= select_results(results, fleet.read_slot_map(2), 2)
+    fleet.restore(0, backup_path)
+    fleet.start(0)
+    fleet.gateway_cell = 0
+    fleet.clear_stop(0)
+    fleet.simulation.run_for(30)
+    fleet.start(2)
+    assert fleet.send_requests("GET", "/calls/c0", list(expected)) == expected
+    assert {type(text) for text in fleet.run_calls("new").values()} == {str}

@@ -9,7 +9,7 @@ from plas.deploy.backup_plan import find_latest_map
 from plas.deploy.data_directory import read_json
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ClusterConfig, ConfigError
-from plas.scheduler.server.slot_maps import has_missed_resize, plan_reverted_map
+from plas.scheduler.server.slot_maps import lacks_moved_programs
 
 CELL_FILE = "cell.json"
 
@@ -37,8 +37,7 @@ def check_backup_set(backup_dirs: list[Path], config: ClusterConfig) -> list[int
     for cell in latest.cells:
         if (slot_map := slot_maps.get(cell)) is None:
             raise ConfigError(f"the backups lack cell {cell}")
-        is_outdated = has_missed_resize(slot_map, latest, cell, allows_lost_slots=True)
-        if is_outdated and not plan_reverted_map(slot_map, latest, cell):
+        if lacks_moved_programs(slot_map, latest, cell):
             raise ConfigError(
                 f"the backup of cell {cell} lacks the programs that a later resize has moved into "
                 "it; back it up again"

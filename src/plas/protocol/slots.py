@@ -112,6 +112,12 @@ class SlotMap(Message):
     def has_shard(self, address: ShardAddress) -> bool:
         return address[1] < self.get_shard_count(address[0])
 
+    def has_slots(self, cell: int) -> bool:
+        """Return whether `cell` has a slot, also as the source or target of an open resize."""
+        resize = self.resize
+        assignments = (resize.source, resize.target) if resize else (self.assignment,)
+        return any(shard[0] == cell for item in assignments if item for shard in item.shards)
+
 
 class SlotMapCache:
     """The latest map that one process knows."""
@@ -231,6 +237,29 @@ def revert_shards(
         version=current.version + 1,
         cells=current.cells | {cell: entry},
         assignment=_merge_ranges(ranges),
+    )
+
+
+def remove_cells(current: SlotMap, lost_cells: Collection[int]) -> SlotMap | None:
+    """Return the successor of `current` in which each model's first cell has its lost slots.
+
+    No other slot moves. Return None if a model has only `lost_cells`, or if a resize is open.
+    """
+    if current.resize:
+        return None
+    cells = {cell: entry for cell, entry in current.cells.items() if cell not in lost_cells}
+    get_model_index = current.model_table.get_model_index
+    first_cells = {get_model_index(cell): cell for cell in sorted(cells, reverse=True)}
+    ranges: list[SlotRange] = []
+    for start, end, shard in current.assignment.iterate_ranges():
+        shards = [shard]
+        if shard[0] in lost_cells:
+            if (cell := first_cells.get(get_model_index(shard[0]))) is None:
+                return None
+            shards = list_shards({cell: cells[cell]})
+        ranges += _plan_ranges([(start, end, shard)], dict.fromkeys(shards, 1.0))
+    return replace(
+        current, version=current.version + 1, cells=cells, assignment=_merge_ranges(ranges)
     )
 
 

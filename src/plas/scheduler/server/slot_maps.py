@@ -97,6 +97,12 @@ def plan_reverted_map(
     return revert_shards(latest, restored, cell, lost_cells) if is_needed else None
 
 
+def lacks_moved_programs(restored: SlotMap, latest: SlotMap, cell: int) -> bool:
+    """Return whether a store with `restored` can serve neither `latest` nor a reverted map."""
+    is_outdated = has_missed_resize(restored, latest, cell, allows_lost_slots=True)
+    return is_outdated and revert_shards(latest, restored, cell) is None
+
+
 class StoredSlotMap(SlotMapCache):
     """A map is used only once it is stored, so no later owner of a shard has an earlier one."""
 
@@ -145,14 +151,16 @@ class StoredSlotMap(SlotMapCache):
         await self._exchange_map(slot_map)
 
     async def stop_cell(self, later_map: SlotMap, missed_change: str) -> NoReturn:
+        """The store takes the latest map, unless a revert of that map can keep its programs."""
         self.offer(later_map)
         problem = f"the store of cell {self._cell} is older than {missed_change}"
-        await self._store.stop_cell(problem, missed_map=self._encode_latest_map())
-
-    def _encode_latest_map(self) -> SlotMapRow:
-        slot_map = max(self.current, self.offered, key=lambda item: item.version)
-        body = msgspec.msgpack.encode(slot_map)
-        return SlotMapRow(slot_map.version, body, slot_map.get_shard_count(self._cell))
+        latest = max(self.current, self.offered, key=lambda item: item.version)
+        has_commits = any(position.commit_number for position in self._store.list_positions())
+        if has_commits and plan_reverted_map(self.current, latest, self._cell):
+            await self._store.stop_cell(problem)
+        body, shard_count = msgspec.msgpack.encode(latest), latest.get_shard_count(self._cell)
+        missed_map = SlotMapRow(latest.version, body, shard_count)
+        await self._store.stop_cell(problem, missed_map=missed_map)
 
     async def _exchange_map(self, offered: SlotMap) -> None:
         slot_map, body = self.current, self._stored_body

@@ -12,10 +12,10 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from plas.protocol.slots import SlotMapCache
+from plas.protocol.slots import SlotMap, SlotMapCache, remove_cells
 from plas.runtime.config import ClusterConfig
 from plas.runtime.directory import Directory, MapRequest
-from plas.scheduler.server.slot_maps import StoredSlotMap, plan_reverted_map
+from plas.scheduler.server.slot_maps import StoredSlotMap, lacks_moved_programs, plan_reverted_map
 from plas.store.interface import Membership
 from plas.store.rollback import RollbackDetector
 
@@ -39,6 +39,10 @@ def is_resized(config: ClusterConfig) -> bool:
     )
 
 
+def _raise_version(slot_map: SlotMap, restored_at_ms: int) -> SlotMap:
+    return replace(slot_map, version=max(slot_map.version, restored_at_ms))
+
+
 class StoreCheck:
     def __init__(
         self,
@@ -53,6 +57,7 @@ class StoreCheck:
         self._config = config
         self._cell = cell
         self._store = store
+        store.defers_stop = True
         self._slot_maps = slot_maps
         self._answered_maps = SlotMapCache(slot_maps.current)
         """The latest map in the store of any cell that has answered, including this one."""
@@ -68,12 +73,15 @@ class StoreCheck:
         self._started_at = self._started_at or time.monotonic()
         self._answered_maps.update(self._slot_maps.current)
         self._open_links()
+        is_empty = not (membership.restored_at_ms or any(row.epoch for row in membership.shards))
+        if self._store.lost_position is not None:
+            await self._poll_outdated_store(is_empty)
+            return False
         if membership.is_restore_pending:
             self._send_offer_to_peers()
             return await self._poll_restored_store(
                 membership.restored_at_ms, membership.is_restore_forced
             )
-        is_empty = not (membership.restored_at_ms or any(row.epoch for row in membership.shards))
         await self._adopt_answered_map(is_empty, is_restored=membership.restored_at_ms > 0)
         if is_empty and self._slot_maps.get_shard_count():
             if not self._config.get_shard_count(self._cell):
@@ -83,6 +91,7 @@ class StoreCheck:
         return self._has_optional_answers()
 
     def close(self) -> None:
+        self._store.defers_stop = False
         for task in self._tasks:
             task.cancel()
 
@@ -98,6 +107,29 @@ class StoreCheck:
             change = f"version {latest.version} of the slot map, whose predecessors it has decided"
             await slot_maps.stop_cell(latest, f"{change}; bring back its newest data")
 
+    async def _poll_outdated_store(self, is_empty: bool) -> None:
+        """Stop the cell once for all that its store has lost, unless a restore has given that up.
+
+        A resize gives no slot to a cell that does not serve, so an added cell can wait safely.
+        """
+        stored, offered = self._slot_maps.current, self._slot_maps.offered
+        latest = self._answered_maps.current
+        if lacks_moved_programs(stored, latest, self._cell):
+            await self._slot_maps.adopt_map(latest)
+        if is_empty and not stored.has_slots(self._cell):
+            is_current = self._has_serving_cell() and latest.version >= offered.version
+            if is_current and not latest.has_slots(self._cell):
+                logger.info("cell %d has no slots, so its former store is obsolete", self._cell)
+                await self._store.set_stop_reason(None)  # Earlier positions then cause no stop.
+                return
+            is_due = not self._list_required_cells() or self._has_waited(LATER_CELL_TIMEOUT_S)
+        else:
+            needs_answer = lacks_moved_programs(stored, offered, self._cell)
+            is_due = not needs_answer or self._has_optional_answers()
+        if is_due:
+            self._store.defers_stop = False
+            await self._store.stop_if_lost()
+
     async def _poll_restored_store(self, restored_at_ms: int, is_forced: bool) -> bool:
         """Take the map of a serving cell. Without one, the whole fleet can have been restored.
 
@@ -107,36 +139,77 @@ class StoreCheck:
         If a resize has only moved slots between this cell's shards, the deciding cell undoes that.
         """
         lost_cells = self._list_silent_retired_cells() if is_forced else set()
-        if lost_cells or self._has_removed_cell():  # No map may give slots to such a cell again.
-            self._answered_maps.update(self._slot_maps.offered)
-        latest, has_serving_cell = self._answered_maps.current, self._has_serving_cell()
-        deciding_cell = latest.get_deciding_cell()
-        is_deciding = deciding_cell not in self._list_required_cells()
-        # A position file can reveal other shards while every other cell is silent.
-        known = max(latest, self._slot_maps.offered, key=lambda slot_map: slot_map.version)
-        if (
-            not (is_deciding or has_serving_cell)
-            and known.get_deciding_cell() == deciding_cell
-            and plan_reverted_map(self._slot_maps.current, known, self._cell, lost_cells)
-        ):
-            return self._wait_for_revert(deciding_cell)
-        can_decide = is_forced or (is_deciding and self._has_required_answers())
-        has_silent_link = not all(link.has_current_map() for link in self._links.values())
-        timeout_s = LATER_CELL_TIMEOUT_S if has_silent_link else OPTIONAL_ANSWER_TIMEOUT_S
-        if not (has_serving_cell or (can_decide and self._has_waited(timeout_s))):
+        if not self._remove_lost_cells(lost_cells, restored_at_ms):
+            return False
+        latest = self._answered_maps.current
+        lost_cells -= latest.cells.keys()
+        if self._request_revert(lost_cells):
+            return self._wait_for_revert(latest.get_deciding_cell())
+        if not (self._has_serving_cell() or self._can_decide(is_forced)):
             return self._wait("has been restored")
-        reverted = plan_reverted_map(self._slot_maps.current, latest, self._cell, lost_cells)
-        if reverted and deciding_cell != self._cell:
-            if self._is_serving(deciding_cell):
-                self._links[deciding_cell].send_slot_map(reverted)
-            return self._wait_for_revert(deciding_cell)
-        elif deciding_cell == self._cell and (reverted or not has_serving_cell):
-            latest = reverted or latest
-            latest = replace(latest, version=max(latest.version, restored_at_ms))
+        if latest.get_deciding_cell() == self._cell:
+            latest = self._decide_map(lost_cells, restored_at_ms)
         await self._slot_maps.adopt_map(latest, allows_lost_slots=True, lost_cells=lost_cells)
         await self._store.accept_restore()
         logger.info("accepted the restored store, with slot map version %d", latest.version)
         return True
+
+    def _remove_lost_cells(self, lost_cells: set[int], restored_at_ms: int) -> bool:
+        """Take those cells out of the answered map. Return False if that needs further answers."""
+        offered = self._slot_maps.offered
+        if lost_cells and not (self._has_serving_cell() or self._has_answer_timed_out()):
+            return False
+        if lost_cells - offered.cells.keys() or self._has_removed_cell():
+            self._answered_maps.update(offered)
+        latest = self._answered_maps.current
+        if self._has_serving_cell() or lost_cells.isdisjoint(latest.cells):
+            return True
+        if reduced := remove_cells(latest, lost_cells):
+            if silent_cells := sorted(set(self._list_silent_cells()) - lost_cells):
+                return self._wait_for_retirement_map(silent_cells)
+            self._answered_maps.update(_raise_version(reduced, restored_at_ms))
+        return True
+
+    def _request_revert(self, lost_cells: set[int]) -> bool:
+        """Return whether another cell must revert this one's shards. Ask it to, if it serves."""
+        stored, offered = self._slot_maps.current, self._slot_maps.offered
+        latest = self._answered_maps.current
+        if (deciding_cell := latest.get_deciding_cell()) == self._cell:
+            return False
+        if reverted := plan_reverted_map(stored, latest, self._cell, lost_cells):
+            if self._is_serving(deciding_cell):
+                self._links[deciding_cell].send_slot_map(reverted)
+            return True
+        # A position file can reveal other shards while every other cell is silent.
+        return (
+            not self._has_serving_cell()
+            and offered.version > latest.version
+            and offered.get_deciding_cell() == deciding_cell
+            and deciding_cell in self._list_required_cells()
+            and plan_reverted_map(stored, offered, self._cell, lost_cells) is not None
+        )
+
+    def _can_decide(self, is_forced: bool) -> bool:
+        """Return whether the restore may be accepted although no other cell serves."""
+        latest = self._answered_maps.current
+        has_all_answers = (
+            latest.get_deciding_cell() not in self._list_required_cells()
+            and not self._list_silent_cells()
+            and self._list_silent_retired_cells().isdisjoint(latest.cells)
+        )
+        return (is_forced or has_all_answers) and self._has_answer_timed_out()
+
+    def _decide_map(self, lost_cells: set[int], restored_at_ms: int) -> SlotMap:
+        latest = self._answered_maps.current
+        reverted = plan_reverted_map(self._slot_maps.current, latest, self._cell, lost_cells)
+        if reverted is None and self._has_serving_cell():
+            return latest
+        return _raise_version(reverted or latest, restored_at_ms)
+
+    def _has_answer_timed_out(self) -> bool:
+        has_silent_link = not all(link.has_current_map() for link in self._links.values())
+        timeout_s = LATER_CELL_TIMEOUT_S if has_silent_link else OPTIONAL_ANSWER_TIMEOUT_S
+        return self._has_waited(timeout_s)
 
     def _has_removed_cell(self) -> bool:
         """Return whether the stores' map has a cell that is gone from the configuration."""
@@ -144,17 +217,14 @@ class StoreCheck:
         return any(not entries[cell].schedulers for cell in entries.keys() - offered.cells.keys())
 
     def _list_silent_retired_cells(self) -> set[int]:
-        """Return the stored map's silent cells that a later map and the configuration retire."""
-        stored, offered = self._slot_maps.current, self._slot_maps.offered
-        if offered.version <= stored.version or not self._has_waited(LATER_CELL_TIMEOUT_S):
-            return set()
+        """Return the silent cells of the stores' maps that have `shard_count = 0`."""
+        cells = self._slot_maps.current.cells.keys() | self._answered_maps.current.cells.keys()
         entries = self._config.build_cell_entries()
         return {
             cell
-            for cell in (stored.cells.keys() - offered.cells.keys()) & entries.keys()
+            for cell in (cells & entries.keys()) - self._list_answered_cells()
             if not entries[cell].shard_count
-            and cell in self._links
-            and not self._links[cell].has_current_map()
+            and (cell in self._links or not entries[cell].schedulers)
         }
 
     def _list_required_cells(self) -> set[int]:
@@ -203,9 +273,11 @@ class StoreCheck:
                 self._peer_link = self._open_link(self._cell, SlotMapCache(stored), MapRequest())
             self._peer_link.send_slot_map(offered)
 
+    def _list_answered_cells(self) -> set[int]:
+        return {cell for cell, link in self._links.items() if link.has_current_map()}
+
     def _list_silent_cells(self) -> list[int]:
-        answered = {cell for cell, link in self._links.items() if link.has_current_map()}
-        return sorted(self._list_required_cells() - answered)
+        return sorted(self._list_required_cells() - self._list_answered_cells())
 
     def _has_serving_cell(self) -> bool:
         """A cell that serves has passed this check, and has taken part in every resize."""
@@ -226,7 +298,9 @@ class StoreCheck:
         return time.monotonic() - self._started_at >= duration_s
 
     def _wait(self, state: str) -> bool:
-        cells = self._list_silent_cells() or sorted(self._list_required_cells())
+        cells = self._list_silent_cells() or sorted(
+            self._list_required_cells() or self._list_silent_retired_cells()
+        )
         return self._warn_after_delay(
             f"the store of cell {self._cell} {state}, so it waits for the slot map of the cells "
             f"{cells}; start them, or serve it as it is with `--clear-rollback` of `plas store` or "
@@ -234,11 +308,19 @@ class StoreCheck:
         )
 
     def _wait_for_revert(self, deciding_cell: int) -> bool:
-        """A forced restore waits too: the later map would stop the cell, and drop its programs."""
+        """A forced restore waits too: the later map would stop the cell."""
         return self._warn_after_delay(
             f"the store of cell {self._cell} has been restored with other shards, so it waits "
             f"until cell {deciding_cell} serves; start that cell, from a backup or with an empty "
             "store if its data is lost"
+        )
+
+    def _wait_for_retirement_map(self, silent_cells: list[int]) -> bool:
+        """A forced restore waits too, because those cells can hold the retired cell's programs."""
+        return self._warn_after_delay(
+            f"the store of cell {self._cell} has been restored from before a cell's retirement, so "
+            f"it waits for the slot map of the cells {silent_cells}; start them, from a backup or "
+            "with an empty store if their data is lost"
         )
 
     def _warn_after_delay(self, warning: str) -> bool:
