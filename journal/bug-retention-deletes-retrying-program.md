@@ -7,10 +7,11 @@
 
 **Cause:** A rejected call did not count as activity.
 
-**Fix:** It restarts the idle time of a program in memory. A program that had already left memory
-keeps the time of its row, because a rewrite per rejection would add to the overload.
+**Fix:** It restarts the program's idle time, and logs that. A program that has left memory returns
+to it, as for an admitted call, so further rejections do not rewrite its row.
 
-**Cost:** Such programs leave memory after other idle ones.
+**Cost:** A small log entry per rejection, and a snapshot for a returning program. Such programs leave
+memory after other idle ones.
 
 **Test:** `test_program_is_retained_while_its_next_call_is_rejected` in
 `tests/scheduler/test_retention.py`.

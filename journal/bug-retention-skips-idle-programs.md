@@ -8,8 +8,7 @@
 `policy.idle_timeout_s`.
 
 **Fix:** Expiry also deletes idle programs in memory. An eviction gives its row the time of the last
-activity. A takeover still restarts the time of an idle program in memory, which only delays its
-deletion. A model that tested this fix lost a result in a store outage longer than
+activity. A model that tested this fix lost a result in a store outage longer than
 `retention_s`, so a commit that takes over 1 s now restarts the period.
 
 **Cost:** With `retention_s`, up to 200 idle programs are checked per expiry round.

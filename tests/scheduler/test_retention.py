@@ -4,6 +4,7 @@ import pytest
 
 from plas.protocol import calls
 from plas.protocol.settings import Limits
+from plas.scheduler.log.writer import SAVE_INTERVAL_S
 
 RETENTION_S = 20
 
@@ -32,8 +33,9 @@ def test_idle_program_is_deleted_after_its_retention(build_harness, idle_timeout
 
 @pytest.mark.parametrize("idle_timeout_s", [1000, 10, 45])
 @pytest.mark.parametrize("is_pipeline_full", [False, True])
+@pytest.mark.parametrize("has_takeover", [False, True])
 def test_result_is_retained_from_the_end_of_a_store_outage(
-    build_harness, idle_timeout_s, is_pipeline_full
+    build_harness, idle_timeout_s, is_pipeline_full, has_takeover
 ):
     harness = build_harness(idle_timeout_s=idle_timeout_s)
     harness.submit("c0")
@@ -45,17 +47,20 @@ def test_result_is_retained_from_the_end_of_a_store_outage(
         [outcome] = harness.database.commit([batch])
         harness.shard.complete_batch(outcome.reads, harness.now)
     harness.commit = commit
+    if has_takeover:
+        harness.commit()
+        harness.restart()
     advance_with_retention(harness, RETENTION_S - 1)
     assert harness.get_call("c0").status == "completed"
     advance_with_retention(harness, 3)
     assert harness.send(calls.GetCall, "c0")[0].code == "program_deleted"
 
 
-@pytest.mark.parametrize(
-    "idle_timeout_s",
-    [1000, pytest.param(5, marks=pytest.mark.xfail(strict=True, reason="its row is not renewed"))],
-)
-def test_program_is_retained_while_its_next_call_is_rejected(build_harness, idle_timeout_s):
+@pytest.mark.parametrize("idle_timeout_s", [1000, 5])
+@pytest.mark.parametrize("has_takeovers", [False, True])
+def test_program_is_retained_while_its_next_call_is_rejected(
+    build_harness, idle_timeout_s, has_takeovers
+):
     harness = build_harness(Limits(active_programs_per_engine=2), idle_timeout_s=idle_timeout_s)
     for harness.program_id in "abc":
         harness.submit("c0")
@@ -65,13 +70,34 @@ def test_program_is_retained_while_its_next_call_is_rejected(build_harness, idle
     for _ in range(4):
         advance_with_retention(harness, RETENTION_S // 2)
         assert harness.submit("c1")[0].code == "shard_at_capacity"
+        if has_takeovers:
+            harness.restart()
+    advance_with_retention(harness, RETENTION_S - 1)
+    assert harness.get_call("c0").status == "completed"
+    advance_with_retention(harness, 3)
+    assert harness.send(calls.GetCall, "c0")[0].code == "program_deleted"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log omits `last_active_at`")
-def test_takeover_does_not_restart_the_retention(harness):
+@pytest.mark.parametrize("clock_step_s", [0, RETENTION_S + 5, 500, -300])
+def test_retention_continues_after_takeovers_without_their_outages(harness, clock_step_s):
     harness.submit("c0")
     harness.host.complete_next()
-    advance_with_retention(harness, RETENTION_S - 1)
-    harness.restart()
+    for _ in range(2):
+        advance_with_retention(harness, int(SAVE_INTERVAL_S))
+        harness.now += clock_step_s
+        harness.restart()
+    advance_with_retention(harness, RETENTION_S - 2 * int(SAVE_INTERVAL_S) - 1)
+    assert harness.get_call("c0").status == "completed"
     advance_with_retention(harness, 3)
     assert isinstance(harness.send(calls.GetCall, "c0")[0], calls.Error)
+
+
+def test_takeover_keeps_the_eviction_order(build_harness):
+    harness = build_harness(idle_timeout_s=15)
+    for harness.program_id, call_id, delay_s in (("a", "c0", 0), ("b", "c0", 10), ("a", "c1", 0)):
+        harness.submit(call_id)
+        harness.host.complete_next()
+        harness.advance(delay_s, harness.host)
+    harness.restart()
+    harness.advance(6, harness.host)
+    assert [program.program_id for program in harness.shard.programs.live.values()] == ["a"]

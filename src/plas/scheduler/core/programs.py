@@ -1,6 +1,7 @@
 """The programs that a shard holds in memory, and their moves between memory and the store."""
 
 from collections import OrderedDict
+from collections.abc import Callable
 
 import msgspec
 
@@ -127,12 +128,26 @@ class Programs:
             self.by_key[program.key] = self.live[program.key] = program
             self._policy.add_program(program, now)
 
+    def renew(self, program: Program, now: float) -> None:
+        """Make `program` live, restart its idle time, and log both."""
+        self.mark_active(program, now)
+        self._commits.mark_changed(program)
+        self.retire_if_done(program, now)
+
     def record_rejected_call(self, program: Program, now: float) -> None:
-        """Restart the idle time of `program`, whose client is about to retry."""
-        if program.key in self.idle:
-            program.last_active_at = now
-            self.live.move_to_end(program.key)
-            self.idle.move_to_end(program.key)
+        """Restart the retention of `program`, whose client is about to retry."""
+        if program.key in self.idle or (
+            not program.is_live and self._commits.reserve_snapshot(program)
+        ):
+            self.renew(program, now)
+
+    def restore_idle_times(self, get_idle_s: Callable[[str], float], now: float) -> None:
+        """Continue the former owner's idle times. `get_idle_s` takes a program key."""
+        for key in sorted(self.idle, key=get_idle_s):
+            self.idle[key].last_active_at = now - get_idle_s(key)
+            self.idle.move_to_end(key, last=False)
+            self.live.move_to_end(key, last=False)
+            self._commits.mark_changed(self.idle[key])  # Else the next owner counts this outage.
 
     def retire_if_done(self, program: Program, now: float) -> None:
         """Once `program` has no open call or attempt, mark it idle, or dormant if it has ended."""

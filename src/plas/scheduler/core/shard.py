@@ -266,6 +266,7 @@ class Shard:
             if not (replay.shard and replay.shard.has_call_index):
                 id_hashes = map(hash_id, (*program.history, *program.open_calls))
                 commits.add_call_keys(key, build_migrated_keys(key, id_hashes))
+        programs.restore_idle_times(replay.get_idle_s, now)
         self._stale: StalePrograms | None = None
         if guard is not None:
             self._stale = StalePrograms(guard, commits, programs, lifecycle, self._exporter)
@@ -452,6 +453,7 @@ class Shard:
             had_servers=self.hosts.had_servers,
             context_tokens=self._capacity.context_tokens.get_maximum(),
             context_lost_at=self._capacity.context_tokens.get_superseded_time(),
+            commit_stalled_at=self._commit_stalled_at,
         )
         return log.build_batch(transaction, self.programs.live, shard_record, wall_time)
 

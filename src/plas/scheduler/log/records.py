@@ -4,6 +4,7 @@ They are opaque msgpack values to the store, and part of the schema version: a n
 last and has a default.
 """
 
+import math
 import struct
 from typing import Generic, TypeVar
 
@@ -137,6 +138,7 @@ class ProgramRecord(Record):
     model_names: tuple[str, ...] = ()
     abandonments: list[AbandonmentRecord] = []
     claimants: dict[str, str] = {}
+    last_active_at: float | None = None
 
 
 class ProgramSnapshot(Record):
@@ -210,6 +212,8 @@ class ShardRecord(Record):
     """The longest context among the shard's recent engines."""
     context_lost_at: float | None = None
     """The model time at which the last engine with `context_tokens` left, if it has."""
+    commit_stalled_at: float = -math.inf
+    """The latest model time at which a commit was stalled. Retention counts from then."""
 
 
 class CommitRecord(Record, Generic[State]):

@@ -309,4 +309,5 @@ def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
         model_names=program.model_names,
         abandonments=list(program.abandonments.values()),
         claimants=program.claimants,
+        last_active_at=program.last_active_at,
     )
