@@ -16,8 +16,8 @@ An acquisition in the replicated store checks the shard's newest results, before
 lack the same row within an hour, the error is permanent, and causes no further handover.
 
 **Open.** A write can still reuse any other zeroed page first, and replication then empties it on the standbys. SQL cannot tell
-such a page from a new one without a scan of the table. Each read of such a row stops its scheduler, because a read has no
-error of its own. Migration 14 adds the checksums of earlier releases' large values, except in the log, which ages out.
+such a page from a new one without a scan of the table.
+Migration 14 adds the checksums of earlier releases' large values, except in the log, which ages out.
 
 **Cost.** SHA-256 of large values, and 256 lookups per acquisition.
 One more row of `stored_keys` per archived prompt and indexed call, which migration 13 fills. Dropped results and

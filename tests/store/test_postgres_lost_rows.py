@@ -1,5 +1,6 @@
 """A row that PostgreSQL has lost, as with a zeroed page, is damage and not an absent key."""
 
+import re
 from functools import partial
 
 import pytest
@@ -33,6 +34,13 @@ READS = [
 ]
 
 
+async def assert_read_fails(store, number, read, pattern):
+    [outcome] = await store.commit([build_batch(number, reads=[read])])
+    [result] = outcome.reads
+    assert re.search(pattern, result.error)
+    assert result == ReadResult(error=result.error)
+
+
 @pytest.mark.parametrize(("table", "read"), READS)
 async def test_read_of_a_lost_row_fails(postgres, table, read):
     async with connect_store(postgres) as store:
@@ -41,8 +49,7 @@ async def test_read_of_a_lost_row_fails(postgres, table, read):
         postgres.execute(f"DELETE FROM plas_cell_0.{table}")
         assert not await store.are_keys_absent(Lookup(0, 1, [KEY]))
         assert not await store.are_keys_absent(Lookup(0, 1, [], [CALL_KEY]))
-        with pytest.raises(StorePermanentError, match=f"table {table}(_0)? has lost a row"):
-            await store.commit([build_batch(2, reads=[read])])
+        await assert_read_fails(store, 2, read, f"table {table}(_0)? has lost a row")
 
 
 async def test_row_that_only_its_index_has_lost_needs_a_new_index(postgres):

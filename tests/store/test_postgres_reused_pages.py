@@ -2,6 +2,7 @@
 
 import random
 from functools import partial
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -19,6 +20,7 @@ from plas.store.interface import (
 )
 from plas.store.migrations.catalog import list_migrations
 from plas.store.postgres.replicated import ReplicatedStore
+from tests.store.test_postgres_lost_rows import assert_read_fails
 from tests.store.test_postgres_proofs import connect_store
 from tests.store.writer import LAYOUT, build_batch, open_and_acquire
 
@@ -93,8 +95,7 @@ async def test_read_of_a_replaced_row_fails(postgres, store, table, read):
     await write_rows(store, 1, "a")
     lose_rows(postgres, table)
     await write_rows(store, 2, "b")
-    with pytest.raises(StorePermanentError, match=r"has lost a row|lacks commit 1"):
-        await store.commit([build_batch(3, reads=[read])])
+    await assert_read_fails(store, 3, read, "has lost a row|lacks commit 1")
 
 
 @pytest.mark.parametrize(
@@ -189,8 +190,7 @@ async def test_value_with_a_foreign_toast_chunk_is_rejected(postgres, store, tab
             WHERE chunk_seq = 30""",
         f"UPDATE pg_class SET relkind = 't' WHERE oid = '{toast_table}'::regclass",
     )
-    with pytest.raises(StorePermanentError, match="does not match its checksum"):
-        await store.commit([build_batch(3, reads=[read])])
+    await assert_read_fails(store, 3, read, "does not match its checksum")
 
 
 async def test_loss_on_a_second_member_causes_no_further_handover(postgres, store):
@@ -204,7 +204,17 @@ async def test_loss_on_a_second_member_causes_no_further_handover(postgres, stor
         await store.commit([batch])
     postgres.execute("UPDATE plas_cell_0.loss_reports SET host_index = 1")
     with pytest.raises(StorePermanentError, match="two store members lack data"):
-        await store.commit([batch])
+        await execute_statement(store, "SELECT check_newest_results(0)")
+    await assert_read_fails(store, 2, ReadResults([1]), "has lost a row")
+
+
+async def test_loss_that_a_standby_shares_causes_no_handover(postgres, store):
+    await write_rows(store, 1, "a")
+    postgres.execute("DELETE FROM plas_cell_0.results")
+    store._pool.report_damage = AsyncMock()
+    store._pool.host_urls.append(postgres.url)
+    await assert_read_fails(store, 2, ReadResults([1]), "has lost a row")
+    store._pool.report_damage.assert_not_called()
 
 
 async def test_second_member_rebuilds_its_toast_index(postgres, store):
@@ -230,13 +240,13 @@ async def test_write_does_not_reuse_a_zeroed_page(postgres, store):
         await write_rows(store, 2, "b")
 
 
-@pytest.mark.xfail(strict=True, reason="the read of a lost row fails its whole commit")
 async def test_read_of_a_lost_row_does_not_fail_other_reads(postgres, store):
     await write_rows(store, 1, "a")
     lose_rows(postgres, "results_0")
     await write_rows(store, 2, "b")
-    reads = await commit_and_archive(store, 3, reads=[ReadResults([2]), ReadResults([1])])
-    assert reads[0] == ReadResult(values=[b"b"])
+    reads = await commit_and_archive(store, 3, reads=[ReadResults([2, 1]), ReadResults([2])])
+    assert reads[0].error and not reads[0].values
+    assert reads[1] == ReadResult(values=[b"b"])
 
 
 async def test_loss_of_another_row_on_a_second_member_causes_a_handover(postgres, store):

@@ -26,6 +26,7 @@ _STATUSES = {
     "call_id_reused": 422,
     "unknown_dependency": 422,
     "program_rejected": 429,
+    "data_lost": 500,
     "shard_at_capacity": 503,
     "other_model_table": 503,
     "connection_replaced": 503,
@@ -35,7 +36,9 @@ _STATUSES = {
 
 def convert_error(error: Error, time_scale: float) -> HttpError:
     status = _STATUSES[error.code]
-    retry_after_s = max(error.retry_after_s / time_scale, MIN_RETRY_AFTER_S) if status >= 429 else 0
+    retry_after_s = (
+        max(error.retry_after_s / time_scale, MIN_RETRY_AFTER_S) if status in (429, 503) else 0
+    )
     return HttpError(status, error.code, error.message, retry_after_s)
 
 

@@ -35,8 +35,8 @@ _QUERY_SCHEMAS = {
     },
 }
 _COMMON_ERRORS = (400, 401, 503)
-_PROGRAM_ERRORS = (*_COMMON_ERRORS, 404, 410)
-_SUBMIT_ERRORS = (*_COMMON_ERRORS, 404, 410, 413, 422, 429)
+_PROGRAM_ERRORS = (*_COMMON_ERRORS, 404, 410, 500)
+_SUBMIT_ERRORS = (*_COMMON_ERRORS, 404, 410, 413, 422, 429, 500)
 
 
 class Health(msgspec.Struct):
@@ -58,7 +58,7 @@ class Endpoint(msgspec.Struct):
 
 def _describe_completion(path: str, name: str, request_type: Any, response_type: Any) -> Endpoint:
     summary = "Run a call and wait for its result, or stream it"
-    errors = (*_SUBMIT_ERRORS, 500, 502)
+    errors = (*_SUBMIT_ERRORS, 502)
     return Endpoint("post", path, name, summary, response_type, errors, request_type, (), True)
 
 

@@ -49,6 +49,7 @@ ErrorCode = Literal[
     "program_too_large",
     "call_id_reused",
     "call_claimed",  # The result belongs to another request. See `GetCall.claimant`.
+    "data_lost",  # The store has lost a row that the request needs.
     "unknown_dependency",
     "context_limit_exceeded",
     "too_many_pending_calls",

@@ -103,6 +103,8 @@ class ReadResult(Row):
     programs: list[StoredProgram] = []
     values: list[bytes] = []
     """The result bodies or prompts that exist, in the order of the request."""
+    error: str = ""
+    """Set if the store has lost data that the read needs. The lists are then empty."""
 
 
 class Batch(Row):

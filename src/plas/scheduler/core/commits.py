@@ -188,13 +188,17 @@ class CommitQueue:
         owner: tuple[str, str],
         reads: Sequence[tuple[Read, int]],
         build_reply: Callable[..., AnyReply],
+        on_loss: Callable[[float], None],
     ) -> None:
         """Reply after the commit that completes `reads`. See `ReadQueue.gather_values`.
 
         `owner` is a tenant and a program ID. `build_reply` must use no mutable state of the shard.
         """
         self.reads.gather_values(
-            *owner, reads, lambda *values: self._messages.append((peer, build_reply(*values)))
+            *owner,
+            reads,
+            lambda *values: self._messages.append((peer, build_reply(*values))),
+            on_loss,
         )
 
     def add_preview(self, waiter: Waiter, delta: TextDelta) -> None:

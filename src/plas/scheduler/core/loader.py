@@ -14,7 +14,7 @@ from plas.scheduler.core.client_connections import ClientConnections
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.lookups import Lookups
 from plas.scheduler.core.programs import Programs
-from plas.scheduler.core.reads import PendingRead
+from plas.scheduler.core.reads import PendingRead, build_loss_error
 from plas.scheduler.core.state import Program
 from plas.scheduler.core.submission import build_read_error
 from plas.scheduler.core.waiters import Waiters
@@ -111,6 +111,7 @@ class ProgramLoader:
         call_keys = [call_key for keys in lookups for call_key in keys]
         on_result = partial(self._finish_load, key, set(call_keys))
         read = PendingRead(*split_program_key(key), ReadProgram(key, call_keys), on_result)
+        read.on_loss = partial(self._fail_load, key)
         request, is_live = requests[0][1], key in self._programs.live
         if type(request) is Submit and (
             is_live or not (request.parent or request.base_key or request.depends_on)
@@ -132,6 +133,15 @@ class ProgramLoader:
             self._start_load(key, requests)  # The program has left memory after the read.
         else:
             self._serve_requests(key, requests, read_keys, result, now)
+
+    def _fail_load(self, key: str, now: float) -> None:
+        for peer, request, call_keys in self.loading.pop(key):
+            if type(request) is Unsubscribe:
+                self._unsubscribe(peer, request, now)
+            elif not call_keys and (program := self._programs.live.get(key)):
+                self._serve_request(peer, request, program, now)
+            else:
+                self._commits.add_reply(peer, build_loss_error(request.request_id))
 
     def _serve_requests(
         self,

@@ -6,6 +6,7 @@ from functools import partial
 
 import msgspec
 
+from plas.protocol.calls import Error
 from plas.store.interface import MAX_READ_BYTES, Read, ReadResult
 
 MIN_READ_BYTES = 4096
@@ -13,13 +14,26 @@ MIN_READ_BYTES = 4096
 MAX_PENDING_READS = 200_000
 
 
+def build_loss_error(request_id: int) -> Error:
+    message = "the store has lost data of this program on a damaged disk; see the scheduler's log"
+    return Error(request_id, "data_lost", message)
+
+
 class PendingRead(msgspec.Struct):
     tenant: str
     program_id: str
     """Both are empty for the shard's own reads."""
     read: Read
-    on_result: Callable[[ReadResult, float], None]
+    on_success: Callable[[ReadResult, float], None]
     expected_bytes: int = MIN_READ_BYTES
+    on_loss: Callable[[float], None] | None = None
+    """Replaces `on_success` if the store has lost data that the read needs."""
+
+    def on_result(self, result: ReadResult, now: float) -> None:
+        if not result.error:
+            self.on_success(result, now)
+        elif self.on_loss is not None:
+            self.on_loss(now)
 
 
 class ReadQueue:
@@ -50,9 +64,16 @@ class ReadQueue:
         program_id: str,
         reads: Sequence[tuple[Read, int]],
         on_values: Callable[..., None],
+        on_loss: Callable[[float], None] | None = None,
     ) -> None:
         """Pass each read's values to `on_values`. `reads` come with their expected sizes."""
         values: dict[int, list[bytes]] = {}
+
+        def report_first_loss(now: float) -> None:
+            nonlocal on_loss
+            if on_loss is not None:
+                on_loss(now)
+            on_loss = None
 
         def keep_values(position: int, result: ReadResult, _now: float) -> None:
             values[position] = result.values
@@ -61,7 +82,9 @@ class ReadQueue:
 
         for position, (read, size_bytes) in enumerate(reads):
             on_result = partial(keep_values, position)
-            self.add(PendingRead(tenant, program_id, read, on_result, size_bytes))
+            self.add(
+                PendingRead(tenant, program_id, read, on_result, size_bytes, report_first_loss)
+            )
 
     def requeue(self, reads: list[PendingRead]) -> None:
         """Put `reads`, which were taken but not performed, before all other reads."""

@@ -19,6 +19,7 @@ from plas.scheduler.core.history import decode_call, select_page
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.prompt_read import plan_prompt_reads
+from plas.scheduler.core.reads import build_loss_error
 from plas.scheduler.core.state import OpenCall, Program, Waiter
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import RequestError
@@ -170,10 +171,13 @@ class RequestHandler:
                 return build_deleted_error(waiter.request_id, program_id)
             return build_reply(waiter.request_id, list(map(decode_call, bodies)))
 
+        def report_loss(_now: float) -> None:
+            self._commits.add_reply(waiter.peer, build_loss_error(waiter.request_id))
+
         if self._commits.reads.is_full(tenant):
             raise submission.build_read_error()
         owner, reads = (tenant, program_id), [(read, expected_bytes)]
-        self._commits.add_stored_reply(waiter.peer, owner, reads, decode_results)
+        self._commits.add_stored_reply(waiter.peer, owner, reads, decode_results, report_loss)
 
     def _cancel_call(
         self, peer: int, request: calls.CancelCall, program: Program, now: float
@@ -265,9 +269,17 @@ class RequestHandler:
                 return error.build_reply(request.request_id)
             return calls.Prompt(request.request_id, parts)
 
+        def report_loss(now: float) -> None:
+            error = build_loss_error(request.request_id)
+            self._commits.add_reply(peer, error)
+            if isinstance(call, OpenCall) and call.attempt is not None:
+                self._lifecycle.cancel_call(call, error.message, now)
+
         record = call.record if isinstance(call, OpenCall) else call
         reads, on_values = plan_prompt_reads(program, record, build_reply)
-        self._commits.add_stored_reply(peer, (program.tenant, program.program_id), reads, on_values)
+        self._commits.add_stored_reply(
+            peer, (program.tenant, program.program_id), reads, on_values, report_loss
+        )
 
 
 def _collides_with_explicit_program(program: Program, request: calls.Submit) -> bool:

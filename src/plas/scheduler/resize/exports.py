@@ -41,6 +41,11 @@ PAGE_BYTES = 4 << 20
 LISTED_KEY_COUNT = 2000
 
 
+def reply_not_ready(commits: CommitQueue, peer: int, request_id: int, _now: float) -> None:
+    """A program that has lost data stays in its shard, since a copy would hide the loss."""
+    commits.add_reply(peer, MoveOutcome(request_id, "not_ready"))
+
+
 class Exporter:
     def __init__(
         self,
@@ -85,7 +90,8 @@ class Exporter:
             send_keys(list(self._programs.live), prefix)
         else:
             read = ReadProgramKeys(request.after_key, LISTED_KEY_COUNT)
-            self._commits.reads.add(PendingRead("", "", read, send_stored_keys))
+            on_loss = partial(reply_not_ready, self._commits, peer, request.request_id)
+            self._commits.reads.add(PendingRead("", "", read, send_stored_keys, on_loss=on_loss))
 
     def export_program(self, peer: int, request: ExportProgram, now: float) -> None:
         move = request.move
@@ -100,7 +106,7 @@ class Exporter:
                 self._hand_over_program(peer, request, now)
 
         if move.call_keys:
-            self._read(move.key, ReadProgram(move.key, list(move.call_keys)), follow_index)
+            self._read(peer, request, ReadProgram(move.key, list(move.call_keys)), follow_index)
         else:
             self._hand_over_program(peer, request, now)
 
@@ -137,7 +143,7 @@ class Exporter:
             if not self._lifecycle.hand_over_program(program, self._guard.build_redirect, now):
                 self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
                 return
-        self._read(key, ReadProgram(key), partial(self._read_page, peer, request))
+        self._read(peer, request, ReadProgram(key), partial(self._read_page, peer, request))
 
     def purge_program(self, peer: int, request: PurgeProgram) -> None:
         key = request.move.key
@@ -146,7 +152,7 @@ class Exporter:
             self.drop_program(key, result)
             self._commits.add_reply(peer, MoveOutcome(request.request_id, "done"))
 
-        self._read(key, ReadProgram(key), drop_rows)
+        self._read(peer, request, ReadProgram(key), drop_rows)
 
     def drop_program(self, key: str, row: ReadResult) -> None:
         """Delete the stored program that `row` has, with no tombstone."""
@@ -161,8 +167,16 @@ class Exporter:
                     rows.dropped_results.append(summary.result_id)
                     self._abandoned.discard(*split_program_key(key), summary.call_id)
 
-    def _read(self, key: str, read: Read, on_result: Callable[[ReadResult, float], None]) -> None:
-        self._commits.reads.add(PendingRead(*split_program_key(key), read, on_result))
+    def _read(
+        self,
+        peer: int,
+        request: ExportProgram | PurgeProgram,
+        read: Read,
+        on_result: Callable[[ReadResult, float], None],
+    ) -> None:
+        on_loss = partial(reply_not_ready, self._commits, peer, request.request_id)
+        owner = split_program_key(request.move.key)
+        self._commits.reads.add(PendingRead(*owner, read, on_result, on_loss=on_loss))
 
     def _read_page(self, peer: int, request: ExportProgram, row: ReadResult, now: float) -> None:
         key = request.move.key
@@ -178,7 +192,7 @@ class Exporter:
         if (status := row.programs[0].status) in (ProgramStatus.DELETED, ProgramStatus.IMPORTING):
             if status == ProgramStatus.DELETED:
                 page.status, page.snapshot = "deleted", row.programs[0].state
-            self._read(key, ReadCallKeys(key), send_call_keys)
+            self._read(peer, request, ReadCallKeys(key), send_call_keys)
             return
         snapshot = decode_snapshot(row.programs[0].state)
         record, summaries = snapshot.record, snapshot.summaries
@@ -220,4 +234,5 @@ class Exporter:
             (ReadResults(result_ids), result_bytes),
             (ReadCallKeys(key), 0),
         ]
-        self._commits.reads.gather_values(*split_program_key(key), reads, send_page)
+        on_loss = partial(reply_not_ready, self._commits, peer, request.request_id)
+        self._commits.reads.gather_values(*split_program_key(key), reads, send_page, on_loss)

@@ -1,6 +1,7 @@
 """The target shard's side of a resize: it stores incoming programs, one page per commit."""
 
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
@@ -11,6 +12,7 @@ from plas.scheduler.core.history import decode_call, decode_summary
 from plas.scheduler.core.programs import Programs, decode_snapshot
 from plas.scheduler.core.reads import PendingRead
 from plas.scheduler.log.records import ImportRecord, ProgramSnapshot
+from plas.scheduler.resize.exports import reply_not_ready
 from plas.scheduler.resize.slot_guard import SlotGuard
 from plas.store.interface import ProgramStatus, ReadProgram, ReadResult, StoredProgram
 
@@ -52,8 +54,9 @@ class Importer:
             self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
         else:
             self._loading_keys.add(key)
+            on_loss = partial(reply_not_ready, self._commits, peer, request.request_id)
             self._commits.reads.add(
-                PendingRead(*split_program_key(key), ReadProgram(key), store_page)
+                PendingRead(*split_program_key(key), ReadProgram(key), store_page, on_loss=on_loss)
             )
 
     def _store_page(

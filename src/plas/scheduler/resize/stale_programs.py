@@ -3,6 +3,7 @@
 Such a copy must not be served. A later resize would also take it for one that it has imported.
 """
 
+from collections.abc import Callable
 from functools import partial
 
 from plas.protocol.calls import ProgramRequest
@@ -14,7 +15,7 @@ from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.reads import PendingRead
 from plas.scheduler.resize.exports import LISTED_KEY_COUNT, Exporter
 from plas.scheduler.resize.slot_guard import SlotGuard
-from plas.store.interface import ReadProgram, ReadProgramKeys, ReadResult
+from plas.store.interface import Read, ReadProgram, ReadProgramKeys, ReadResult
 
 
 class StalePrograms:
@@ -64,16 +65,21 @@ class StalePrograms:
         if self._after_key is not None:
             self._pending_read_count = 1
             read = ReadProgramKeys(self._after_key, LISTED_KEY_COUNT)
-            self._commits.reads.add(PendingRead("", "", read, self._read_stale_rows))
+            self._add_read(read, self._read_stale_rows)
         return self._after_key is None
+
+    def _add_read(self, read: Read, on_result: Callable[[ReadResult, float], None]) -> None:
+        def end_read(_now: float) -> None:
+            self._pending_read_count -= 1
+
+        self._commits.reads.add(PendingRead("", "", read, on_result, on_loss=end_read))
 
     def _read_stale_rows(self, page: ReadResult, _now: float) -> None:
         self._after_key = page.programs[-1].key if page.programs else None
         keys = [row.key for row in page.programs if self._guard.is_stale(row.key)]
         self._pending_read_count = len(keys)
         for key in keys:
-            drop_row = partial(self._drop_row, key)
-            self._commits.reads.add(PendingRead("", "", ReadProgram(key), drop_row))
+            self._add_read(ReadProgram(key), partial(self._drop_row, key))
 
     def _drop_row(self, key: str, row: ReadResult, _now: float) -> None:
         self._pending_read_count -= 1

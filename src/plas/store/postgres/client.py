@@ -36,6 +36,7 @@ from plas.store.interface import (
     StoreUnavailableError,
 )
 from plas.store.postgres.compression import compress_value, decompress_value
+from plas.store.postgres.losses import LossDiagnosis
 from plas.store.postgres.migration import (
     FIRST_RESTORE_VERSION,
     clear_earlier_schema,
@@ -52,6 +53,7 @@ MAX_SEGMENT_BYTES_PER_SHARD = 500 << 20
 MAX_ARCHIVE_LAG_S = 60.0
 """Once an update has lasted this long, a commit first archives as many prompts as it adds."""
 
+_FAILED_READ_STATUS = -1
 _STATUS_QUERY = """
 SELECT pg_database_size(current_database()), count(*),
     CASE WHEN count(sync_state) = count(*)
@@ -95,6 +97,7 @@ class PostgresStore:
         self._pool = PrimaryPool(
             url, self._schema, password, fleet_tag, self.can_lose_synchronous_standbys
         )
+        self._losses = LossDiagnosis(self._pool)
         self._acquisition_ids: dict[int, int] = {}
         """By shard, the ID of this client's last acknowledged acquisition."""
         self._layout: Layout | None = None
@@ -154,13 +157,17 @@ class PostgresStore:
         }
         for shard, read_index, key, program_status, value in read_rows or ():
             result = outcomes[shard].reads[read_index]
-            if key is None:
+            if program_status == _FAILED_READ_STATUS:
+                result.error = key
+            elif key is None:
                 result.values.append(value)
             else:
                 result.programs.append(StoredProgram(key, ProgramStatus(program_status), value))
         for batch in batches:
             for read, result in zip(batch.reads, outcomes[batch.shard].reads, strict=False):
-                if isinstance(read, ReadResults):
+                if result.error:
+                    await self._losses.confirm_loss(batch.shard, read, result.error)
+                elif isinstance(read, ReadResults):
                     result.values = list(map(decompress_value, result.values))
         return [outcomes[batch.shard] for batch in batches]
 

@@ -84,14 +84,16 @@ BEGIN
 END $$;
 
 -- A scan marks the index entry of a lost row as dead, and that mark reaches the standbys. A promoted
--- one therefore has the row, but needs a new index.
+-- one therefore has the row, but needs a new index. A commit leaves that diagnosis to losses.py.
 CREATE FUNCTION report_lost_row(table_name text, condition text, message text DEFAULT NULL)
 RETURNS void LANGUAGE plpgsql SET enable_seqscan = on SET enable_indexscan = off AS $$
 DECLARE
     partition_name text;
 BEGIN
-    EXECUTE format('SELECT tableoid::regclass FROM %I WHERE %s LIMIT 1', table_name, condition)
-    INTO partition_name;
+    IF current_setting('plas.skips_table_scans', true) IS DISTINCT FROM 'on' THEN
+        EXECUTE format('SELECT tableoid::regclass FROM %I WHERE %s LIMIT 1', table_name, condition)
+        INTO partition_name;
+    END IF;
     IF partition_name IS NOT NULL THEN
         PERFORM report_damaged_index(partition_name);
     END IF;

@@ -162,6 +162,25 @@ class PrimaryPool:
             raise
         self._idle_connections.append((connection, time.monotonic()))
 
+    async def probe_hosts(self, query: str, *arguments: object) -> list[str]:
+        """Run `query` on each host that answers. Return its report of damage, or an empty text."""
+
+        async def probe_host(index: int) -> str | None:
+            try:
+                connection = await self._connect(index)
+                try:
+                    await connection.execute(query, *arguments, timeout=OPERATION_TIMEOUT_S)
+                finally:
+                    connection.terminate()
+            except _DAMAGE_ERRORS as error:
+                return str(error.args[0])
+            except CONNECTION_ERRORS:
+                return None
+            return ""
+
+        answers = await asyncio.gather(*map(probe_host, range(len(self.host_urls))))
+        return [answer for answer in answers if answer is not None]
+
     async def close(self) -> None:
         # If cancelled just after its TCP handshake, asyncpg leaves an unretrieved exception behind.
         self._is_closing = True

@@ -251,6 +251,7 @@ BEGIN
         END IF;
     END LOOP;
 
+    SET LOCAL plas.skips_table_scans = on;
     FOR i IN 1 .. jsonb_array_length(batches) LOOP
         read_counts[i] := 0;
         CONTINUE WHEN statuses[i] <> 0;
@@ -259,7 +260,7 @@ BEGIN
         read_bytes := 0;
         FOR read_index IN 0 .. jsonb_array_length(batch['reads']) - 1 LOOP
             FOR found_row IN
-                SELECT * FROM perform_read(batch_shard, batch['reads'][read_index], max_read_bytes)
+                SELECT * FROM try_read(batch_shard, batch['reads'][read_index], max_read_bytes)
             LOOP
                 read_rows := array_append(read_rows, (
                     batch_shard, read_index, found_row.key, found_row.status, found_row.value
@@ -462,6 +463,15 @@ BEGIN
             RETURN NEXT;
         END LOOP;
     END IF;
+END $$;
+
+-- A read of damaged data returns one row, with status -1 and the error message as its key.
+CREATE FUNCTION try_read(read_shard integer, read jsonb, max_read_bytes bigint)
+RETURNS TABLE (key text, status smallint, value bytea) LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN QUERY SELECT * FROM perform_read(read_shard, read, max_read_bytes);
+EXCEPTION WHEN data_corrupted THEN
+    RETURN QUERY SELECT SQLERRM, -1::smallint, ''::bytea;
 END $$;
 
 -- It names the partition, because a query on `log` would lock those of other groups too.

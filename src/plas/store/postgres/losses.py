@@ -1,0 +1,52 @@
+"""Decides whether a read that has failed on damaged data can succeed after a repair."""
+
+import logging
+import time
+
+import asyncpg
+import msgspec
+
+from plas.store.interface import MAX_READ_BYTES, Read, StorePermanentError, StoreUnavailableError
+from plas.store.postgres.pool import PrimaryPool
+
+DIAGNOSIS_INTERVAL_S = 600.0
+"""A diagnosis scans a table, and delays its shard's commits."""
+
+_READ_QUERY = "SELECT count(*) FROM perform_read($1, $2, $3)"
+
+logger = logging.getLogger(__name__)
+
+
+class LossDiagnosis:
+    def __init__(self, pool: PrimaryPool) -> None:
+        self._pool = pool
+        self._deadlines: dict[str, float] = {}
+        """By the message of each confirmed loss, the time until which it needs no diagnosis."""
+
+    async def confirm_loss(self, shard: int, read: Read, message: str) -> None:
+        """Return if no repair can help. Otherwise start one, and raise `StoreUnavailableError`."""
+        if time.monotonic() < self._deadlines.get(message, 0.0):
+            return
+        arguments = shard, msgspec.json.encode(read).decode(), MAX_READ_BYTES
+        if not await self._is_loss_replicated(arguments, message):
+            await self._start_repair(arguments)
+        logger.error("requests that need lost data fail: %s", message)
+        self._deadlines[message] = time.monotonic() + DIAGNOSIS_INTERVAL_S
+
+    async def _is_loss_replicated(self, arguments: tuple[int, str, int], message: str) -> bool:
+        """A handover for each row of a lost page would copy the database as many times."""
+        if self._pool.report_damage is None:
+            return False
+        answers = await self._pool.probe_hosts(_READ_QUERY, *arguments)
+        return len(answers) > 1 and set(answers) == {message}
+
+    async def _start_repair(self, arguments: tuple[int, str, int]) -> None:
+        """Repeat the read outside a commit, so that the pool reports its error."""
+        try:
+            async with self._pool.use_connection() as connection:
+                await connection.execute(_READ_QUERY, *arguments)
+        except StorePermanentError as error:
+            if not isinstance(error.__cause__, asyncpg.DataCorruptedError):
+                raise
+        else:
+            raise StoreUnavailableError("a read of damaged data has succeeded at its repetition")
