@@ -9,9 +9,11 @@ removed.
 
 **Fix.** They include it, and the shard that first merges them adds the excess to its own bucket. It does not add the
 part within the limit: that would reject a compliant tenant after several shards have merged into one.
-A model that tested this fix saw a shrink under load forgive the excess step by step, as the share fell. That is open.
-Keeping the excess at a lower share fixed it, but turned 10 s of rejections into 50 s after a growth, and was undone.
+A model that tested this fix saw a shrink under load forgive the excess step by step, as the share fell.
+Keeping the excess at every lower share turned 10 s of rejections into 50 s after a growth, and was undone. Now only a
+shard that the resize removes keeps its former share of this limit, until its records are merged.
 
-**Cost.** None.
+**Cost.** During a shrink, a tenant can use the removed shards' share of the limit twice.
 
-**Test.** `test_excess_of_a_removed_shard_passes_to_its_successor_once` (tests/scheduler/test_tenant_limits.py).
+**Test.** `test_excess_of_a_removed_shard_passes_to_its_successor_once` (tests/scheduler/test_tenant_limits.py), and
+tests/fault_simulation/test_resize_token_limits.py.

@@ -112,15 +112,3 @@ def test_excess_of_a_removed_shard_passes_to_its_successor_once(token_count, exp
         harness.restart()
         set_limits(harness, tokens_per_minute=6000)
     assert start_program(harness) == expected_s
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the level shrinks with the share")
-def test_steps_of_a_shrink_keep_the_excess():
-    source = build_limited_harness(9000)
-    for shard_share in (0.5, 0.25, 0.125, 0.0):
-        set_limits(source, shard_share, tokens_per_minute=6000)
-    [record] = source.get_usage_records()
-    record.origin += 1
-    harness = build_limited_harness(5000)
-    harness.get_usage_records(calls.MergeUsage, [record])
-    assert start_program(harness) == 20

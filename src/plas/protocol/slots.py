@@ -112,6 +112,15 @@ class SlotMap(Message):
     def has_shard(self, address: ShardAddress) -> bool:
         return address[1] < self.get_shard_count(address[0])
 
+    def count_removed_slots(self) -> Counter[ShardAddress]:
+        """Return the former slot count of each shard that the open resize removes."""
+        if self.resize is None:
+            return Counter()
+        counts = self.resize.source.count_slots()
+        for shard in list_shards(self.resize.target_cells):
+            del counts[shard]
+        return counts
+
     def has_slots(self, cell: int) -> bool:
         """Return whether `cell` has a slot, also as the source or target of an open resize."""
         resize = self.resize

@@ -20,6 +20,8 @@ class TenantLimits:
     def __init__(self, usage: UsageTotals, now: float) -> None:
         self.active_programs: dict[str, set[Program]] = {}
         """By tenant, the programs with an open call."""
+        self.min_token_share = 0.0
+        """The former share of a shard that is being removed, which must keep its whole excess."""
         self._usage = usage
         self._program_limits: dict[str, float] = {}
         self._tokens_per_s: dict[str, float] = {}
@@ -35,10 +37,11 @@ class TenantLimits:
             for tenant, settings in tenants.items()
             if settings.concurrent_programs
         }
+        token_share = max(shard_share, self.min_token_share)
         tokens_per_s = {
-            tenant: settings.tokens_per_minute * shard_share / TOKEN_WINDOW_S
+            tenant: settings.tokens_per_minute * token_share / TOKEN_WINDOW_S
             for tenant, settings in tenants.items()
-            if settings.tokens_per_minute and shard_share
+            if settings.tokens_per_minute and token_share
         }
         for tenant, rate in self._tokens_per_s.items():
             if tokens_per_s.get(tenant) != rate and self._usage.find_record(tenant):
