@@ -12,11 +12,17 @@ from plas.gateway.operations.rejections import RejectionHistory
 from plas.gateway.operations.shard_states import ObservedShard
 from plas.protocol.calls import ShardStats
 from plas.protocol.slots import CellEntry, build_initial_map
-from plas.protocol.statistics import MAX_TRACKED_TENANTS, TenantRejections
+from plas.protocol.statistics import MAX_TRACKED_TENANTS, REJECTION_WINDOW_S, TenantRejections
 from plas.scheduler.core import statistics
 from tests.scheduler.test_statistics import read_stats, reject_program
 
 SLOT_MAP = build_initial_map([CellEntry(1)])
+
+
+@pytest.fixture(autouse=True)
+def skip_first_window(harness):
+    """A window that contains the shard's start always has a gap."""
+    harness.now += REJECTION_WINDOW_S + 1
 
 
 class Observer:
@@ -80,6 +86,22 @@ def test_a_resize_marks_the_window_because_a_removed_shard_cannot_report(harness
         observer.poll_shard(replace(SLOT_MAP, resized_slot_count=1))
         assert observer.has_gaps() == has_gaps
         harness.now += 1801
+
+
+def test_an_unreachable_shard_marks_the_window(harness):
+    observer = Observer(harness)
+    observer.poll_shard()
+    assert not observer.has_gaps()
+    observer.shards = [ObservedShard(0, 0, "unreachable", None)]
+    observer.history.add_reports(SLOT_MAP, observer.shards, harness.now)
+    assert observer.has_gaps()
+
+
+def test_another_cell_has_none_of_the_rejections(harness):
+    observer = Observer(harness)
+    reject_program(harness, "t")
+    assert list(observer.poll_shard()) == ["t"]
+    assert observer.history.sum_by_tenant({1}, harness.now) == {}
 
 
 def test_a_flood_of_tenants_is_counted_in_a_bounded_table(harness):
