@@ -1,14 +1,17 @@
-# Codex fails under most of OpenAI's model names
+# Codex failed under most of OpenAI's model names
 
-**Found by** a model, reviewing 0.4.0 before its release. 0.3.0 has it too. **Open.**
+**Found by** a model, reviewing 0.4.0 before its release. 0.3.0 has it too.
 
-**Symptom.** Codex 0.182.0 gets 400 under 14 of its 15 bundled model names. It works under `gpt-5.5`, and under a name
-that it does not know, such as the served model's.
+**Symptom.** Codex 0.182.0 got 400 under 14 of its 15 bundled model names.
 
-**Cause.** Under those names it sends an input item of type `additional_tools`, which has no translation.
+**Cause.** Under those names it defines its tools in an input item of type `additional_tools`, and gives a subagent its
+task in one of type `agent_message`. Neither had a translation.
 
-**Why it is open.** No fix was tried. Tools inside the input are a new capability: the gateway hashes a conversation's
-history without parsing it, but needs every tool's type and namespace to render the reply.
+**Fix.** The tools of input items are appended to `tools`. A byte search for the item's type decides whether the
+history must be split into items. An `agent_message` becomes a user message.
 
-**Test.** `test_additional_tools_item_of_codex_is_accepted` in tests/gateway/test_known_issues.py, which is expected to
-fail.
+**Cost.** Two byte searches per Responses request, and a scan of the history if it has such an item. A stored prompt
+lacks the types and namespaces of its tools, so a `previous_response_id` that names such a response gets 400 instead
+of losing them. Codex sends its whole input.
+
+**Tests.** tests/gateway/test_input_tools.py, and the last three tests of tests/operations/test_codex.py.

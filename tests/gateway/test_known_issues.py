@@ -102,13 +102,6 @@ def test_web_search_in_the_form_of_codex_is_not_omitted(scripted):
     assert b"web_search" in submit.content
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the item has no translation")
-def test_additional_tools_item_of_codex_is_accepted(http):
-    tools = [{"type": "function", "name": "run"}]
-    items = [{"type": "additional_tools", "role": "developer", "tools": tools}, USER]
-    assert http.post("/v1/responses", json={"input": items}).status_code == 200
-
-
 @pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="0.2.0 hashed a copy of the parent's prompt"
 )

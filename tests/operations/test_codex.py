@@ -95,3 +95,31 @@ def test_subagent_belongs_to_the_program_of_its_parent(server, cluster, run_code
     run_codex("Delegate.")
     assert "Subtask." in [request["messages"][-1]["content"] for request in server.requests]
     assert program_counts == [1]
+
+
+def test_tools_of_an_input_item_are_offered_and_run(server, run_codex):
+    code = "text(await tools.exec_command({cmd: 'echo product=$((6 * 7))'}))"
+    server.scripts = [build_tool_calls("functions__exec", input=code)]
+    assert run_codex("--model=gpt-6-sol", "Multiply.").strip() == "Done."
+    call, result = server.requests[-1]["messages"][-2:]
+    assert call["tool_calls"][0]["function"]["name"] == "functions__exec"
+    assert "product=42" in result["content"]
+
+
+def test_tool_search_loads_a_deferred_tool(server, run_codex):
+    server.scripts = [
+        build_tool_calls("tool_search", query="get_goal"),
+        build_tool_calls("goals__get_goal"),
+    ]
+    assert run_codex("--model=gpt-5.5", "Read the goal.").strip() == "Done."
+    first, _, last = server.requests
+    assert "goals__get_goal" not in json.dumps(first["tools"])
+    assert "goals__get_goal" in [tool["function"]["name"] for tool in last["tools"]]
+    assert json.loads(last["messages"][-1]["content"])["goal"] is None
+
+
+def test_subagent_gets_its_task_under_a_vendor_model_name(server, run_codex):
+    spawn = build_tool_calls("collaboration__spawn_agent", task_name="part", message="Subtask.")
+    server.scripts = [spawn, *[[threading.Barrier(2), {"content": "Done."}]] * 2]
+    run_codex("--model=gpt-6-sol", "Delegate.")
+    assert any("Subtask." in request["messages"][-1]["content"] for request in server.requests)

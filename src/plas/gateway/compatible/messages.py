@@ -1,6 +1,6 @@
 """`POST /v1/messages` and `POST /v1/messages/count_tokens`."""
 
-from typing import Annotated, Literal
+from typing import Literal
 
 import msgspec
 
@@ -14,7 +14,7 @@ from plas.gateway.compatible.messages_request import (
     MessagesRequest,
     translate_request,
 )
-from plas.gateway.compatible.rendering import Renderer
+from plas.gateway.compatible.rendering import EncodedObject, Renderer, encode_arguments_object
 from plas.gateway.compatible.requests import TRANSLATION_VERSION, CompletionRequest
 from plas.gateway.compatible.submission import submit_request
 from plas.gateway.compatible.token_counts import fetch_token_count
@@ -23,7 +23,6 @@ from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.prompts import PromptEncoder
-from plas.gateway.sampling import JsonObject
 from plas.protocol.calls import Admitted, Call, CountTokens, TokenCount
 from plas.protocol.chat import ToolCall, decode_details, get_token_count, split_refusal
 from plas.protocol.engines import REASONING_CHANNEL, REFUSAL_CHANNEL, TEXT_CHANNEL
@@ -50,8 +49,7 @@ class ThinkingBlock(msgspec.Struct, gc=False, tag="thinking"):
 class ToolUseBlock(msgspec.Struct, gc=False, tag="tool_use"):
     id: str
     name: str
-    input: Annotated[msgspec.Raw, msgspec.Meta(extra_json_schema={"type": "object"})]
-    """Encoded, so that its depth inside a response cannot exceed the recursion limit."""
+    input: EncodedObject
 
 
 class MessageUsage(msgspec.Struct, gc=False):
@@ -95,7 +93,6 @@ _ARGUMENTS_FIELDS = b'"type":"input_json_delta","partial_json"'
 _SIGNATURE_FIELDS = b'"type":"signature_delta","signature"'
 
 _request_decoder = BodyDecoder(_RawMessagesRequest)
-_arguments_decoder = msgspec.json.Decoder(JsonObject)
 _encode = msgspec.json.Encoder().encode
 
 
@@ -145,7 +142,9 @@ class MessageRenderer(Renderer):
     def _repair_arguments(self, arguments: str) -> str:
         """The start of an object is streamed before its end is known, so a replay sends it too."""
         return (
-            arguments if arguments.lstrip().startswith("{") else _encode_input(arguments).decode()
+            arguments
+            if arguments.lstrip().startswith("{")
+            else encode_arguments_object(arguments).decode()
         )
 
     def _start_block(self, channel: int, block: ThinkingBlock | TextBlock | ToolUseBlock) -> bytes:
@@ -228,14 +227,6 @@ def _build_usage(call: Call) -> MessageUsage:
 
 def _build_tool_use(tool_call: ToolCall) -> ToolUseBlock:
     function = tool_call.function
-    return ToolUseBlock(tool_call.id, function.name, msgspec.Raw(_encode_input(function.arguments)))
-
-
-def _encode_input(arguments: str) -> bytes:
-    data = arguments.encode() or b"{}"
-    try:
-        _arguments_decoder.decode(data)
-    except (msgspec.DecodeError, RecursionError):
-        # `input` must be an object. The client's validation tells the model what went wrong.
-        return _encode({"invalid_json": arguments})
-    return data
+    return ToolUseBlock(
+        tool_call.id, function.name, msgspec.Raw(encode_arguments_object(function.arguments))
+    )

@@ -1,12 +1,21 @@
 """What the renderers of all compatible APIs share: turning previews into one consistent stream."""
 
 from abc import ABC, abstractmethod
+from typing import Annotated
+
+import msgspec
 
 from plas.gateway.http.exchange import HttpError
+from plas.gateway.sampling import JsonObject
 from plas.gateway.tool_call_ids import tag_tool_call_id
 from plas.protocol.calls import Admitted, Call, TextDelta
 from plas.protocol.chat import ToolCall, decode_tool_calls, is_json, split_refusal
 from plas.protocol.engines import REASONING_CHANNEL, REFUSAL_CHANNEL, TEXT_CHANNEL
+
+EncodedObject = Annotated[msgspec.Raw, msgspec.Meta(extra_json_schema={"type": "object"})]
+"""Encoded, so that its depth inside a response cannot exceed the recursion limit."""
+
+_arguments_decoder = msgspec.json.Decoder(JsonObject)
 
 
 class Renderer(ABC):
@@ -146,6 +155,16 @@ class Renderer(ABC):
         events = self._render_delta(channel, text)
         self._channel = channel
         return events
+
+
+def encode_arguments_object(arguments: str) -> bytes:
+    data = arguments.encode() or b"{}"
+    try:
+        _arguments_decoder.decode(data)
+    except (msgspec.DecodeError, RecursionError):
+        # The API needs an object. The client's validation tells the model what went wrong.
+        return msgspec.json.encode({"invalid_json": arguments})
+    return data
 
 
 def build_divergence_error() -> HttpError:

@@ -9,6 +9,7 @@ import msgspec
 from plas.gateway.compatible.earlier_translations import EARLIER_INPUT_FORMATS
 from plas.gateway.compatible.extensions import BodyDecoder
 from plas.gateway.compatible.history import detect_separator, restore_history
+from plas.gateway.compatible.input_tools import find_input_tools
 from plas.gateway.compatible.item_references import ItemReferences, translate_unresolved_opening
 from plas.gateway.compatible.requests import TRANSLATION_VERSION, CompletionRequest
 from plas.gateway.compatible.responses_chain import ResponseId, continue_response, describe_preamble
@@ -61,6 +62,8 @@ def _decode_request(
         items,
         detect_separator(data),
     )
+    if input_tools := find_input_tools(items):
+        body.tools = [*(body.tools or ()), *input_tools]
     tools = collect_tools(body, translation_version)
     call = translate_request(body, tools, extensions, translation_version)
     instructions, parent = body.instructions or "", None
@@ -78,6 +81,7 @@ def _decode_request(
         response_id = (
             describe_preamble(prompts.hash, call, instructions) if is_stored else ResponseId()
         )
+    response_id.has_input_tools = bool(input_tools)
     references.check_complete()
     return CompletionRequest(
         body.model,

@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from plas.gateway.compatible.rendering import EncodedObject
 from plas.gateway.compatible.responses_request import FunctionChoice
 from plas.gateway.sampling import JsonObject
 
@@ -44,6 +45,14 @@ class CustomToolCallItem(msgspec.Struct, gc=False, tag="custom_tool_call"):
     namespace: str | msgspec.UnsetType = msgspec.UNSET
 
 
+class ToolSearchCallItem(msgspec.Struct, gc=False, tag="tool_search_call"):
+    id: str
+    status: Status
+    call_id: str
+    arguments: EncodedObject
+    execution: Literal["client"] = "client"
+
+
 class ReasoningText(msgspec.Struct, gc=False, tag="reasoning_text"):
     text: str
 
@@ -55,7 +64,7 @@ class ReasoningItem(msgspec.Struct, gc=False, tag="reasoning"):
     summary: list[JsonObject] = []
 
 
-ToolCallItem = FunctionCallItem | CustomToolCallItem
+ToolCallItem = FunctionCallItem | CustomToolCallItem | ToolSearchCallItem
 OutputItem = ReasoningItem | MessageItem | ToolCallItem
 
 

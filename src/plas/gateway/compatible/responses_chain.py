@@ -9,6 +9,7 @@ import msgspec
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from plas.gateway.compatible.content import append_reasoning
+from plas.gateway.compatible.extensions import build_unsupported_error
 from plas.gateway.compatible.requests import Parent
 from plas.gateway.errors import decode_json
 from plas.gateway.hashing import KeyedHash
@@ -42,10 +43,12 @@ class ResponseId(msgspec.Struct, gc=False, array_like=True):
     """Each digest is empty if the call's prompt has no such part."""
     instructions_length: int = 0
     model_index: int = 0
-    """Omitted if it is 0, so that a resubmission gets the ID that an earlier release gave."""
+    has_input_tools: bool = False
+    """These two are omitted if unset, so that a resubmission gets an earlier release's ID."""
 
     def encode(self) -> str:
-        fields = msgspec.structs.astuple(self)[: None if self.model_index else -1]
+        end = None if self.has_input_tools else -1 if self.model_index else -2
+        fields = msgspec.structs.astuple(self)[:end]
         data = base64.urlsafe_b64encode(msgspec.msgpack.encode(fields))
         return RESPONSE_ID_PREFIX + data.decode().rstrip("=")
 
@@ -157,6 +160,9 @@ def _decode_response_id(
         raise build_previous_response_error("the ID is malformed")
     if not response_id.is_stored:
         raise build_previous_response_error("it was created with `store: false`")
+    if response_id.has_input_tools:  # A stored prompt lacks their types and namespaces.
+        reason = "its response has tools in input items; send the whole `input` instead"
+        raise build_unsupported_error("previous_response_id", reason)
     return response_id
 
 

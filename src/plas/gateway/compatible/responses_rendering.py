@@ -10,7 +10,11 @@ from plas.gateway.compatible.custom_tools import (
     is_input_unterminated,
 )
 from plas.gateway.compatible.errors import StreamedError, build_openai_detail, is_context_overflow
-from plas.gateway.compatible.rendering import Renderer, build_divergence_error
+from plas.gateway.compatible.rendering import (
+    Renderer,
+    build_divergence_error,
+    encode_arguments_object,
+)
 from plas.gateway.compatible.responses_bodies import (
     CustomToolCallItem,
     FunctionCallItem,
@@ -26,9 +30,10 @@ from plas.gateway.compatible.responses_bodies import (
     ResponseUsage,
     Status,
     ToolCallItem,
+    ToolSearchCallItem,
 )
 from plas.gateway.compatible.responses_chain import ResponseId, build_previous_response_error
-from plas.gateway.compatible.responses_request import OfferedTool, ResponsesRequest
+from plas.gateway.compatible.responses_request import TOOL_SEARCH, OfferedTool, ResponsesRequest
 from plas.gateway.http.exchange import HttpError
 from plas.protocol.calls import Admitted, Call
 from plas.protocol.chat import decode_details, decode_tool_calls, get_token_count, split_refusal
@@ -74,9 +79,9 @@ class ResponseRenderer(Renderer):
             request.tool_choice or "auto",
         )
         self._translated_tools = {
-            name: (tool.namespace, tool.definition.name, tool.definition.type == "custom")
+            name: (tool.namespace, tool.definition.name, tool.definition.type)
             for name, tool in tools.items()
-            if tool.namespace or tool.definition.type == "custom"
+            if tool.namespace or tool.definition.type != "function"
         }
         self._is_streaming = bool(request.stream)
         self._event_count = 0
@@ -174,6 +179,8 @@ class ResponseRenderer(Renderer):
     def _render_delta_event(self, channel: int, text: str) -> bytes:
         index, is_refusal = self._item_indexes[channel], channel == REFUSAL_CHANNEL
         item = self._response.output[index]
+        if isinstance(item, ToolSearchCallItem):  # The API has no delta event for it.
+            return b": keep-alive\n\n"
         name, fields = _REFUSAL_DELTA_FORMAT if is_refusal else _DELTA_FORMATS[type(item)]
         values = (name, name, self._event_count, _encode(item.id), index, _encode(text), fields)
         self._event_count += 1
@@ -208,7 +215,7 @@ class ResponseRenderer(Renderer):
             return b""
         index = len(self._response.output) - 1
         item, text = self._response.output[index], self._sent_texts[self._channel]
-        render = self._render_item_event
+        render, events = self._render_item_event, b""
         if isinstance(item, ToolCallItem):
             self._complete_tool_item(self._channel, item, status, text)
             if isinstance(item, CustomToolCallItem):
@@ -217,7 +224,7 @@ class ResponseRenderer(Renderer):
                 remainder = "" if is_verbatim else reader.read_remaining_input(text)
                 events = self._render_delta_event(self._channel, remainder) if remainder else b""
                 events += render("custom_tool_call_input.done", input=item.input)
-            else:
+            elif isinstance(item, FunctionCallItem):
                 events = render("function_call_arguments.done", name=item.name, arguments=text)
         else:
             item.status, text = status, text[self._item_offset :]
@@ -249,13 +256,15 @@ class ResponseRenderer(Renderer):
         return f"{prefix}_{self._id.call_id}" + (f"_{index}" if index else "")
 
     def _build_tool_item(self, index: int, tool_call_id: str, name: str) -> ToolCallItem:
-        namespace, name, is_custom = self._translated_tools.get(name, (None, name, False))
+        namespace, name, tool_type = self._translated_tools.get(name, (None, name, "function"))
+        is_custom = tool_type == "custom"
         item_type, prefix = (CustomToolCallItem, "ctc") if is_custom else (FunctionCallItem, "fc")
-        item = item_type(f"{prefix}_{tool_call_id}", "in_progress", tool_call_id, name, "")
+        item_id = f"{prefix}_{tool_call_id}"
         if self._id.is_stored:
-            item.id = self._id.encode_item_id(prefix, index)
-        item.namespace = namespace or msgspec.UNSET
-        return item
+            item_id = self._id.encode_item_id(prefix, index)
+        if tool_type == TOOL_SEARCH:
+            return ToolSearchCallItem(item_id, "in_progress", tool_call_id, msgspec.Raw(b"{}"))
+        return item_type(item_id, "in_progress", tool_call_id, name, "", namespace or msgspec.UNSET)
 
     def _find_cut_inputs(self, call: Call) -> set[int]:
         """The start of an input can look valid, so only an `incomplete` item may consist of it."""
@@ -264,7 +273,7 @@ class ResponseRenderer(Renderer):
         return {
             index
             for index, tool_call in enumerate(tool_calls[:end])
-            if self._translated_tools.get(tool_call.function.name, (False,))[-1]
+            if self._translated_tools.get(tool_call.function.name, ("",))[-1] == "custom"
             and is_input_unterminated(tool_call.function.arguments)
         }
 
@@ -275,6 +284,10 @@ class ResponseRenderer(Renderer):
         if isinstance(item, CustomToolCallItem):
             is_verbatim = channel in self._verbatim_channels
             item.input = arguments if is_verbatim else decode_custom_input(arguments)
+        elif isinstance(item, ToolSearchCallItem):
+            # A line break is only whitespace in JSON, but would end the data of an event.
+            data = encode_arguments_object(arguments).translate(None, b"\r\n")
+            item.arguments = msgspec.Raw(data)
         else:
             item.arguments = arguments
 

@@ -46,7 +46,15 @@ NAMESPACE_BYTES_PER_TOOL = 64
 MAX_EXCESS_NAMESPACE_BYTES = 256 * 1024
 """Each tool's qualified name repeats its namespace. This limits the sum of the encoded bytes beyond
 `NAMESPACE_BYTES_PER_TOOL`, so that the cost of a body stays proportional to its size."""
-_OUTPUT_ITEM_TYPES = ("function_call", "custom_tool_call", "reasoning", "item_reference")
+TOOL_SEARCH = "tool_search"
+"""The type of a tool search, and the name of the function that the model sees for it."""
+_OUTPUT_ITEM_TYPES = (
+    "function_call",
+    "custom_tool_call",
+    "tool_search_call",
+    "reasoning",
+    "item_reference",
+)
 
 
 class InputPart(msgspec.Struct, gc=False):
@@ -57,6 +65,8 @@ class InputPart(msgspec.Struct, gc=False):
     detail: str | None = None
     file_data: str | None = None
     file_url: str | None = None
+    encrypted_content: str | None = None
+    """In an `agent_message`, a tool call's argument, which only the vendor would encrypt."""
 
 
 class InputItem(msgspec.Struct, gc=False):
@@ -68,12 +78,13 @@ class InputItem(msgspec.Struct, gc=False):
     call_id: str | None = None
     name: str | None = None
     namespace: str | None = None
-    arguments: str = "{}"
+    arguments: str | JsonObject = "{}"
     input: str = ""
     output: str | list[InputPart] | None = None
     summary: list[InputPart] | None = None
     encrypted_content: str | None = None
     id: str | None = None
+    tools: "list[ResponsesTool] | None" = None
 
     def __post_init__(self) -> None:
         if self.content is None and self.id and self.type == "message":
@@ -81,7 +92,7 @@ class InputItem(msgspec.Struct, gc=False):
 
 
 class ResponsesTool(msgspec.Struct, gc=False):
-    """This has the fields of the types `function`, `custom` and `namespace`."""
+    """This has the fields of the types `function`, `custom`, `tool_search` and `namespace`."""
 
     type: str
     name: str = ""
@@ -93,11 +104,17 @@ class ResponsesTool(msgspec.Struct, gc=False):
     execution: Any = None
     external_web_access: Any = None
 
+    def __post_init__(self) -> None:
+        if self.type == TOOL_SEARCH:
+            self.name = TOOL_SEARCH
+
+    def is_run_by_client(self) -> bool:
+        is_client_search = (self.type, self.execution) == (TOOL_SEARCH, "client")
+        return is_client_search or self.type in ("function", "custom")
+
     def is_codex_default(self) -> bool:
-        """Codex lists these two searches unasked, and works without them."""
-        if self.type == "web_search":
-            return self.external_web_access is not None
-        return (self.type, self.execution) == ("tool_search", "client")
+        """Codex lists this search unasked, and works without it."""
+        return self.type == "web_search" and self.external_web_access is not None
 
 
 class FunctionChoice(msgspec.Struct, gc=False, omit_defaults=True):
@@ -168,6 +185,11 @@ class OfferedTool(msgspec.Struct, gc=False):
     namespace: str | None
     definition: ResponsesTool
 
+    def conflicts_with(self, other: "OfferedTool") -> bool:
+        """Return whether `other`, which has the same qualified name, is another tool."""
+        has_one_search = (self.definition.type, other.definition.type).count(TOOL_SEARCH) == 1
+        return has_one_search or self.namespace != other.namespace
+
 
 def collect_tools(
     request: ResponsesRequest[msgspec.Raw], translation_version: int
@@ -187,18 +209,23 @@ def collect_tools(
                 f"bytes per tool by more than {MAX_EXCESS_NAMESPACE_BYTES} bytes in total"
             )
         for tool in tools:
-            if tool.type not in ("function", "custom"):
+            if not tool.is_run_by_client():
                 if tool.is_codex_default() and len(request.tools or ()) > 1:
                     continue
                 raise build_vendor_tool_error(index, tool.type)
             name = _qualify_name(namespace, tool.name)
-            if name in by_name and by_name[name].namespace != namespace and translation_version > 3:
+            offered = OfferedTool(namespace, tool)
+            if (
+                name in by_name
+                and by_name[name].conflicts_with(offered)
+                and translation_version > 3
+            ):
                 raise build_request_error(f"`tools[{index}]` repeats the name {name!r}")
-            by_name[name] = OfferedTool(namespace, tool)
+            by_name[name] = offered
             all_tools.append((name, by_name[name]))
     choice = request.tool_choice
     if isinstance(choice, FunctionChoice) and choice.type == "allowed_tools":
-        names = {str(entry.get("name")) for entry in choice.tools or ()}
+        names = {str(entry.get("name") or entry.get("type")) for entry in choice.tools or ()}
         return [
             (name, tool)
             for name, tool in by_name.items()
@@ -267,18 +294,37 @@ def append_item(messages: MessageBuffer, item: InputItem) -> None:
         name = _qualify_name(item.namespace, item.name or "")
         is_custom = item.type == "custom_tool_call"
         arguments = encode_custom_input(item.input) if is_custom else item.arguments
+        if not isinstance(arguments, str):
+            raise build_request_error("the `arguments` of a `function_call` must be a string")
         append_tool_call(messages, item.call_id or "", name, arguments)
+    elif item.type == "tool_search_call":
+        query = item.arguments
+        arguments = query if isinstance(query, str) else msgspec.json.encode(query).decode()
+        append_tool_call(messages, item.call_id or "", TOOL_SEARCH, arguments)
+    elif item.type == "tool_search_output":
+        content = f"Loaded tools: {', '.join(map(_list_tool_names, item.tools or ())) or 'none'}"
+        messages.append(ChatMessage("tool", content, tool_call_id=item.call_id))
     elif item.type in ("function_call_output", "custom_tool_call_output"):
         content = _translate_content(item.output)
         messages.append(ChatMessage("tool", content, tool_call_id=item.call_id))
+    elif item.type == "agent_message":
+        for part in item.content if isinstance(item.content, list) else ():
+            part.text = part.encrypted_content if part.text is None else part.text
+        messages.append(ChatMessage("user", _translate_content(item.content)))
     elif item.type == "reasoning":
         content = _translate_content(item.content or item.summary)
         if content and isinstance(content, str):
             messages.extend_reasoning(content)
         elif item.encrypted_content:
             raise build_unsupported_error("encrypted_content", "only its vendor can decrypt it")
-    else:
+    elif item.type != "additional_tools":  # `find_input_tools` reads that.
         raise build_request_error(f"an input item of type {item.type!r} is not supported")
+
+
+def _list_tool_names(tool: ResponsesTool) -> str:
+    """A namespace appears once, so that the text is no longer than its item."""
+    names = ",".join(member.name for member in tool.tools)
+    return _qualify_name(tool.name, f"{{{names}}}") if names else tool.name
 
 
 def _extend_output(messages: MessageBuffer, content: str | list[JsonObject]) -> bool:

@@ -1,0 +1,33 @@
+"""Finds the tools that a Responses request defines in its input items, as Codex does."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from plas.gateway.compatible.responses_request import ITEM_FORMAT, ResponsesTool
+from plas.gateway.errors import decode_json
+from plas.gateway.hashing import EncodedMessage
+
+_ITEM_TYPES = ("additional_tools", "tool_search_output")
+_ENCODED_TYPES = tuple(map(msgspec.json.encode, _ITEM_TYPES))
+
+_items_decoder = msgspec.json.Decoder(list[msgspec.Raw])
+
+
+def find_input_tools(items: Sequence[EncodedMessage]) -> list[ResponsesTool]:
+    """Only items that contain the name of such a type are decoded. A view can span several."""
+    tools: list[ResponsesTool] = []
+    for index, item in enumerate(items):
+        if isinstance(item, memoryview):
+            if _contains_item_type(bytes(item.obj)):  # This searches the body without a copy.
+                history = decode_json(_items_decoder, b"[%b]" % bytes(item), "`input`")
+                tools += find_input_tools(history)
+        elif _contains_item_type(bytes(item)):
+            decoded_item = decode_json(ITEM_FORMAT.decoder, item, "input", index)
+            if decoded_item.type in _ITEM_TYPES:
+                tools += decoded_item.tools or ()
+    return tools
+
+
+def _contains_item_type(data: bytes) -> bool:
+    return any(encoded_type in data for encoded_type in _ENCODED_TYPES)
