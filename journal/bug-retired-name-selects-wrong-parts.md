@@ -12,8 +12,8 @@ A served name selected only its own model, although its calls stayed in the succ
 is empty or missing, the request gets 400 `model_required`. The gateway reads the program before a finish or deletion,
 so this error changes nothing. A served name also reaches the models that took its calls while it was retired.
 
-**Cost.** One more round trip under such a name, and after a rollback, the successor's cell. No name selects only the
-old part of an ambiguous program. If such a part begins between the read and the deletion, the 400 follows the
+**Cost.** One more round trip under such a name, and after a rollback, the successor's cell. No name finishes or deletes
+only the old part of an ambiguous program. If such a part begins between the read and the deletion, the 400 follows the
 deletion of the old part.
 
 **Tests.** tests/models/test_retired_names.py.

@@ -30,7 +30,7 @@ def test_part_that_began_without_a_model_makes_the_retired_name_ambiguous(fleet)
     submit_call(fleet, "p", "old", "large").raise_for_status()
     assert fleet.reload(RETIRED_NAME_AS_ALIAS).returncode == 0
     submit_call(fleet, "p", "new", None).raise_for_status()
-    for method, path in (("GET", "/results"), ("POST", "/finish"), ("DELETE", "")):
+    for method, path in (("POST", "/finish"), ("DELETE", "")):
         response = fleet.http.request(method, f"/v1/programs/p{path}?model=large")
         assert (response.status_code, get_error_code(response)) == (400, "model_required")
     assert fleet.http.get("/v1/programs/p").json()["call_count"] == 2
@@ -54,7 +54,6 @@ def test_name_reaches_the_continued_part_after_a_rollback(fleet):
     assert fleet.http.get("/v1/programs/separate/calls/old?model=small").status_code == 200
 
 
-@pytest.mark.xfail(strict=True, reason="no name selects only the retired part of this program")
 def test_results_of_the_retired_part_can_be_listed_after_the_program_has_continued(fleet):
     fleet.start(ALIASES)
     submit_call(fleet, "p", "old", "large").raise_for_status()
@@ -72,7 +71,6 @@ def test_sdk_ignores_a_rejected_submission_without_a_model(fleet):
     assert fleet.client.wait_for_call("p", "c").model == "large"
 
 
-@pytest.mark.xfail(strict=True, reason="the name still reaches the model's former successor")
 def test_results_can_be_listed_after_the_rollback_of_a_retirement(fleet):
     fleet.start(ALIASES)
     submit_call(fleet, "p", "old", "large").raise_for_status()
@@ -80,3 +78,24 @@ def test_results_can_be_listed_after_the_rollback_of_a_retirement(fleet):
     submit_call(fleet, "p", "new", "large").raise_for_status()
     assert fleet.reload(ALIASES).returncode == 0
     assert fleet.http.get("/v1/programs/p/results?model=large").status_code == 200
+
+
+def test_name_of_a_model_selects_its_own_calls_and_results_first(fleet):
+    fleet.start(ALIASES)
+    for model in ("large", "small"):
+        submit_call(fleet, "p", "c", model).raise_for_status()
+    for settings in (RETIRED_NAME_AS_ALIAS, ALIASES):
+        assert fleet.reload(settings).returncode == 0
+        for program_id in ("p", "later"):
+            submit_call(fleet, program_id, "new", "large").raise_for_status()
+        for model in ("large", "small"):
+            for method, path in (("GET", ""), ("POST", "/cancel")):
+                response = fleet.http.request(method, f"/v1/programs/p/calls/c{path}?model={model}")
+                assert response.json()["model"] == model
+        for program_id, model, expected in (
+            ("p", "large", ["c"]),
+            ("p", "small", ["c", "new"]),
+            ("later", "large", ["new"]),
+        ):
+            page = fleet.http.get(f"/v1/programs/{program_id}/results?model={model}").json()
+            assert [call["call_id"] for call in page["results"]] == expected

@@ -104,7 +104,9 @@ def test_retired_name_reaches_every_part_that_has_used_it(fleet):
     submit_call(fleet, "p", "old", "large").raise_for_status()
     assert fleet.reload(RETIRED_NAME_AS_ALIAS).returncode == 0
     submit_call(fleet, "p", "new", "large").raise_for_status()
-    assert get_error_code(fleet.http.get("/v1/programs/p/results?model=large")) == "model_required"
+    for model, call_id in (("large", "old"), ("small", "new")):
+        (result,) = fleet.http.get(f"/v1/programs/p/results?model={model}").json()["results"]
+        assert result["call_id"] == call_id
     assert fleet.http.get("/v1/programs/p?model=large").json()["call_count"] == 2
     fleet.http.post("/v1/programs/p/finish?model=large").raise_for_status()
     assert get_error_code(submit_call(fleet, "p", "last", "large")) == "program_finished"

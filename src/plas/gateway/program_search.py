@@ -52,6 +52,7 @@ class ProgramSearch:
     A retired model's name can also be an alias of its successor. A request for a whole program then
     reaches the successor's part only if a call of that part has used the retired name. A shard
     can report that as ambiguous, so a finish or deletion is sent only after a read has succeeded.
+    Calls and results cannot be combined, so their search begins with the model that has the name.
     """
 
     def __init__(
@@ -73,15 +74,22 @@ class ProgramSearch:
         self._errors: list[HttpError] = []
         self._is_finding_call = False
         self._is_checking_parts = False
+        self._skips_successors = False
 
-    def start(self) -> None:
+    def start(self, can_skip_successors: bool = True) -> None:
         routes, request = self._owners.model_routes, self._request
         indexes = routes.list_model_indexes(self._model_name)
         request.table_version = routes.table.version
         self._is_finding_call = isinstance(request, calls.CancelCall) and len(indexes) > 1
+        own_indexes = [
+            index for index in indexes if not routes.is_successor(index, self._model_name)
+        ]
         is_change = isinstance(request, calls.FinishProgram | calls.DeleteProgram)
-        self._is_checking_parts = is_change and any(
-            routes.is_successor(index, self._model_name) for index in indexes
+        self._is_checking_parts = is_change and own_indexes != indexes
+        self._skips_successors = (
+            can_skip_successors
+            and 0 < len(own_indexes) < len(indexes)
+            and isinstance(request, calls.GetCall | calls.CancelCall | calls.GetResults)
         )
         if self._is_checking_parts:
             request = calls.GetProgram(0, 0, request.tenant, request.program_id)
@@ -93,7 +101,7 @@ class ProgramSearch:
             request = calls.GetCall(
                 0, 0, *ids, table_version=request.table_version, connection_id=request.connection_id
             )
-        self._start_branches(request, indexes)
+        self._start_branches(request, own_indexes if self._skips_successors else indexes)
 
     def cancel(self) -> None:
         for branch in self._branches:
@@ -118,6 +126,8 @@ class ProgramSearch:
         try:
             if is_stale:  # The shard and the gateway exchange their tables meanwhile.
                 self.start()
+            elif self._skips_successors and any(item.status in (404, 410) for item in self._errors):
+                self.start(can_skip_successors=False)
             else:
                 self._send_combined_outcome(call_count)
         except Exception as error:
@@ -133,7 +143,11 @@ class ProgramSearch:
             for index in model_indexes:
                 branch, branch_request = _Branch(self, index), copy(request)
                 is_successor = is_filtered and routes.is_successor(index, name)
-                if is_successor and isinstance(branch_request, calls.NameFilteredRequest):
+                # If this part has not used `name`, a successor can have the ID under that name.
+                requires_name = self._skips_successors and type(request) is calls.GetCall
+                if (is_successor or requires_name) and isinstance(
+                    branch_request, calls.NameFilteredRequest
+                ):
                     branch_request.required_model_name = self._model_name
                 cell = self._owners.locate(branch_request, index)
                 self._owners.start(branch, cell, branch_request, wait_s)
@@ -155,7 +169,7 @@ class ProgramSearch:
         if not self._replies or any(error.status > 410 for error in self._errors):
             raise select_error(self._errors)
         if self._is_finding_call:
-            self._is_finding_call = False
+            self._is_finding_call = self._skips_successors = False
             indexes = [branch.model_index for branch in self._branches if branch.has_call]
             self._start_branches(self._request, indexes)
         elif self._is_checking_parts:
