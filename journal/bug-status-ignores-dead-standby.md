@@ -12,6 +12,5 @@ no more than it has ever seen at once, because one node can be listed under two 
 **Cost.** Removing a listed node now includes removing its entry, and reloading the schedulers.
 
 **Open.** An owner that has started since does not know of the dead node, and an unlisted node is awaited for only 30 s.
-A lost engine host is forgotten after 30 minutes: no file lists hosts, so nothing else could remove one whose machine is gone.
 
 **Test.** `tests/fault_simulation/test_missing_nodes.py`.

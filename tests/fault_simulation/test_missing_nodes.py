@@ -1,15 +1,18 @@
 """`plas status` fails while a configured scheduler or gateway is down."""
 
 import random
+import signal
+from unittest.mock import patch
 
 import pytest
 
 from plas.cli.status import iterate_problems
 from plas.runtime.config import CellSettings
-from plas.scheduler.log.records import LostHost
+from plas.scheduler.server import host_registry
 from plas.scheduler.server.departures import DepartureTracker
-from plas.scheduler.server.host_registry import HostRegistry
 from tests.fault_simulation import test_stale_stores
+from tests.fault_simulation.fleet.deployment import COMMANDS
+from tests.fault_simulation.fleet.event_loop import Process
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.fleet.http_client import HttpClient
 
@@ -48,9 +51,33 @@ def test_node_is_missing_only_if_it_is_listed_and_has_run():
     assert tracker.count_missing_nodes(CellSettings(schedulers=["a:1"])) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the expiry removes a lost host")
-def test_lost_host_stays_missing():
-    registry = HostRegistry()
-    registry.add_lost_hosts([LostHost("a", 2, 0.0)])
-    registry.expire_hosts(3600.0)
-    assert registry.count_missing_engines() == {"a": 2}
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_lost_host_is_missing_until_a_replacement_or_reload(start_fleet, monkeypatch, is_replaced):
+    monkeypatch.setattr(host_registry, "MISSING_HOST_RETENTION_S", 10.0)
+    fleet = start_fleet()
+    start_engine_host(fleet, "lost").kill()
+    for _ in range(2):
+        fleet.simulation.run_for(20)
+        assert list_problems(fleet) == ["1 of the engines"]
+        fleet.stop(0, ["scheduler"])
+        fleet.start()
+    fleet.simulation.run_for(10)
+    if is_replaced:
+        start_engine_host(fleet, "replacement")
+    else:
+        for process in fleet.list_processes("scheduler"):
+            process.send_signal(signal.SIGHUP)
+    for _ in range(2):
+        fleet.simulation.run_for(10)
+        assert list_problems(fleet) == []
+        fleet.stop(0, ["scheduler"])
+        fleet.start()
+
+
+def start_engine_host(fleet, name):
+    [spec], (run, parser) = fleet.list_specs(0, ["engine"]), COMMANDS["engine"]
+    process = Process(fleet.simulation, name)
+    with patch("uvloop.run", process.start):
+        run(parser.parse_args([*spec.arguments, "--name", name]))
+    fleet.simulation.run_for(5)
+    return process

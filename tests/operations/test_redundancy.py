@@ -137,6 +137,8 @@ def test_registry_expires_a_lost_host_but_not_for_the_drain_of_its_predecessor()
     successor = HostRegistry()
     successor.add_lost_hosts(registry.list_lost_hosts())
     for item in (registry, successor):
+        responsive = SimpleNamespace(is_open=True, silent_ticks=0)
+        item.record_ping(HostSummary("replacement", 1, 4), responsive, MISSING_HOST_RETENTION_S)
         item.expire_hosts(MISSING_HOST_RETENTION_S)
         assert item.count_missing_engines() == {"gpu": 4}
         item.expire_hosts(MISSING_HOST_RETENTION_S + 1)

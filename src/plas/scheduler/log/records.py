@@ -196,6 +196,8 @@ class LostHost(Record):
     engine_count: int
     last_ping_at: float
     """In Unix time."""
+    cell_engine_count: int = 0
+    """The engines of the cell's responsive hosts just before the loss."""
 
 
 class ShardRecord(Record):

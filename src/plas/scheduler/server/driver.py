@@ -160,6 +160,7 @@ class SchedulerServer:
     def apply_config(self, config: ClusterConfig) -> None:
         """Use the models, limits, tenants' settings and retention of a reloaded `config`."""
         self._config, self._model_publisher = config, ModelPublisher(self._cell, config)
+        self._host_registry.expire_hosts(self._read_wall_clock(), requires_replacement=False)
         self._configure_shards()
 
     def _configure_shards(self) -> None:

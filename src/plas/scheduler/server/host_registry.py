@@ -9,7 +9,7 @@ from plas.protocol.wire import HostSummary
 from plas.scheduler.log.records import LostHost
 
 MISSING_HOST_RETENTION_S = 1800.0
-"""Wall seconds after its last ping for which a host counts as missing, unless it returns."""
+"""Wall seconds after its last ping for which even a replaced host counts as missing."""
 
 
 class _Entry(NamedTuple):
@@ -17,6 +17,7 @@ class _Entry(NamedTuple):
     connection: rpc.Connection | None
     """None for a host that only a shard's log names."""
     last_ping_at: float
+    cell_engine_count: int
 
     def is_lost(self) -> bool:
         if self.connection is None or not self.connection.is_open:
@@ -29,11 +30,14 @@ class HostRegistry:
 
     def __init__(self) -> None:
         self._entries: dict[str, _Entry] = {}
+        self._engine_count = 0
+        """That of the responsive hosts at the last `expire_hosts`."""
 
     def record_ping(self, summary: HostSummary, connection: rpc.Connection, now: float) -> None:
         previous = self._entries.get(summary.name)
         if summary.engine_count:
-            self._entries[summary.name] = _Entry(summary, connection, now)
+            cell_engine_count = max(self._engine_count, summary.engine_count)
+            self._entries[summary.name] = _Entry(summary, connection, now, cell_engine_count)
         elif previous and previous.summary.incarnation == summary.incarnation:
             del self._entries[summary.name]
 
@@ -41,16 +45,22 @@ class HostRegistry:
         """Add those that have not pinged this scheduler, because it started after their loss."""
         for host in hosts:
             summary = HostSummary(host.name, 0, host.engine_count)
-            self._entries.setdefault(host.name, _Entry(summary, None, host.last_ping_at))
+            entry = _Entry(summary, None, host.last_ping_at, host.cell_engine_count)
+            self._entries.setdefault(host.name, entry)
 
-    def expire_hosts(self, now: float) -> None:
+    def expire_hosts(self, now: float, requires_replacement: bool = True) -> None:
+        """A lost host has been replaced once the cell has as many engines as before the loss."""
+        self._engine_count = sum(
+            entry.summary.engine_count for entry in self._entries.values() if not entry.is_lost()
+        )
         for name, entry in list(self._entries.items()):
-            if now - entry.last_ping_at > MISSING_HOST_RETENTION_S:
+            can_expire = not requires_replacement or self._engine_count >= entry.cell_engine_count
+            if can_expire and now - entry.last_ping_at > MISSING_HOST_RETENTION_S:
                 del self._entries[name]
 
     def list_lost_hosts(self) -> tuple[LostHost, ...]:
         return tuple(
-            LostHost(name, entry.summary.engine_count, entry.last_ping_at)
+            LostHost(name, entry.summary.engine_count, entry.last_ping_at, entry.cell_engine_count)
             for name, entry in self._entries.items()
             if entry.is_lost()
         )
