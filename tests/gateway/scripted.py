@@ -88,7 +88,7 @@ class ScriptedCluster:
         self._stack = stack
         self.loop = loop = BackgroundLoop()
         stack.callback(loop.close)
-        layout = ClusterConfig([CellSettings("", [])] * cell_count)
+        layout = ClusterConfig([CellSettings("", [])] * cell_count, **settings)
         pairs = [
             [ScriptedScheduler(loop, layout, cell) for _ in range(2)] for cell in range(cell_count)
         ]

@@ -18,6 +18,7 @@ from plas.client.errors import build_api_error
 from plas.protocol.multiplex import (
     COMPRESSION_HEADER,
     CONNECTION_ID_HEADER,
+    FLEET_TAG_HEADER,
     MAX_REQUEST_HEADER,
     MULTIPLEX_PATH,
     MULTIPLEX_PROTOCOL,
@@ -42,6 +43,8 @@ class Endpoint(msgspec.Struct, frozen=True):
     port: int
     path: str
     uses_tls: bool
+    fleet_tag: str = ""
+    """If not empty, a gateway with another tag counts as unreachable."""
 
 
 def parse_endpoint(url: str) -> Endpoint:
@@ -163,7 +166,10 @@ class Connection(asyncio.Protocol):
         if not separator and len(head) < MAX_HANDSHAKE_BYTES:
             return
         status = int(head[9:12]) if head.startswith(b"HTTP/") and head[9:12].isdigit() else 0
-        if status == 101:
+        tag_line = f"\r\n{FLEET_TAG_HEADER}: {self.endpoint.fleet_tag}\r\n".encode()
+        if status == 101 and self.endpoint.fleet_tag and tag_line not in head.lower() + separator:
+            self._upgraded.set_exception(ConnectionError("the gateway belongs to another fleet"))
+        elif status == 101:
             self._buffer[:] = body
             self._is_upgraded = True
             self._accepts_compression = b"\r\n" + COMPRESSION_HEADER in head.lower() + separator

@@ -111,3 +111,4 @@ class ClusterInfo(msgspec.Struct):
     cells: list[Cell] = []
     slot_map: SlotMap | None = None
     """None until the fleet's first resize or second model."""
+    fleet_tag: str = ""

@@ -131,13 +131,19 @@ class Router:
         self._cell_channels = []
         requires_tls = self._endpoints[0].uses_tls
         for cell in self._cluster.cells:
-            endpoints = [parse_endpoint(url) for url in cell.gateways]
+            endpoints = list(map(self._parse_advertised_url, cell.gateways))
             endpoints = [item for item in endpoints if item.uses_tls or not requires_tls]
             random.Random(self._seed).shuffle(endpoints)
             # Any gateway forwards, so the given ones serve a cell whose own are unreachable.
             channel = self._get_channel(endpoints + self._endpoints)
             channel.cell_count = len(self._cluster.cells)
             self._cell_channels.append(channel)
+
+    def _parse_advertised_url(self, url: str) -> Endpoint:
+        """Another fleet can listen there, as on a loopback address of the client's machine."""
+        if (endpoint := parse_endpoint(url)) in self._endpoints:
+            return endpoint
+        return msgspec.structs.replace(endpoint, fleet_tag=self._cluster.fleet_tag)
 
     def _get_channel(self, endpoints: list[Endpoint]) -> Channel:
         key = tuple(dict.fromkeys(endpoints))

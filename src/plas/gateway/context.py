@@ -1,5 +1,6 @@
 """What the handlers of one gateway share."""
 
+import hmac
 import logging
 import operator
 import ssl
@@ -34,6 +35,8 @@ class Gateway:
         if not config.get_shard_count(cell):  # The cell is retired.
             cell = next(filter(config.get_shard_count, range(len(config.cells))), cell)
         self.send_error = send_error
+        tag_input = f"public fleet tag {config.fleet_id}".encode()
+        self.fleet_tag = hmac.digest(config.secret.encode(), tag_input, "sha256")[:8].hex()
         self.owners = Owners(config, cell)
         self.timers: TimerWheel[Callable[[], None]] = TimerWheel(operator.call)
         self.router = Router(send_error)

@@ -21,6 +21,7 @@ from plas.protocol.multiplex import (
     COMPRESSION_HEADER,
     CONNECTION_ID_HEADER,
     DEGRADED_NOTICE,
+    FLEET_TAG_HEADER,
     MAX_COMPRESSION_RATIO,
     MAX_FRAME_MESSAGE_COUNT,
     MAX_REQUEST_HEADER,
@@ -238,9 +239,10 @@ def open_channel(gateway: Gateway, router: Router, exchange: Exchange) -> None:
     channel = Channel(router, exchange.headers, exchange.connection, gateway.is_degraded)
     # The other half of the excess is for the frame's own bytes, and for a reload.
     max_request_bytes = gateway.server.limits.repeat_body_bytes + MAX_EXCESS_BYTES // 2
-    limit_lines = (
+    header_lines = (
+        f"{FLEET_TAG_HEADER}: {gateway.fleet_tag}\r\n"
         f"{MAX_REQUEST_HEADER}: {max_request_bytes}\r\n"
         f"{OUTCOME_TIMEOUT_HEADER}: {gateway.config.gateway.outcome_timeout_s * 1000:.0f}\r\n"
     )
-    exchange.response_headers += COMPRESSION_HEADER + limit_lines.encode()
+    exchange.response_headers += COMPRESSION_HEADER + header_lines.encode()
     exchange.upgrade(MULTIPLEX_PROTOCOL, channel)

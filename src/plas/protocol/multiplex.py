@@ -31,6 +31,8 @@ MAX_REQUEST_HEADER = "plas-multiplex-max-request-bytes"
 """Of the response 101. The frame of a larger request can close the connection."""
 OUTCOME_TIMEOUT_HEADER = "plas-multiplex-outcome-timeout-ms"
 """Of the response 101: how long an outage has lasted when a request gets `outcome_unknown`."""
+FLEET_TAG_HEADER = "plas-multiplex-fleet-tag"
+"""Of the response 101: the `fleet_tag` of `GET /v1/cluster`."""
 
 
 class ConnectionId(msgspec.Struct, array_like=True, frozen=True, gc=False):

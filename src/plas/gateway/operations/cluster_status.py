@@ -81,6 +81,8 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     shard_count: int
     """Of the cell that has the most."""
     cells: list[CellStatus]
+    fleet_tag: str = ""
+    """By this, the SDK recognizes the gateways of `cells` as those of this fleet."""
     models: list[ModelStatus]
     """Empty until the configuration or the first engine has named a model."""
     unavailable_shard_count: int
@@ -167,6 +169,7 @@ def build_cluster_status(
         cell_count=len(slot_map.cells),
         shard_count=max(cell.shard_count for cell in cells),
         cells=[CellStatus(cell.gateways, cell.shard_count) for cell in cells],
+        fleet_tag=gateway.fleet_tag,
         models=list_model_statuses(slot_map),
         unavailable_shard_count=sum(shard.state in UNAVAILABLE_STATES for shard in shards),
         engine_count=sum(shard.engine_count for shard in shards),
