@@ -5,6 +5,7 @@ from typing import Protocol
 
 import msgspec
 
+from plas.gateway.compatible.history import expose_opening
 from plas.gateway.compatible.rendering import Renderer
 from plas.gateway.hashing import EncodedMessage
 from plas.gateway.http.exchange import HttpError
@@ -45,6 +46,11 @@ class CompletionRequest(msgspec.Struct, gc=False):
     """The roots that the unavailable part could have selected."""
     translate_unresolved_opening: Callable[[], Sequence[EncodedMessage]] = tuple
     """Returns the opening with the IDs of its references as their text, or () if it has none."""
+
+    def extract_outline(self) -> Sequence[EncodedMessage]:
+        if self.translate_outline:
+            return self.translate_outline()
+        return expose_opening(self.call.messages)
 
 
 class MissingInputError(Exception):

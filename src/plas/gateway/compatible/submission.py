@@ -10,24 +10,22 @@ from typing import Any
 import msgspec
 
 from plas.gateway.compatible.delivery import Completion, ParentRead, StreamedCompletion
-from plas.gateway.compatible.earlier_translations import (
-    derive_earlier_roots,
-    find_earlier_body,
-    has_changed_opening,
-    restrict_body_mac,
+from plas.gateway.compatible.earlier_lookups import (
+    compare_parent_tools,
+    list_other_roots,
+    look_up_earlier_translation,
 )
+from plas.gateway.compatible.earlier_translations import restrict_body_mac
 from plas.gateway.compatible.history import (
     MIN_BODY_BYTES,
     HistorySearch,
     cut_history,
-    expose_opening,
 )
 from plas.gateway.compatible.programs import (
     Session,
     build_reply_alias,
     build_successor_id,
     derive_root,
-    find_schema_6_program,
     find_session,
 )
 from plas.gateway.compatible.rendering import Renderer
@@ -38,7 +36,6 @@ from plas.gateway.compatible.requests import (
     Parent,
     RequestDecoder,
 )
-from plas.gateway.compatible.responses_chain import find_tools_message
 from plas.gateway.compatible.volatility import can_keep_body
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error, convert_error
@@ -83,7 +80,7 @@ def submit_request(
     program_id = find_header_id(headers, PROGRAM_ID_HEADERS)
     call_id = find_header_id(headers, CALL_ID_HEADERS)
     session = None if program_id else find_session(headers)
-    submission = _Submission(
+    submission = Submission(
         gateway, exchange, headers, data, search, decode, tenant, program_id, session
     )
     submission.call_id = call_id or generate_call_id()
@@ -96,7 +93,7 @@ def submit_request(
     submission.run_decoding_step(submission.decode_and_start)
 
 
-class _Submission(msgspec.Struct):
+class Submission(msgspec.Struct):
     """What is kept until the call is admitted. A fallback decodes the body again."""
 
     gateway: Gateway
@@ -140,49 +137,7 @@ class _Submission(msgspec.Struct):
         except HttpError as error:
             if error.status != 400 or self.has_generated_id:
                 raise
-            self._look_up_earlier_translation(error)
-
-    def _look_up_earlier_translation(self, error: HttpError) -> None:
-        """Raise the request's first `error`, unless an earlier release can have admitted it."""
-        rejection = self.rejection or error
-        if not self.gateway.owners.model_routes.table.may_have_earlier_calls:
-            raise rejection
-        earlier = find_earlier_body(self.exchange.path, self.body, self.translation_version)
-        if earlier is None:
-            raise rejection
-        self.rejection, self.route_step, self.has_tried_other_secret = rejection, None, False
-        self.translation_version, self.earlier_body = earlier.translation_version, earlier.data
-        self.run_decoding_step(self.decode_and_start)
-
-    def _compare_parent_tools(self, parent: Parent, rejection: HttpError) -> None:
-        """The `body_hash` of a follow-up omits its tools if its parent's ID has their digest.
-
-        That digest is keyed. If a call has no checksum in its `body_mac`, only the parent's text
-        shows under another secret which tools it had.
-        """
-        self.has_tried_other_secret = True
-        body = self.earlier_body or self.body
-        call = self.decode(self.gateway.prompts, body, None, True, self.translation_version).call
-        reject = partial(self._look_up_earlier_translation, rejection)
-
-        def compare_tools(prompt: calls.Prompt) -> None:
-            if find_tools_message(prompt.parts) == call.tools_message:
-                self._look_up_under_other_secret(call)
-            else:
-                reject()
-
-        if call.has_parent_tools:
-            self._look_up_under_other_secret(call)
-        else:
-            self._read_parent_prompt(parent, self.submit, compare_tools, lambda _error: reject)
-
-    def _look_up_under_other_secret(self, call: CallInput) -> None:
-        call.has_parent_tools = not call.has_parent_tools
-        whole = self._build_whole_submit(call)
-        # Without its keyed hash, `body_mac` matches no call of the present secret.
-        key_id, suffix = whole.body_mac[:KEY_ID_BYTES], whole.body_mac[KEY_ID_BYTES + KEY_BYTES :]
-        body_mac = restrict_body_mac(key_id + bytes(KEY_BYTES) + suffix, self.translation_version)
-        self._resubmit(body_hash=whole.body_hash, body_mac=body_mac, is_lookup=True)
+            look_up_earlier_translation(self, error)
 
     async def _load_and_repeat(self, error: MissingInputError, step: Callable[[], None]) -> None:
         await error.load_input()
@@ -267,35 +222,18 @@ class _Submission(msgspec.Struct):
             # A tag has no checksum, so prose can look like one. A session's root is a checksum.
             submit.requires_program = is_quoted and not session
         else:
-            messages, stop = _extract_outline(request), request.call.parameters.stop
-            root = self._select_root(request.translate_unresolved_opening() or messages)
+            messages, stop = request.extract_outline(), request.call.parameters.stop
+            root = self.select_root(request.translate_unresolved_opening() or messages)
             submit.program_id = build_successor_id(root, self.call_digest)
             submit.alias = build_reply_alias(messages, stop) if submit.base_key else b""
         if self.has_generated_id or (tag and not is_quoted):
             self._send_submit()
             return
-        roots = {*request.other_roots, *self._list_earlier_roots(request.prompt_cache_key)}
-        if not session:
-            # An earlier attempt can have ignored the tag, and release 0.3.0 resolved references.
-            openings = [request.translate_unresolved_opening()]
-            if submit.requires_program or openings[0]:
-                openings.append(_extract_outline(request))
-            roots.update(map(self._select_root, filter(None, openings)))
-        self._look_up_roots(sorted(roots - {"", get_root(submit.program_id)}), submit)
+        self._look_up_roots(list_other_roots(self, request), submit)
 
-    def _select_root(self, messages: Sequence[EncodedMessage]) -> str:
+    def select_root(self, messages: Sequence[EncodedMessage]) -> str:
         """Return the root of a call that has neither a session nor a program tag."""
         return find_bound_root(self.call_id) or derive_root(self.tenant, messages)
-
-    def _list_earlier_roots(self, prompt_cache_key: str | None) -> list[str]:
-        """An earlier release can have the call under these roots, which other shards can own."""
-        if not self.gateway.owners.model_routes.table.may_have_earlier_calls:
-            return []
-        root, path = find_schema_6_program(self.headers, prompt_cache_key), self.exchange.path
-        if (self.session and root) or not has_changed_opening(path, self.body):
-            return [root]
-        prompts = self.gateway.prompts
-        return [root, *derive_earlier_roots(prompts, self.decode, self.tenant, path, self.body)]
 
     def _look_up_roots(self, roots: list[str], submit: Submit) -> None:
         """Deliver the call if one of `roots` has it, and otherwise send `submit`."""
@@ -309,7 +247,7 @@ class _Submission(msgspec.Struct):
     def _look_up_call(self, program_id: str, after_lookup: Callable[[], None]) -> None:
         """Deliver the call if it has been admitted, and otherwise run `after_lookup`."""
         self.after_lookup = after_lookup
-        self._resubmit(program_id=program_id, is_lookup=True, alias=b"")
+        self.resubmit(program_id=program_id, is_lookup=True, alias=b"")
 
     def _submit_to_parent(self, parent: Parent, call: CallInput) -> None:
         if self.explicit_program_id not in (None, parent.program_id):
@@ -384,7 +322,7 @@ class _Submission(msgspec.Struct):
             return after_lookup
         if self.rejection is not None and code in ("call_not_found", "other_model"):
             if self.gateway.owners.model_routes.is_last_step(self.model, submit.route_step):
-                return partial(self._look_up_earlier_translation, self.rejection)
+                return partial(look_up_earlier_translation, self, self.rejection)
             code = "other_model"
         if code in ROUTE_ERROR_CODES:
             routes = self.gateway.owners.model_routes
@@ -402,9 +340,9 @@ class _Submission(msgspec.Struct):
             self.rejection = self.rejection or convert_error(error, self.gateway.config.time_scale)
             self.after_lookup = None
             if parent is not None and not self.has_tried_other_secret:
-                compare_tools = partial(self._compare_parent_tools, parent, self.rejection)
+                compare_tools = partial(compare_parent_tools, self, parent, self.rejection)
                 return partial(self.run_decoding_step, compare_tools)
-            return partial(self._look_up_earlier_translation, self.rejection)
+            return partial(look_up_earlier_translation, self, self.rejection)
         if code == "other_program" and get_root(error.program_id) != get_root(submit.program_id):
             return partial(self._continue_program, error.program_id)
         successor_id = build_successor_id(submit.program_id, self.call_digest)
@@ -417,7 +355,7 @@ class _Submission(msgspec.Struct):
             ):
                 return None
             self.has_tried_source = True
-            return partial(self._resubmit, program_id=error.program_id, is_first_send=False)
+            return partial(self.resubmit, program_id=error.program_id, is_first_send=False)
         if not submit.is_inferred or submit.program_id == successor_id:
             return None
         if code == "too_many_pending_calls" and not self.has_generated_id:
@@ -433,9 +371,9 @@ class _Submission(msgspec.Struct):
         """Submit the call under another root, and name that root in its ID for a resubmission."""
         self.call_id = call_id = bind_call_id(self.call_id, get_root(program_id))
         self.call_digest = digest = compute_call_digest(call_id, self.prompt_cache_key)
-        self._resubmit(program_id=program_id, call_id=call_id, call_digest=digest)
+        self.resubmit(program_id=program_id, call_id=call_id, call_digest=digest)
 
-    def _resubmit(self, **changes: Any) -> None:
+    def resubmit(self, **changes: Any) -> None:
         self._send_instead(self.submit, **changes)
 
     def _send_instead(self, submit: Submit, **changes: Any) -> None:
@@ -448,7 +386,7 @@ class _Submission(msgspec.Struct):
         request = decode_whole()
         if request.rejection is not None and not self.submit.is_lookup:
             raise request.rejection
-        whole = self._build_whole_submit(request.call)
+        whole = self.build_whole_submit(request.call)
         if whole.prompt_key == self.submit.prompt_key:
             self._send_with_fields(self.submit, whole, _PROMPT_FIELDS + _HASH_FIELDS)
         else:  # The guessed history has covered other fields of the body, such as `stream`.
@@ -462,12 +400,12 @@ class _Submission(msgspec.Struct):
         """
 
         def send_copy(prompt: calls.Prompt) -> None:
-            whole = self._build_whole_submit(parent.copy_prompt(prompt.parts))
+            whole = self.build_whole_submit(parent.copy_prompt(prompt.parts))
             self._send_with_fields(submit, whole, _PROMPT_FIELDS)
 
-        self._read_parent_prompt(parent, submit, send_copy)
+        self.read_parent_prompt(parent, submit, send_copy)
 
-    def _read_parent_prompt(
+    def read_parent_prompt(
         self,
         parent: Parent,
         submit: Submit,
@@ -490,17 +428,11 @@ class _Submission(msgspec.Struct):
             lambda _state: start_read(calls.GetPrompt(0, 0, *ids), on_prompt),
         )
 
-    def _build_whole_submit(self, call: CallInput) -> Submit:
+    def build_whole_submit(self, call: CallInput) -> Submit:
         return self.gateway.prompts.build_submit(self.tenant, "", self.call_id, call, False)
 
     def _send_with_fields(self, submit: Submit, whole: Submit, fields: tuple[str, ...]) -> None:
         self._send_instead(submit, **{name: getattr(whole, name) for name in fields})
-
-
-def _extract_outline(request: CompletionRequest) -> Sequence[EncodedMessage]:
-    if request.translate_outline:
-        return request.translate_outline()
-    return expose_opening(request.call.messages)
 
 
 def _encode_whole_prompt(prompts: PromptEncoder, decode: RequestDecoder, body: bytes) -> bytes:
