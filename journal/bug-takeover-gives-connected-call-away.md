@@ -8,8 +8,9 @@ scheduler's outage.
 **Cause.** Every open call could be claimed as soon as the new owner served, before the first client's gateway had
 resent its request.
 
-**Fix.** A call that was not logged as abandoned cannot be claimed for 2 s, as in 0.3.0.
+**Fix.** Unless the log shows that its client left before any output, a call cannot be claimed for 2 s. They are
+counted in ticks, so a long replay does not use them up, and a second takeover restarts them.
 
-**Cost.** A retry in those 2 s runs the call again.
+**Cost.** A retry in those 2 s waits.
 
 **Test.** `test_connected_client_keeps_its_call_at_a_takeover` (tests/scheduler/test_undelivered_results.py).

@@ -81,3 +81,15 @@ def test_call_that_ends_during_a_pause_of_its_gateway_runs_once(start_fleet, is_
         fleet.simulation.run_for(2)
         clients = start_clients(fleet, 1, 200)
     check_single_runs(fleet, clients)
+
+
+@pytest.mark.parametrize("has_program_id", [False, True])
+def test_retry_joins_its_call_after_gateway_and_scheduler_have_failed(start_fleet, has_program_id):
+    fleet = start_fleet()
+    clients = start_clients(fleet, 0, 4000, has_program_id)
+    fleet.simulation.run_for(0.3)
+    fleet.stop(0, ["scheduler", "gateway"])
+    clients.kill()
+    fleet.start(0, ["scheduler", "gateway"])
+    fleet.simulation.run_for(1)
+    check_single_runs(fleet, start_clients(fleet, 1, 4000, has_program_id))

@@ -32,6 +32,10 @@ def test_reply_without_tool_calls_ends_the_program(harness):
     harness.host.complete_next(tool_calls=b"[{}]")
     submit(harness, "p", "c1", ends_program=True)
     harness.host.complete_next()
+    assert not harness.shard.programs.live
+    harness.advance(
+        0.5, harness.host
+    )  # Until then, a gateway can report the result as undelivered.
     assert not harness.shard.programs.by_key
     assert harness.send(calls.GetResults, 2, 10, wait=True)[0].calls == []
     assert submit(harness, "p", "c2").code == "program_finished"

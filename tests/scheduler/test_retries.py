@@ -86,10 +86,11 @@ def test_call_whose_result_is_read_after_a_takeover_is_not_abandoned(harness):
     submit(harness, "first")
     harness.restart()
     harness.host.complete_next()
-    assert submit(harness, "early-retry", is_retry=True)[0].call_id == "early-retry"
+    early_replies = submit(harness, "early-retry", is_retry=True)
     harness.program_id = "program-first"
     assert harness.get_call("first").status == "completed"
     harness.advance(5, harness.host)
+    assert early_replies[0].call_id == "early-retry"
     assert submit(harness, "retry", is_retry=True)[0].call_id == "retry"
 
 

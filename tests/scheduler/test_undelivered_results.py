@@ -7,7 +7,7 @@ import pytest
 
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch
-from plas.protocol.moves import Move, PurgeProgram, Redirect
+from plas.protocol.moves import ExportProgram, Move, PurgeProgram, Redirect
 from plas.protocol.routing import build_program_key
 from plas.protocol.slots import CellEntry, SlotMapCache, build_initial_map
 from plas.scheduler.core.abandoned import RETRY_WINDOW_S
@@ -150,17 +150,23 @@ def test_retry_does_not_join_a_result_that_a_resize_has_purged(build_harness, mo
     harness.host.complete_next()
     harness.unsubscribe(replies)
     move = Move(build_program_key("t", "program-first"), 1, 1, (0, 0), (1, 0))
-    harness.shard.handle_resize_request(GATEWAY_PEER, PurgeProgram(-1, 0, move), harness.now)
-    harness.commit()
+    for request in (ExportProgram(-1, 0, move, 0, defers_calls=False), PurgeProgram(-2, 0, move)):
+        harness.shard.handle_resize_request(GATEWAY_PEER, request, harness.now)
+        harness.commit()
     assert isinstance(submit(harness, "retry", is_retry=True)[0], calls.Admitted)
 
 
-def test_connected_client_keeps_its_call_at_a_takeover(harness):
+@pytest.mark.parametrize(("takeover_count", "replay_s"), [(1, 0), (2, 0), (1, 5)])
+def test_connected_client_keeps_its_call_at_a_takeover(harness, takeover_count, replay_s):
     submit(harness, "first")
-    harness.restart()
-    assert get_call_id(submit(harness, "other-client", is_retry=True)[0]) == "other-client"
-    harness.advance(3, harness.host)
-    assert get_call_id(submit(harness, "retry", is_retry=True)[0]) == "first"
+    for _ in range(takeover_count):
+        harness.restart()
+        harness.now += replay_s
+    other_replies = submit(harness, "other-client", is_retry=True)
+    harness.advance(1.5, harness.host)
+    assert resend(harness, "first") == []
+    harness.advance(0.25, harness.host)
+    assert get_call_id(other_replies[0]) == "other-client"
 
 
 def test_claim_on_a_program_that_is_due_for_eviction_survives_a_takeover(harness):
@@ -174,17 +180,71 @@ def test_claim_on_a_program_that_is_due_for_eviction_survives_a_takeover(harness
     assert isinstance(resend(harness, "first")[0], calls.Error)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dormant program logs no claim")
+def test_program_with_an_unclaimed_result_keeps_its_eviction_order(build_harness):
+    harness = build_harness(idle_timeout_s=RETRY_WINDOW_S / 2)
+    harness.unsubscribe(submit(harness, "first"))
+    harness.host.complete_next()
+    harness.advance(RETRY_WINDOW_S - 5, harness.host)
+    submit(harness, "later", b"other body")
+    harness.host.complete_next()
+    harness.advance(6, harness.host)
+    assert [p.program_id for p in harness.shard.programs.live.values()] == ["program-later"]
+
+
 def test_claim_of_an_ended_programs_uncommitted_result_survives_a_takeover(harness):
     test_claim_of_an_uncommitted_result_excludes_the_first_gateway(harness)
     harness.restart()
-    assert isinstance(resend(harness, "first")[0], calls.Error)
+    assert resend(harness, "first")[0].code == "call_claimed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the retry is admitted, not held")
-def test_retry_just_after_a_takeover_joins_the_call_of_a_lost_gateway(harness):
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_undelivered_result_of_an_ended_program_survives_a_takeover(harness, is_finished):
+    replies = submit(harness, "first", ends_program=True)
+    harness.host.complete_next()
+    if is_finished:
+        harness.send(calls.FinishProgram)
+    harness.unsubscribe(replies)
+    harness.commit()
+    harness.restart()
+    assert isinstance(harness.submit("native")[0], calls.Error) == is_finished
+    assert get_call_id(submit(harness, "retry", is_retry=True)[0]) == "first"
+
+
+def test_ended_program_leaves_memory_after_its_result_has_left(harness):
+    submit(harness, "first", ends_program=True)
+    harness.host.complete_next()
+    harness.advance(0.5, harness.host)
+    assert not harness.shard.programs.by_key
+
+
+@pytest.mark.parametrize("ends_meanwhile", [False, True])
+def test_one_retry_just_after_a_takeover_joins_the_call_of_a_lost_gateway(harness, ends_meanwhile):
+    submit(harness, "first", ends_program=True)
+    harness.restart()
+    reply_lists = [submit(harness, call_id, is_retry=True) for call_id in ("retry", "other")]
+    if ends_meanwhile:
+        harness.host.complete_next()
+    harness.advance(3, harness.host)
+    assert [get_call_id(replies[0]) for replies in reply_lists] == ["first", "other"]
+
+
+@pytest.mark.parametrize("has_lost_gateway", [False, True])
+def test_held_retry_whose_client_has_left_claims_nothing(harness, has_lost_gateway):
     submit(harness, "first")
     harness.restart()
     replies = submit(harness, "retry", is_retry=True)
+    if has_lost_gateway:
+        harness.shard.handle_disconnect(GATEWAY_PEER)
+    else:
+        harness.unsubscribe(replies)
     harness.advance(3, harness.host)
-    assert get_call_id(replies[0]) == "first"
+    assert replies == []
+    assert get_call_id(submit(harness, "second-retry", is_retry=True)[0]) == "first"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client can have received it")
+def test_retry_joins_a_result_that_was_lost_with_its_gateway(harness):
+    submit(harness, "first")
+    harness.host.complete_next()
+    harness.shard.handle_disconnect(GATEWAY_PEER)
+    assert get_call_id(submit(harness, "retry", is_retry=True)[0]) == "first"

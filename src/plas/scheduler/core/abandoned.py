@@ -7,11 +7,14 @@ output. Otherwise the request must be marked: a client that has seen output can 
 again, and a lost gateway can return. If it returns after a retry has claimed the call, its request
 is rejected, so that two clients never get one sample.
 
-A live program logs its abandonments and claims, so they survive a takeover and move in a resize.
+The program of an abandoned call is live, and logs its abandonments and claims, so they survive a
+takeover and move in a resize. A new owner does not know which clients still wait, so it holds a
+retry until their gateways have had time to resend their requests.
 """
 
 import math
-from collections import OrderedDict, deque
+from collections import OrderedDict
+from collections.abc import Callable
 from enum import Enum
 
 import msgspec
@@ -24,9 +27,9 @@ from plas.scheduler.log.records import AbandonmentRecord, CallSummary
 
 RETRY_WINDOW_S = 60.0
 """Wall seconds after its abandonment in which a retry can join a call."""
-RESEND_WINDOW_S = 2.0
-"""Wall seconds after a takeover in which connected clients' gateways resend their requests."""
-MAX_UNLOGGED_CLAIM_COUNT = 1 << 15
+RESEND_WINDOW_TICKS = 8
+"""The time after a takeover in which connected clients' gateways resend their requests. Unlike a
+clock, ticks omit the replay of the log."""
 
 
 class Abandonment(Enum):
@@ -44,14 +47,22 @@ class AbandonedCall(msgspec.Struct, eq=False, gc=False):
     cause: Abandonment
     abandoned_at: float
     needs_marked_retry: bool
-    awaits_resend: bool = False
+    first_claimable_tick: int = 0
 
 
 class AbandonedCalls:
-    """Times are model seconds."""
+    """Times are model seconds. Both callbacks are methods of `Programs`."""
 
-    def __init__(self, commits: CommitQueue, time_scale: float) -> None:
+    def __init__(
+        self,
+        commits: CommitQueue,
+        time_scale: float,
+        renew_program: Callable[[Program, float], None],
+        forget_if_unused: Callable[[Program], None],
+    ) -> None:
         self._commits = commits
+        self._renew_program = renew_program
+        self._forget_if_unused = forget_if_unused
         self._time_scale = time_scale
         self._by_call: OrderedDict[tuple[str, str, str], AbandonedCall] = OrderedDict()
         """By tenant, program ID and call ID, in order of abandonment."""
@@ -65,9 +76,9 @@ class AbandonedCalls:
         self._open_calls: dict[Abandonment, OrderedDict[AbandonedCall, OpenCall]] = {
             cause: OrderedDict() for cause in Abandonment
         }
-        self._unlogged_claimants: OrderedDict[tuple[str, str], str] = OrderedDict()
-        """By program key and call ID, `Program.claimants` of programs that were not live."""
-        self._awaiting_resend: deque[AbandonedCall] = deque()
+        self._tick_count = 0
+        self._held_retries: dict[tuple[int, int], Submit] = {}
+        """By peer and request ID."""
 
     def add(self, call: OpenCall, cause: Abandonment, now: float) -> None:
         """Record that `call` has no waiter. A call with a client-chosen ID is never abandoned."""
@@ -84,25 +95,29 @@ class AbandonedCalls:
         self, program: Program, records: list[AbandonmentRecord], now: float
     ) -> None:
         """Abandon the calls of a program that has a new owner. Their retry windows restart."""
-        cause = Abandonment.GATEWAY_LOST
-        for record in records:
+        claimable_tick = self._tick_count + RESEND_WINDOW_TICKS
+        open_records = (
+            AbandonmentRecord(call_id, call.record.retry_key, needs_marked_retry=True)
+            for call_id, call in program.open_calls.items()
+            if call.record.retry_key
+        )
+        for record in (*records, *open_records):  # The first record of a call applies.
             call_id = record.call_id
-            call = program.open_calls.get(call_id) or decode_summary(program.history[call_id])
-            self._insert(
-                AbandonedCall(
-                    program, call_id, record.retry_key, call, cause, now, record.needs_marked_retry
-                )
+            entry = AbandonedCall(
+                program,
+                call_id,
+                record.retry_key,
+                program.open_calls.get(call_id) or decode_summary(program.history[call_id]),
+                Abandonment.GATEWAY_LOST,
+                now,
+                record.needs_marked_retry,
+                first_claimable_tick=claimable_tick if record.needs_marked_retry else 0,
             )
-        for call_id, call in program.open_calls.items():
-            key = (program.tenant, program.program_id, call_id)
-            if call.record.retry_key and key not in self._by_call:
-                self.add(call, cause, now)
-                self._by_call[key].awaits_resend = True
-                self._awaiting_resend.append(self._by_call[key])
+            self._insert(entry)
 
     def discard(self, tenant: str, program_id: str, call_id: str) -> None:
         """Forget the call, because a request receives its result or it will have none."""
-        self._sent_results.pop((tenant, program_id, call_id), None)
+        self._discard_sent_result((tenant, program_id, call_id))
         if self._by_call and (entry := self._by_call.get((tenant, program_id, call_id))):
             self._remove(entry)
 
@@ -119,31 +134,37 @@ class AbandonedCalls:
             [waiter], program = call.waiters, call.program
             key = (program.tenant, program.program_id, summary.call_id)
             self._recipients[waiter.peer, waiter.request_id] = (commit_number, key)
+            program.sent_result_count += 1
             cause, was_previewed = Abandonment.CLIENT_LEFT, _was_previewed(call)
             self._sent_results[key] = AbandonedCall(
                 program, summary.call_id, call.record.retry_key, summary, cause, 0.0, was_previewed
             )
 
-    def abandon_result(self, peer: int, request_id: int, cause: Abandonment, now: float) -> None:
-        """Keep the result that was sent to the request, if any, for a retry."""
+    def remove_request(self, peer: int, request_id: int, cause: Abandonment, now: float) -> None:
+        """Drop a held retry, or keep the result that was sent to the request for a retry."""
+        self._held_retries.pop((peer, request_id), None)
         recipient = self._recipients.pop((peer, request_id), None)
-        if recipient and (entry := self._sent_results.pop(recipient[1], None)):
+        if recipient and (entry := self._sent_results.get(recipient[1])):
             entry.cause, entry.abandoned_at = cause, now
             entry.needs_marked_retry |= cause is not Abandonment.CLIENT_LEFT
             self._insert(entry)
+            if not entry.program.is_live:
+                self._renew_program(entry.program, now)
+            self._discard_sent_result(recipient[1])
 
-    def abandon_uncommitted_results(self, peer: int, completed_number: int, now: float) -> None:
-        """Keep the results that cannot have left for the closed connection `peer`."""
+    def remove_peer(self, peer: int, completed_number: int, now: float) -> None:
+        """Drop the closed connection's retries, and keep the results that cannot have left."""
+        self._held_retries = {k: v for k, v in self._held_retries.items() if k[0] != peer}
         for (result_peer, request_id), (commit_number, _) in list(self._recipients.items()):
             if result_peer == peer and commit_number > completed_number:
-                self.abandon_result(peer, request_id, Abandonment.GATEWAY_LOST, now)
+                self.remove_request(peer, request_id, Abandonment.GATEWAY_LOST, now)
 
     def expire_sent_results(self, completed_number: int) -> None:
         """Forget the results that had already left at the previous call of this method."""
         recipients = self._recipients
         while recipients and next(iter(recipients.values()))[0] <= self._released_number:
             _, (_, key) = recipients.popitem(last=False)
-            self._sent_results.pop(key, None)
+            self._discard_sent_result(key)
         self._released_number = completed_number
 
     def get_abandonment_time(self, call: OpenCall) -> float:
@@ -164,34 +185,34 @@ class AbandonedCalls:
             self._remove(entry)
 
     def find_live_program(self, tenant: str, retry_key: bytes, is_retry: bool) -> Program | None:
-        """Return the program of the call that a request would claim, if that program is live."""
+        """Return the program of the call that a request would claim, now or after a hold."""
         entry = self._find_claimable(tenant, retry_key, is_retry)
-        return entry.program if entry and entry.program.is_live else None
+        return entry.program if entry else None
+
+    def hold_retry(self, peer: int, request: Submit) -> bool:
+        """Hold `request` and return true if the call that it repeats can still have a client."""
+        if must_wait := self._must_wait(request):
+            # A resend through another connection can overtake it.
+            held = msgspec.structs.replace(request, is_first_send=False)
+            self._held_retries[peer, request.request_id] = held
+        return must_wait
+
+    def release_retries(self) -> list[tuple[int, Submit]]:
+        """Count a tick, and return each retry that need not wait any more, with its peer."""
+        self._tick_count += 1
+        keys = [key for key, request in self._held_retries.items() if not self._must_wait(request)]
+        return [(key[0], self._held_retries.pop(key)) for key in keys]
 
     def claim(self, request: Submit) -> AbandonedCall | None:
         """Remove and return the most recently abandoned call that `request` repeats, if any."""
         entry = self._find_claimable(request.tenant, request.retry_key, request.is_retry)
-        if entry is None:
-            return None
-        self._remove(entry)
-        if entry.program.is_live:
+        if entry is not None:
+            self._remove(entry)
             entry.program.claimants[entry.call_id] = request.call_id
-        else:
-            self._unlogged_claimants[entry.program.key, entry.call_id] = request.call_id
-            if len(self._unlogged_claimants) > MAX_UNLOGGED_CLAIM_COUNT:
-                self._unlogged_claimants.popitem(last=False)
         return entry
-
-    def get_claimant(self, program: Program, call_id: str) -> str:
-        """Return the generated call ID of the only request that may get the call's result."""
-        claimant = self._unlogged_claimants.get((program.key, call_id))
-        return claimant or program.claimants.get(call_id, call_id)
 
     def take_expired(self, now: float) -> list[OpenCall]:
         """Forget the calls that no retry has claimed in time, and return the open ones."""
-        awaiting = self._awaiting_resend
-        while awaiting and self._get_age_s(awaiting[0], now) >= RESEND_WINDOW_S:
-            awaiting.popleft().awaits_resend = False
         expired_calls = []
         for cause, open_calls in self._open_calls.items():
             timeout_s = cause.value
@@ -206,6 +227,15 @@ class AbandonedCalls:
     def _get_age_s(self, entry: AbandonedCall, now: float) -> float:
         return (now - entry.abandoned_at) / self._time_scale
 
+    def _must_wait(self, request: Submit) -> bool:
+        entry = self._find_claimable(request.tenant, request.retry_key, request.is_retry)
+        return entry is not None and self._tick_count < entry.first_claimable_tick
+
+    def _discard_sent_result(self, key: tuple[str, str, str]) -> None:
+        if (entry := self._sent_results.pop(key, None)) is not None:
+            entry.program.sent_result_count -= 1
+            self._forget_if_unused(entry.program)
+
     def _find_claimable(
         self, tenant: str, retry_key: bytes, is_retry: bool
     ) -> AbandonedCall | None:
@@ -213,8 +243,7 @@ class AbandonedCalls:
         if entries is None:
             return None
         entry = next(reversed(entries))
-        is_eligible = is_retry or not entry.needs_marked_retry
-        return entry if is_eligible and not entry.awaits_resend else None
+        return entry if is_retry or not entry.needs_marked_retry else None
 
     def _insert(self, entry: AbandonedCall) -> None:
         program, call_id = entry.program, entry.call_id
@@ -228,10 +257,9 @@ class AbandonedCalls:
         )
         if isinstance(entry.call, OpenCall):
             self._open_calls[entry.cause][entry] = entry.call
-        if program.is_live:
-            record = AbandonmentRecord(call_id, entry.retry_key, entry.needs_marked_retry)
-            program.abandonments[call_id] = record
-            self._commits.mark_changed(program)
+        record = AbandonmentRecord(call_id, entry.retry_key, entry.needs_marked_retry)
+        program.abandonments[call_id] = record
+        self._commits.mark_changed(program)
 
     def _remove(self, entry: AbandonedCall) -> None:
         program = entry.program
@@ -241,9 +269,8 @@ class AbandonedCalls:
         del entries[entry]
         if not entries:
             del self._by_retry_key[program.tenant, entry.retry_key]
-        if program.is_live:
-            program.abandonments.pop(entry.call_id, None)
-            self._commits.mark_changed(program)
+        program.abandonments.pop(entry.call_id, None)
+        self._commits.mark_changed(program)
 
 
 def _was_previewed(call: OpenCall) -> bool:

@@ -177,6 +177,7 @@ class Programs:
 
         Their retention counts from their last activity, or from `commit_stalled_at` if later.
         """
+        skipped_keys = []
         for _ in range(len(self.idle)):
             program = next(iter(self.idle.values()))
             is_due = (
@@ -188,14 +189,17 @@ class Programs:
                 or self.idle_bytes > max_live_count * MEAN_IDLE_HISTORY_BYTES
             )
             if is_due and program.abandonments:  # Only a live program logs a claim.
+                skipped_keys.append(program.key)
                 self.idle.move_to_end(program.key)
                 continue
             if not (is_due and self._prepare_eviction(program)):
-                return
+                break
             self._make_dormant(program, now)
             if program.expects_calls():
                 idle_s = now - max(program.last_active_at, commit_stalled_at)
                 self._commits.transaction.idle_durations_s[program.key] = idle_s
+        for key in reversed(skipped_keys):
+            self.idle.move_to_end(key, last=False)
 
     def prepare_export(self, program: Program) -> bool:
         """Return whether the next commit can make `program` dormant with all text that it needs."""
@@ -205,7 +209,8 @@ class Programs:
     def forget_if_unused(self, program: Program) -> None:
         """A later request reloads the program, and that read follows its pending writes."""
         can_be_forgotten = self._log is not None or program.is_finished
-        if can_be_forgotten and not (program.is_live or program.result_waiters):
+        is_in_use = program.is_live or program.result_waiters or program.sent_result_count
+        if can_be_forgotten and not is_in_use:
             self.by_key.pop(program.key, None)
 
     def _prepare_eviction(self, program: Program) -> bool:
@@ -221,7 +226,6 @@ class Programs:
     def _make_dormant(self, program: Program, now: float) -> None:
         if program.is_live:
             self._statistics.record_program_end(program)
-        program.abandonments.clear()  # A claim could not remove them from the row.
         self.unload(program, now)
 
     def unload(self, program: Program, now: float) -> None:

@@ -106,10 +106,12 @@ class RequestHandler:
         call = submission.find_submitted_call(target, request)
         if call is not None:
             if request.retry_key:
-                self._check_claimant(target, request.call_id, request.call_id)
+                _check_claimant(target, request.call_id, request.call_id)
             self._watch_call(target.tenant, target.program_id, call, waiter, now)
         elif request.is_lookup:
             raise _build_unknown_call_error(target, request.call_id)
+        elif self._abandoned.hold_retry(peer, request):
+            return
         elif abandoned := self._abandoned.claim(request):
             waiter.program_id = abandoned.program.program_id
             self._watch_call(request.tenant, waiter.program_id, abandoned.call, waiter, now)
@@ -124,13 +126,8 @@ class RequestHandler:
         waiter = Waiter(peer, request.request_id, request.wait)
         call = _require_call(program, request.call_id)
         if request.claimant:
-            self._check_claimant(program, request.call_id, request.claimant)
+            _check_claimant(program, request.call_id, request.claimant)
         self._watch_call(program.tenant, program.program_id, call, waiter, now)
-
-    def _check_claimant(self, program: Program, call_id: str, claimant: str) -> None:
-        if claimant != self._abandoned.get_claimant(program, call_id):
-            message = f"an equal request took call {call_id!r} during an outage; repeat the request"
-            raise RequestError("call_claimed", message)
 
     def _watch_call(
         self, tenant: str, program_id: str, call: OpenCall | CallSummary, waiter: Waiter, now: float
@@ -280,6 +277,13 @@ class RequestHandler:
         self._commits.add_stored_reply(
             peer, (program.tenant, program.program_id), reads, on_values, report_loss
         )
+
+
+def _check_claimant(program: Program, call_id: str, claimant: str) -> None:
+    """`claimant` is the generated call ID of a request. Only one request may get a result."""
+    if claimant != program.claimants.get(call_id, call_id):
+        message = f"an equal request took call {call_id!r} during an outage; repeat the request"
+        raise RequestError("call_claimed", message)
 
 
 def _collides_with_explicit_program(program: Program, request: calls.Submit) -> bool:

@@ -139,7 +139,12 @@ class Shard:
             )
         self.log_purge = LogPurge(commits, self._log)
         aliases = Aliases()
-        self._abandoned = abandoned = AbandonedCalls(commits, time_scale)
+        self._abandoned = abandoned = AbandonedCalls(
+            commits,
+            time_scale,
+            renew_program=lambda program, now: self.programs.renew(program, now),
+            forget_if_unused=lambda program: self.programs.forget_if_unused(program),
+        )
         self.waiters = waiters = Waiters(commits, hosts, abandoned)
         self.volatile_prompts = prompts = VolatilePrompts(commits, abandoned, time_scale)
         attempts = Attempts(
@@ -353,6 +358,8 @@ class Shard:
         self.waiters.tick(now)
         self._counts.tick(now)
         self._abandoned.expire_sent_results(self._commits.completed_number)
+        for peer, request in self._abandoned.release_retries():
+            self.handle_request(peer, request, now)
         for call in self._abandoned.take_expired(now):
             self.lifecycle.cancel_call(call, "the client left and did not retry", now)
         for call in self.volatile_prompts.take_expired(now):

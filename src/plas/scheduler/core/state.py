@@ -125,6 +125,8 @@ class Program(msgspec.Struct, gc=False, eq=False):
     """By call ID. A program that has ended stays live while it has any."""
     claimants: dict[str, str] = {}
     """For each call that a retry has claimed, the generated call ID of the latest such retry."""
+    sent_result_count: int = 0
+    """Its results that can still be abandoned. Until then, no second copy of it is loaded."""
 
     def expects_calls(self) -> bool:
         return not (self.is_finished or (self.has_ended and self.is_inferred))

@@ -142,13 +142,13 @@ class Waiters:
         """Remove a waiting request and return its program, or None if the request is unknown."""
         waiter = self._by_peer.get(peer, {}).pop(request_id, None)
         if waiter is None:
-            self._abandoned.abandon_result(peer, request_id, Abandonment.CLIENT_LEFT, now)
+            self._abandoned.remove_request(peer, request_id, Abandonment.CLIENT_LEFT, now)
             return None
         return self._abandon(waiter, Abandonment.CLIENT_LEFT, now)
 
     def remove_peer(self, peer: int, now: float) -> list[Program]:
         """Remove the waiting requests of a closed connection, and return their programs."""
-        self._abandoned.abandon_uncommitted_results(peer, self._commits.completed_number, now)
+        self._abandoned.remove_peer(peer, self._commits.completed_number, now)
         waiters = self._by_peer.pop(peer, {}).values()
         return [self._abandon(waiter, Abandonment.GATEWAY_LOST, now) for waiter in waiters]
 

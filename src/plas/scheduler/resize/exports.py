@@ -87,7 +87,7 @@ class Exporter:
         if request.map_version > self._guard.slot_maps.current.version:
             self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
         elif request.after_key is None:
-            send_keys(list(self._programs.live), prefix)
+            send_keys(list(self._programs.by_key), prefix)
         else:
             read = ReadProgramKeys(request.after_key, LISTED_KEY_COUNT)
             on_loss = partial(reply_not_ready, self._commits, peer, request.request_id)
@@ -165,7 +165,6 @@ class Exporter:
             if stored.status == ProgramStatus.DORMANT:
                 for summary in map(decode_summary, decode_snapshot(stored.state).summaries):
                     rows.dropped_results.append(summary.result_id)
-                    self._abandoned.discard(*split_program_key(key), summary.call_id)
 
     def _read(
         self,
