@@ -142,3 +142,12 @@ def test_programs_with_open_calls_do_not_evict_every_program_between_calls(build
         submit(harness, f"active-{index}", f"a{index}")
     harness.advance(8, harness.host)
     assert submit(harness, "new", "c1", alias=REPLY_ALIAS).program_id == "p"
+
+
+def test_parent_in_a_deleted_program_is_not_found_in_the_requests_session(harness):
+    for session_id in "ba":
+        submit(harness, session_id, "turn-1", alias=session_id.encode(), is_session_alias=True)
+        harness.host.complete_next()
+    harness.send(calls.DeleteProgram)
+    reply = submit(harness, "a", "turn-2", parent="turn-1", alias=b"b", is_session_alias=True)
+    assert getattr(reply, "code", None) == "program_finished"

@@ -63,7 +63,7 @@ class Admission:
 
     def select_program(self, program: Program, request: Submit) -> Program:
         """Return the live program that `request` continues by its alias, or else `program`."""
-        if program.call_count or not request.alias:
+        if program.call_count or request.parent or not request.alias:
             return program
         target = self._aliases.find(request.tenant, request.alias)
         if target is None:
