@@ -6,9 +6,11 @@
 
 **Cause.** After a replay, no lease expires for three times its duration, which included the pause.
 
-**Fix.** Partial: that period is at most 60 s. Ending it at a peer's heartbeats was considered, but a peer also sends
-those while it reads the log, before its own replay. The rest has an expected failure.
+**Fix.** That period ends once the store shows a further commit of the shard, because its owner has then finished its
+replay. A peer's heartbeats would not show that: it also sends them while it reads the log. CPU time would omit a
+pause, but also the wait for a contended CPU, for which the period exists.
 
-**Cost.** Schedulers whose replay takes over a minute can again take a shard from each other.
+**Cost.** The period is at most 60 s, so schedulers with a longer replay can take a shard from each other. If two owners
+in a row pause before their first commit, the second one looks like a slow replay and keeps the shard for that period.
 
-**Test.** `test_lease_expires_after_a_pause_during_a_replay` (tests/scheduler/test_leases.py).
+**Test.** `test_pause_during_a_takeover_does_not_delay_the_next_failover` (tests/fault_simulation/test_slow_takeover.py).

@@ -12,6 +12,6 @@ was silent in turn.
 the second acquisition is the last. A refused connection still ends a lease at once. A replay in a
 thread would save the second acquisition, but its contention for the GIL looks like a slow link.
 
-**Cost:** The pause or partition of a peer is noticed that much later.
+**Cost:** Until the shard's next commit, the pause or partition of a peer is noticed that much later.
 
 **Test:** `tests/fault_simulation/test_slow_takeover.py`.

@@ -9,22 +9,43 @@ from tests.fault_simulation.test_stale_stores import start_fleet
 __all__ = ["start_fleet"]
 
 
-@pytest.mark.parametrize("replay_s", [LEASE_S / 2, LEASE_S * 2, LEASE_S * 5])
-def test_shard_settles_on_one_owner_after_a_pause(start_fleet, monkeypatch, replay_s):
-    """Callbacks take no virtual time, so a pause stands for the replay on the event loop."""
-    fleet, create_shard, owners = start_fleet(), driver.Shard, []
+def record_owners(fleet, monkeypatch, get_pause_s):
+    """Restart the schedulers, and return the growing list of the shard's owners.
+
+    Each owner pauses in its replay for `get_pause_s(len(owners))`.
+    """
+    create_shard, owners = driver.Shard, []
 
     def replay_log(*arguments, **options):
         owners.append(fleet.simulation.running_process)
-        if len(owners) > 1:
-            owners[-1].pause(replay_s)
+        if pause_s := get_pause_s(len(owners)):
+            owners[-1].pause(pause_s)
         return create_shard(*arguments, **options)
 
     monkeypatch.setattr(driver, "Shard", replay_log)
     fleet.stop(0, ["scheduler"])
     fleet.start()
     fleet.simulation.run_for(10)
+    return owners
+
+
+@pytest.mark.parametrize("replay_s", [LEASE_S / 2, LEASE_S * 2, LEASE_S * 5])
+def test_shard_settles_on_one_owner_after_a_pause(start_fleet, monkeypatch, replay_s):
+    """Callbacks take no virtual time, so a pause stands for the replay on the event loop."""
+    fleet = start_fleet()
+    owners = record_owners(fleet, monkeypatch, lambda count: replay_s if count > 1 else 0)
     [first_owner] = owners
     first_owner.pause(LEASE_S * 1.5)
     fleet.simulation.run_for(60)
     assert len(owners) - 1 in (1, 2)
+
+
+def test_pause_during_a_takeover_does_not_delay_the_next_failover(start_fleet, monkeypatch):
+    fleet = start_fleet()
+    owners = record_owners(fleet, monkeypatch, lambda count: 20 if count == 2 else 0)
+    owners[0].pause(LEASE_S * 1.5)
+    fleet.simulation.run_for(30)
+    assert len(owners) == 3
+    owners[-1].pause(60)
+    fleet.simulation.run_for(2 * LEASE_S)
+    assert len(owners) == 4

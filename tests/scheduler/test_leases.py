@@ -10,6 +10,7 @@ from plas.scheduler.server.leases import CONNECTIVITY_DEBOUNCE_S, LEASE_S, Lease
 from plas.store.interface import Membership, SchedulerRow, ShardRow
 
 LEASE_POLL_COUNT = round(LEASE_S / HEARTBEAT_INTERVAL_S)
+COMMIT_NUMBER = 7
 DEBOUNCE_POLL_COUNT = round(CONNECTIVITY_DEBOUNCE_S / HEARTBEAT_INTERVAL_S)
 
 
@@ -19,7 +20,7 @@ def build_membership(heartbeat_counts, owners, draining=()):
             SchedulerRow(f"s{incarnation}", incarnation, "", incarnation in draining, count)
             for incarnation, count in heartbeat_counts.items()
         ],
-        [ShardRow(shard, 1, owner, 0) for shard, owner in enumerate(owners)],
+        [ShardRow(shard, 1, owner, COMMIT_NUMBER) for shard, owner in enumerate(owners)],
     )
 
 
@@ -148,15 +149,9 @@ def test_only_a_scheduler_that_is_slower_than_its_peers_loses_its_shards(
     assert table.plan_owners(2) == dict(enumerate(expected_owners))
 
 
-@pytest.mark.parametrize(
-    "silence_s",
-    [
-        65,
-        pytest.param(6, marks=pytest.mark.xfail(strict=True, reason="a pause counts as replay")),
-    ],
-)
-def test_lease_expires_after_a_pause_during_a_replay(silence_s):
+@pytest.mark.parametrize(("has_committed", "silence_s"), [(False, 65), (True, 4)])
+def test_lease_expires_after_a_pause_during_a_replay(has_committed, silence_s):
     table = LeaseTable()
-    table.observe_replay(600)
+    table.observe_replay(1, COMMIT_NUMBER - has_committed, 600)
     observe_silent_peer(table, round(silence_s / HEARTBEAT_INTERVAL_S))
     assert [row.incarnation for row in table.list_live()] == [1]

@@ -49,8 +49,8 @@ class LeaseTable:
         self._dead_incarnations: set[int] = set()
         self._renewed_incarnations: set[int] = set()
         self._degraded_incarnations: set[int] = set()
-        self._grace_s = 0.0
-        """No further lease expires for this long."""
+        self._replay_graces_s: dict[tuple[int, int], float] = {}
+        """By shard and commit number. No further lease expires until then, or the next commit."""
         self._transitions_s: dict[int, float] = {}
         """For how long each scheduler's counts have contradicted `_degraded_incarnations`."""
 
@@ -65,13 +65,17 @@ class LeaseTable:
             else 0.0
             for row in membership.schedulers
         }
+        self._replay_graces_s = {
+            key: grace_s - elapsed_s
+            for row in membership.shards
+            if (grace_s := self._replay_graces_s.get(key := (row.shard, row.commit_number), 0)) > 0
+        }
         self._dead_incarnations = {
             incarnation
             for incarnation, age_s in self._heartbeat_ages_s.items()
-            if (age_s > LEASE_S and not self._grace_s)
+            if (age_s > LEASE_S and not self._replay_graces_s)
             or (age_s and incarnation in self._dead_incarnations)
         }
-        self._grace_s = max(0.0, self._grace_s - elapsed_s)
         self._renewed_incarnations = {
             row.incarnation
             for row in membership.schedulers
@@ -81,13 +85,14 @@ class LeaseTable:
         self.membership = membership
         self._observe_connectivity(elapsed_s)
 
-    def observe_replay(self, duration_s: float) -> None:
+    def observe_replay(self, shard: int, commit_number: int, duration_s: float) -> None:
         """Record that the replay of a shard's log has blocked this scheduler's heartbeats.
 
-        A peer that has taken the shard during that silence is about to be silent for as long.
+        A peer that has taken the shard during that silence is about to be silent for as long. A
+        commit after `commit_number` shows that the shard's owner has finished its replay.
         """
         grace_s = min(REPLAY_GRACE_FACTOR * duration_s, MAX_REPLAY_GRACE_S)
-        self._grace_s = max(self._grace_s, grace_s)
+        self._replay_graces_s[shard, commit_number] = grace_s
 
     def observe_outage(self) -> None:
         self._transitions_s.clear()

@@ -139,7 +139,8 @@ class Ownership:
                 self._server.add_shard(row.shard, acquisition, remaining_lease_s)
                 # The messages that have arrived during the replay prolong its stall.
                 await asyncio.sleep(HEARTBEAT_INTERVAL_S / 4)
-                self._leases.observe_replay(time.monotonic() - started_at)
+                duration_s = time.monotonic() - started_at
+                self._leases.observe_replay(row.shard, acquisition.commit_number, duration_s)
         finally:
             del self._acquisitions[row.shard]
 
