@@ -15,7 +15,7 @@ A TOAST index can lead to another value's chunks in the same way, so new values 
 An acquisition in the replicated store checks the shard's newest results, before a write can reuse their page. If two members
 lack the same row within an hour, the error is permanent, and causes no further handover.
 
-**Open.** A write can still reuse any other zeroed page first, and replication then empties it on the standbys. SQL cannot tell
+**Open.** A write can still reuse a page that is zeroed after its [member's scan](bug-reused-page-erases-standbys.md), and replication then empties it on the standbys. SQL cannot tell
 such a page from a new one without a scan of the table.
 Migration 14 adds the checksums of earlier releases' large values, except in the log, which ages out.
 

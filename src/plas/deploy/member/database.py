@@ -90,7 +90,7 @@ class Database:
         self._connection: psycopg.AsyncConnection[Any] | None = None
         self._probe: asyncio.Task[DatabaseStatus] | None = None
         self._promoted_at = self._read_promotion()
-        self._damaged_run: float | None = None
+        self.damaged_run: float | None = None
         """The `started_at` of the last run of PostgreSQL that read damaged data."""
         self.fallback = FallbackCopy(context, self._promotion_path)
 
@@ -287,12 +287,17 @@ class Database:
 
     async def _connect(self, member: StoreMemberSettings) -> psycopg.AsyncConnection[Any]:
         # Only the replication protocol tells a standby's timeline. This mode runs SQL as well.
+        return await self.connect(member, "postgres", replication="database")
+
+    async def connect(
+        self, member: StoreMemberSettings, database_name: str, replication: str = "off"
+    ) -> psycopg.AsyncConnection[Any]:
         parameters = make_conninfo(
             host=member.host,
             port=member.postgres_port,
             user=SUPERUSER,
-            dbname="postgres",
-            replication="database",
+            dbname=database_name,
+            replication=replication,
             application_name="plas_supervisor",
             connect_timeout=2,
             **self._context.get_login(SUPERUSER),
@@ -320,7 +325,7 @@ class Database:
             await self.fallback.delete()
             return await self._query_status()  # The deletion can take long.
         if row.is_damaged:
-            self._damaged_run = row.started_at
+            self.damaged_run = row.started_at
         upstream = self._find_member_name(row.configured_source) if row.is_standby else None
         if row.current_source and self._find_member_name(row.current_source) != upstream:
             upstream = None
@@ -338,7 +343,7 @@ class Database:
             wal_keep_bytes=row.wal_keep_bytes,
             limits=row.limits,
             has_invalid_slot=row.has_invalid_slot,
-            is_damaged=self._damaged_run == row.started_at,
+            is_damaged=self.damaged_run == row.started_at,
             promoted_at=self._promoted_at and self._find_fork(self._promoted_at, position),
         )
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
@@ -79,6 +80,7 @@ class Failover:
         self.has_pending_restart = False
         self.is_primary_restarting = False
         """While this is set, the standbys hold no election."""
+        self.delays_promotion: Callable[[], bool] = lambda: False
         self._status_nonce: str | None = None
         """This member's nonce as of before `status.database` was read."""
         self.status = self._build_status(database.read_file_status(), [])
@@ -205,6 +207,7 @@ class Failover:
                     self._status_nonce == self._peers.nonce
                     and can_promote(status, self._peers.get_statuses())
                     and (is_chosen or not status.has_damaged_data)
+                    and not self.delays_promotion()
                 ):
                     logger.info("promoting at timeline and LSN %s", status.database.position)
                     self._promoting_ticks = PROMOTION_TICKS

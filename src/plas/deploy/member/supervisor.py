@@ -30,6 +30,7 @@ from plas.deploy.member.peers import Peers
 from plas.deploy.member.processes import MemberError, run_process
 from plas.deploy.member.restarts import PatroniSession, complete_restart, prepare_restart
 from plas.deploy.member.stalls import Stall, StallDetector, read_activity
+from plas.deploy.member.zeroed_pages import ZeroedPageCheck
 from plas.runtime.config import ConfigError
 from plas.store.postgres.replication import choose_first_primary
 
@@ -62,6 +63,8 @@ class MemberSupervisor:
             context, self._peers, self._database, self._etcd, self._etcd_client, self._disk
         )
         self._stalls = StallDetector(self._failover, self._database)
+        self._page_check = ZeroedPageCheck(context, self._peers, self._database, self._failover)
+        self._failover.delays_promotion = self._page_check.delays_promotion
         self._limits = LimitUpdater(context, self._peers, self._failover)
         self._patroni: subprocess.Popen[bytes] | None = None
         self._is_draining = False
@@ -85,6 +88,7 @@ class MemberSupervisor:
                     tasks.create_task(self._failover.run_elections())
                     tasks.create_task(self._disk.run_probes(self._failover.is_primary_slow))
                     tasks.create_task(self._database.run_writeback())
+                    tasks.create_task(self._page_check.run())
                     tasks.create_task(self._limits.run())
                     tasks.create_task(self._repeat(self._etcd.run_session))
                     tasks.create_task(self._repeat(self._run_patroni))
