@@ -259,14 +259,18 @@ async def test_loss_of_another_row_on_a_second_member_causes_a_handover(postgres
             await store.commit([build_batch(2, reads=[ReadResults([result_id])])])
 
 
+async def create_earlier_schema(store, monkeypatch):
+    with monkeypatch.context() as patch:
+        migrations = [item for item in list_migrations("postgres", None) if item[0] <= 12]
+        patch.setattr("plas.store.postgres.migration.list_migrations", lambda *_: migrations)
+        await store.create_missing_schema(LAYOUT)
+
+
 @pytest.mark.parametrize("has_lost_chunks", [False, True])
 async def test_migration_adds_the_checksums_of_large_values(postgres, monkeypatch, has_lost_chunks):
     value = f"'\\x{random.Random(0).randbytes(100_000).hex()}'"
     async with connect_store(postgres) as store:
-        with monkeypatch.context() as patch:
-            migrations = [item for item in list_migrations("postgres", None) if item[0] <= 12]
-            patch.setattr("plas.store.postgres.migration.list_migrations", lambda *_: migrations)
-            await store.create_missing_schema(LAYOUT)
+        await create_earlier_schema(store, monkeypatch)
         set_toast_index_flag(postgres, "programs", f"indisready = {not has_lost_chunks}")
         postgres.execute(
             f"INSERT INTO plas_cell_0.results VALUES (1, 0, 0, {value})",

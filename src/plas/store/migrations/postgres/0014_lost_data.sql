@@ -33,3 +33,19 @@ UPDATE programs SET checksums = hash_stored_value(state)
 UPDATE archived_prompts SET content_checksums = hash_stored_value(content)
     WHERE content_checksums IS NULL AND length(content) > 5000;
 DROP FUNCTION hash_stored_value;
+
+-- ANALYZE keeps samples of a column in `pg_statistic`, where they outlast a deletion. A change to
+-- the same type removes those without rewriting the table, but it also resets the storage.
+DO $$
+DECLARE
+    names text[];
+BEGIN
+    FOREACH names SLICE 1 IN ARRAY '{{log, record}, {log, prompts}, {results, body},
+        {programs, state}, {archived_prompts, content}}'::text[]
+    LOOP
+        EXECUTE format(
+            'ALTER TABLE %1$I ALTER %2$I TYPE bytea;
+             ALTER TABLE %1$I ALTER %2$I SET STORAGE EXTERNAL, ALTER %2$I SET STATISTICS 0',
+            VARIADIC names);
+    END LOOP;
+END $$;
