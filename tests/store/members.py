@@ -4,14 +4,25 @@ import asyncio
 import os
 import signal
 from contextlib import suppress
+from pathlib import Path
 
 import psycopg
+import trustme
 
 from plas.deploy.member.status import DatabaseStatus, MemberStatus
+from plas.runtime.config import TlsSettings
 from plas.runtime.security import build_credentials
 from plas.store.postgres.replicated import read_member_status
 from plas.store.postgres.replication import derive_credential
 from tests.store.servers import HOST, WAIT_TIMEOUT_S, StoreProcess, StoreServers
+
+
+def create_tls_settings(directory: Path) -> TlsSettings:
+    authority = trustme.CA()
+    authority.cert_pem.write_to_path(ca_file := str(directory / "ca.pem"))
+    pem = authority.issue_cert(HOST).private_key_and_cert_chain_pem
+    pem.write_to_path(pem_file := str(directory / "server.pem"))
+    return TlsSettings(pem_file, pem_file, ca_file)
 
 
 async def read_status(servers: StoreServers, name: str) -> MemberStatus | None:

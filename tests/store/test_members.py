@@ -15,17 +15,16 @@ import msgspec
 import psutil
 import psycopg
 import pytest
-import trustme
 
 from plas.deploy.member.context import MemberContext
 from plas.deploy.member.etcd_client import CONFIRMATION_KEY, EtcdClient
 from plas.deploy.member.patroni import LEADER_KEY
-from plas.runtime.config import TlsSettings
 from plas.store.connect import create_store
 from plas.store.interface import CommitStatus
 from plas.store.postgres.replication import CLIENT_ROLE
 from tests.store.members import (
     connect_to,
+    create_tls_settings,
     pause_replication,
     read_databases,
     wait_for_redundancy,
@@ -216,11 +215,7 @@ async def test_backup_restores_into_empty_members(servers: StoreServers, tmp_pat
 
 
 async def test_every_port_requires_credentials_and_tls(tmp_path: Path) -> None:
-    authority = trustme.CA()
-    authority.cert_pem.write_to_path(ca_file := str(tmp_path / "ca.pem"))
-    pem = authority.issue_cert(HOST).private_key_and_cert_chain_pem
-    pem.write_to_path(pem_file := str(tmp_path / "server.pem"))
-    with StoreServers(tmp_path, True, tls=TlsSettings(pem_file, pem_file, ca_file)) as servers:
+    with StoreServers(tmp_path, True, tls=create_tls_settings(tmp_path)) as servers:
         async with run_writer(create_store(servers.config, 0)) as writer:
             await writer.wait_for_commits()
         primary, *_ = await wait_for_redundancy(servers)
