@@ -351,6 +351,10 @@ class Polled(Report):
     attempt_id: int
 
 
+class DrainStarted(Command):
+    """The engine gets no further `Dispatch`, and still has open attempts."""
+
+
 class Drained(Command):
     """The engine has no open attempt and has left the shard."""
 
@@ -378,7 +382,7 @@ EngineCommand = (
     | LoadContext
 )
 EngineReport = Progress | Finished | EngineStatus | ContextOffered | PromptCounted
-HostCommand = EngineCommand | Acknowledge | Drained | Poll | CountPrompt
+HostCommand = EngineCommand | Acknowledge | DrainStarted | Drained | Poll | CountPrompt
 HostReport = EngineReport | EngineJoined | EngineDraining | EngineFailed | Snapshot | Polled
 
 

@@ -4,6 +4,7 @@ import heapq
 import math
 from collections.abc import Callable, Iterable
 
+from plas.engine.host.moved_engine import MovedEngine
 from plas.engine.interface import Engine, PromptCounter
 from plas.protocol.engines import (
     Abort,
@@ -12,6 +13,7 @@ from plas.protocol.engines import (
     CountPrompt,
     Dispatch,
     Drained,
+    DrainStarted,
     EngineDraining,
     EngineFailed,
     EngineJoined,
@@ -25,6 +27,7 @@ from plas.protocol.engines import (
     ReportFrame,
     Snapshot,
     Stream,
+    Work,
 )
 from plas.protocol.settings import DISCONNECTED_HOST_LEASE_S, HOST_LEASE_S
 
@@ -53,6 +56,10 @@ class EngineGroup:
         self.shard = shard
         self.engines: dict[int, Engine] = {}
         self.draining: set[int] = set()
+        self.confirmed_drains: set[int] = set()
+        """The part of `draining` for which the owner has sent `DrainStarted`."""
+        self.moved_engines: dict[int, MovedEngine] = {}
+        """By index, the engines that have joined while they ran attempts of another shard."""
         self.drained: list[Engine] = []
         """Engines that have left the shard. The driver empties this list."""
         self.dispatches: dict[int, Dispatch] = {}
@@ -93,6 +100,24 @@ class EngineGroup:
         if self.is_suspended:
             engine.suspend(now)
         self.collect_reports(engine)
+
+    def replace_engine(self, engine: Engine, now: float) -> None:
+        """Let `engine`, which is not suspended, continue the attempts of the one with its index."""
+        self.engines[engine.spec.engine] = engine
+        if self.is_suspended:
+            engine.suspend(now)
+        self._scheduled_at.pop(engine.spec.engine, None)
+        self.collect_reports(engine)
+
+    def owns_attempt(self, work: Work) -> bool:
+        dispatch = self.dispatches.get(work.attempt_id)
+        return dispatch is not None and dispatch.engine == work.engine and not self._is_moved(work)
+
+    def snapshot_own_attempts(self, engine: Engine, now: float) -> list[Progress]:
+        """Report the other attempts as usual, because the engine counts their output as sent."""
+        attempts = engine.snapshot_attempts(now)
+        engine.reports.extend(item for item in attempts if not self.owns_attempt(item))
+        return list(filter(self.owns_attempt, attempts))
 
     def list_movable_engines(self) -> list[int]:
         indexes = self.engines.keys() - self.draining
@@ -186,13 +211,16 @@ class EngineGroup:
 
     def collect_reports(self, engine: Engine) -> None:
         """Take the reports of an engine that has changed. A real engine changes by itself."""
+        index = engine.spec.engine
+        if (moved := self.moved_engines.get(index)) is not None:
+            moved.take_reports()
+            moved.source.collect_reports(moved)
         if engine.reports:
             for report in engine.reports:
                 if type(report) is Finished:
                     self.results[report.attempt_id] = report
             self._reports += engine.reports
             engine.reports.clear()
-        index = engine.spec.engine
         is_member = self.engines.get(index) is engine  # A drained server still sends KV events.
         if engine.next_event_at < self._scheduled_at.get(index, math.inf) and is_member:
             self._scheduled_at[index] = engine.next_event_at
@@ -232,6 +260,11 @@ class EngineGroup:
             engine.report_progress(now, min_interval_s, streaming_only)
             self.collect_reports(engine)
 
+    def _is_moved(self, message: Work | Dispatch) -> bool:
+        """Return whether `message` has the attempt ID of a former shard of its engine."""
+        moved = self.moved_engines.get(message.engine)
+        return moved is not None and message.attempt_id in moved.attempt_ids
+
     def _send_hello(self) -> None:
         self._send(Hello(self.shard, self._host, self._incarnation, self.generation))
 
@@ -248,7 +281,7 @@ class EngineGroup:
         attempts: list[Progress | Finished] = []
         self._reports = []
         for engine in self.engines.values():
-            attempts += engine.snapshot_attempts(now)
+            attempts += self.snapshot_own_attempts(engine, now)
             self.collect_reports(engine)
         attempts += self.results.values()
         specs = [engine.spec for engine in self.engines.values()]
@@ -281,6 +314,9 @@ class EngineGroup:
                 self._streaming_engines[command.attempt_id] = command.engine
             if engine is None:
                 self._end_without_engine(command, "the engine has left", was_started=False)
+            elif self.moved_engines and self._is_moved(command):
+                self._end_without_engine(command, "the attempt ID is in use", was_started=False)
+                return
         elif isinstance(command, Stream) and command.attempt_id in self.dispatches:
             self._streaming_engines[command.attempt_id] = command.engine
         if engine is None:
@@ -289,6 +325,8 @@ class EngineGroup:
             engine.report_progress(now, 0.0, streaming_only=False)
             self.collect_reports(engine)
             self._reports.append(Polled(command.engine, command.attempt_id))
+        elif isinstance(command, DrainStarted):
+            self.confirmed_drains |= self.draining & {command.engine}
         elif isinstance(command, CountPrompt):
             if isinstance(engine, PromptCounter):
                 engine.count_prompt(command)
@@ -299,6 +337,7 @@ class EngineGroup:
     def _remove_engine(self, index: int) -> None:
         del self.engines[index]
         self.draining.discard(index)
+        self.confirmed_drains.discard(index)
         self._scheduled_at.pop(index, None)
 
     def _end_without_engine(self, dispatch: Dispatch, reason: str, was_started: bool) -> None:

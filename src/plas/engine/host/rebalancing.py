@@ -28,6 +28,9 @@ class ShardLoad(msgspec.Struct, frozen=True):
     """The part of `engine_count` that is on this host."""
     slot_count: int = 1
 
+    def lacks_engines(self) -> bool:
+        return self.slot_count > 0 and not self.engine_count and not self.local_count
+
 
 def compute_shares(total_count: int, loads: Sequence[ShardLoad]) -> list[int]:
     """Divide `total_count` engines in proportion to slots, with at least one for each shard.
@@ -87,11 +90,7 @@ class Rebalancer:
         known = {shard: load for shard, load in enumerate(loads) if load is not None}
         previous_shards, self._empty_shards = (
             self._empty_shards,
-            {
-                (shard, load.epoch)
-                for shard, load in known.items()
-                if load.slot_count and not load.engine_count and not load.local_count
-            },
+            {(shard, load.epoch) for shard, load in known.items() if load.lacks_engines()},
         )
         donors = {shard: load for shard, load in known.items() if load.engine_count > 1}
         local_donors = [shard for shard, load in donors.items() if load.local_count]

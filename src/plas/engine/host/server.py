@@ -14,6 +14,7 @@ from plas.engine.clock import STREAM_INTERVAL_S, Alarm, ModelClock
 from plas.engine.host.group import EngineGroup
 from plas.engine.host.guests import Guests
 from plas.engine.host.ledger import LEDGER_INTERVAL_S, Ledger
+from plas.engine.host.moved_engine import EngineMoves
 from plas.engine.host.rebalancing import (
     CHECK_INTERVAL_S,
     Rebalancer,
@@ -71,6 +72,7 @@ class EngineHost:
         )
         self._group_by_engine: dict[int, EngineGroup] = {}
         self._guests = Guests(self._group_by_engine, engine_count)
+        self._moves = EngineMoves(self._group_by_engine)
         self._ledger = (
             Ledger(ledger_directory, name, incarnation, self.clock) if ledger_directory else None
         )
@@ -133,6 +135,7 @@ class EngineHost:
         """Remove an engine that has failed, and return the shard that it was in."""
         for guest in self._guests.remove_engine(engine):
             self.remove_engine(guest, reason)
+        self._moves.fail_engine(engine.spec.engine, reason)
         group = self._group_by_engine.pop(engine.spec.engine)
         if engine in group.drained:
             group.drained.remove(engine)
@@ -167,6 +170,9 @@ class EngineHost:
     async def fetch_prompt(self, dispatch: Dispatch) -> Prompt:
         """Ask until an owner answers. An owner that does not know the attempt aborts it."""
         shard = self.get_engine_shard(dispatch.engine)
+        moved = self._moves.by_index.get(dispatch.engine)
+        if moved is not None and dispatch.attempt_id in moved.attempt_ids:
+            shard = moved.source.shard
         while True:
             if (connection := self._directory.get_owner(shard).connection) is not None:
                 request_id, future = next(self._request_ids), asyncio.Future[AnyReply | None]()
@@ -230,6 +236,7 @@ class EngineHost:
 
     def _advance_groups(self, now: float) -> None:
         self._guests.advance_groups(now)
+        self._moves.advance_moves(now)
         for group in self._groups.values():
             group.advance(now)
             group.flush(now)
@@ -268,18 +275,19 @@ class EngineHost:
             group = self._groups[shard]
             attempt_counts = Counter(dispatch.engine for dispatch in group.dispatches.values())
             indexes = sorted(group.list_movable_engines(), key=attempt_counts.__getitem__)
+            indexes.sort(key=group.moved_engines.__contains__)  # These cannot move again yet.
             for index in indexes[:engine_count]:
                 logger.info("draining %s from shard %d", group.engines[index].spec.name, shard)
                 group.drain_engine(index, is_rebalancing=True)
-                if donor is not None:
-                    group.abort_attempts(index, now)
 
-    def _reassign_drained_engines(self, _now: float) -> None:
+    def _reassign_drained_engines(self, now: float) -> None:
+        self._moves.advance_moves(now)
         for guest in list(self._guests.server_by_guest):
             if guest in self._group_by_engine[guest.spec.engine].drained:
                 self.remove_engine(guest, "drained")
         engines = [engine for group in self._groups.values() for engine in group.drained]
-        if self.is_draining or not engines:
+        has_drains = any(group.confirmed_drains for group in self._groups.values())
+        if self.is_draining or not (engines or has_drains):
             return
         loads = {shard: load for shard, load in enumerate(self._get_shard_loads()) if load}
         if not loads:
@@ -289,6 +297,12 @@ class EngineHost:
         for engine, shard in zip(engines, choose_destinations(loads, len(engines)), strict=True):
             logger.info("adding %s to shard %d", engine.spec.name, shard)
             self.add_engine(engine, shard)
+        for shard, load in enumerate(self._get_shard_loads()):
+            if load is None or not load.lacks_engines() or self._groups[shard].is_suspended:
+                continue
+            if (moved_engine := self._moves.start_move(self._groups[shard], now)) is not None:
+                logger.info("adding %s to shard %d during its drain", moved_engine.spec.name, shard)
+                self.add_engine(moved_engine, shard)
 
     def _get_shard_loads(self) -> list[ShardLoad | None]:
         slot_counts = self._slot_maps.current.assignment.count_slots()

@@ -40,6 +40,8 @@ SERVICE_UPDATE_RATIO = 1.2
 # many tokens of chat template. If it can, the adapter asks for a higher ceiling before it starts.
 SERVER_PROMPT_RATIO = 6
 SERVER_TEMPLATE_TOKENS = 8192
+# Separates the attempt IDs of shards, because an engine that has moved runs the attempts of two.
+SHARD_SHIFT = 30
 
 
 def get_recorded_service_us(program: Program) -> int:
@@ -67,7 +69,7 @@ class Attempts:
         volatile_prompts: VolatilePrompts,
         has_store: bool,
     ) -> None:
-        self._last_attempt_id = epoch << EPOCH_SHIFT
+        self._last_attempt_id = (epoch << EPOCH_SHIFT) + (hosts.shard << SHARD_SHIFT)
         self._grant_us = grant_us
         self._limits = limits
         self._commits = commits

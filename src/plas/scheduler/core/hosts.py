@@ -54,7 +54,7 @@ class HostLinks:
         """The driver clears this while the shard can have a successor, which retries the calls."""
         self._context_tokens = 0
         self._by_generation: dict[int, HostLink] = {}
-        self._shard = shard
+        self.shard = shard
         self._last_generation = epoch << EPOCH_SHIFT
         self._commits = commits
 
@@ -191,7 +191,7 @@ class HostLinks:
         if link.peer is not None:
             echo = link.last_sent_at if link.is_reconciled and self.renews_leases else None
             frame = CommandFrame(
-                self._shard, link.incarnation, link.generation, link.sent_count, echo, commands
+                self.shard, link.incarnation, link.generation, link.sent_count, echo, commands
             )
             frame.context_tokens = self._context_tokens
             link.sent_count += 1

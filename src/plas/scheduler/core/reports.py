@@ -10,6 +10,7 @@ from plas.protocol.engines import (
     Acknowledge,
     ContextOffered,
     Drained,
+    DrainStarted,
     EngineDraining,
     EngineFailed,
     EngineJoined,
@@ -203,6 +204,8 @@ class ReportHandler:
         engine = link.engines.get(index)
         if engine is not None:
             self._stop_using(engine, now)
+            if engine.attempt_count:
+                self._hosts.add_command(link, DrainStarted(index))
             self._release_if_drained(link, engine)
 
     def _stop_using(self, engine: EngineHandle, now: float) -> None:

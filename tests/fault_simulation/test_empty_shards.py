@@ -1,0 +1,127 @@
+"""A shard that has lost all of its engines takes one whose attempts go on."""
+
+import asyncio
+from unittest.mock import Mock
+
+import pytest
+
+from plas.engine.host.moved_engine import SUSPENSION_TIMEOUT_S
+from plas.engine.host.server import EngineHost
+from tests.fault_simulation import test_stale_stores
+from tests.fault_simulation.fleet.history import Request
+from tests.fault_simulation.fleet.servers import ServerDeployment
+from tests.fault_simulation.test_stale_stores import Fleet
+
+start_fleet = test_stale_stores.start_fleet
+LONG_PROGRAM_IDS = [f"long{index}" for index in range(6)]
+
+
+class ServerFleet(ServerDeployment, Fleet):
+    def build_arguments(self, spec):
+        options = ["--server-concurrency=16"] if spec.role == "engine" else []
+        return [*super().build_arguments(spec), *options]
+
+
+def build_server_request(method, path, headers, body):
+    if body is not None:
+        body = {key: body[key] for key in ("messages", "max_tokens")} | {"ignore_eos": True}
+    return Request(method, path, headers, body)
+
+
+class Scenario:
+    """Two shards with two engines each run long calls, and then both engines of shard 1 fail."""
+
+    def __init__(self, fleet, hosts):
+        self.fleet, self.run_for = fleet, fleet.simulation.run_for
+        fleet.start_resize(1, 2, 4)
+        self.run_for(60)
+        self.hosts = [host for host in hosts if host._groups]
+        fleet.send_requests("PUT", "/calls/c0?wait_s=0", LONG_PROGRAM_IDS, tokens=10_000)
+        self.run_for(5)
+        self.attempt_ids = self.list_running_ids()
+        assert len(self.attempt_ids) > 1
+        for host in self.hosts:
+            for index in list(host._groups[1].engines):
+                host._groups[1].abort_attempts(index, host.clock.get_time())
+                host._groups[1].fail_engine(index, "crashed")
+        self.run_for(5)
+        [self.host] = [host for host in self.hosts if host._groups[1].engines]
+        [self.engine] = self.host._groups[1].engines.values()
+        assert self.engine.spec.engine in self.host._groups[0].draining
+
+    def list_running_ids(self):
+        groups = [host._groups[0] for host in self.hosts]
+        return {item for group in groups for item in group.dispatches.keys() - group.results.keys()}
+
+    def drop_messages(self, shard, duration_s):
+        group = self.host._groups[shard]
+        send, group._send = group._send, lambda _: None
+        self.run_for(duration_s)
+        group._send = send
+
+    def check_completion(self):
+        results = self.fleet.send_requests("GET", "/calls/c0?wait_s=190", LONG_PROGRAM_IDS)
+        assert {type(text) for text in results.values()} == {str}
+        self.run_for(2)
+        assert not self.host._moves.by_index
+        assert {type(text) for text in self.fleet.run_calls("last").values()} == {str}
+
+
+@pytest.fixture(params=[Fleet, ServerFleet])
+def scenario(request, start_fleet, monkeypatch):
+    hosts, run = [], EngineHost.run
+    monkeypatch.setattr(EngineHost, "run", lambda host: hosts.append(host) or run(host))
+    monkeypatch.setattr(
+        "plas.bench.standalone.server.KvEventPublisher", lambda: Mock(endpoint="tcp://x:1")
+    )
+    monkeypatch.setattr(
+        "plas.engine.adapter.enrolment.receive_kv_events", lambda *_: asyncio.sleep(0)
+    )
+    if request.param is ServerFleet:
+        monkeypatch.setattr(test_stale_stores, "Request", build_server_request)
+    return Scenario(start_fleet(fleet_type=request.param), hosts)
+
+
+def test_both_shards_serve_and_no_attempt_of_the_donor_ends(scenario):
+    assert {type(text) for text in scenario.fleet.run_calls().values()} == {str}
+    assert scenario.attempt_ids <= scenario.list_running_ids()
+    scenario.check_completion()
+
+
+@pytest.mark.parametrize("shard", [0, 1])
+def test_attempts_outlast_a_new_attachment(scenario, shard):
+    generation = scenario.host._groups[shard].generation
+    scenario.drop_messages(shard, 1)
+    scenario.run_for(5)
+    assert scenario.host._groups[shard].generation > generation
+    assert scenario.attempt_ids <= scenario.list_running_ids()
+    scenario.check_completion()
+
+
+@pytest.mark.parametrize("scenario", [Fleet], indirect=True)
+@pytest.mark.parametrize(("shard", "duration_s"), [(0, 3.9), (1, SUSPENSION_TIMEOUT_S + 5)])
+def test_attempts_neither_run_nor_stall_without_a_lease(scenario, shard, duration_s):
+    [moved] = scenario.host._moves.by_index.values()
+    scenario.drop_messages(shard, duration_s)
+    assert moved.attempt_ids.isdisjoint(scenario.list_running_ids())
+    scenario.check_completion()
+
+
+def test_attempts_outlast_a_drain_of_the_new_shard(scenario):
+    scenario.host._groups[1].drain_engine(index := scenario.engine.spec.engine)
+    scenario.host._groups[1].abort_attempts(index, scenario.host.clock.get_time())
+    scenario.run_for(5)
+    assert scenario.attempt_ids <= scenario.list_running_ids()
+    scenario.check_completion()
+
+
+@pytest.mark.parametrize("scenario", [Fleet], indirect=True)
+def test_failure_of_the_engine_retries_the_calls_of_both_shards(scenario, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(scenario.host, "_schedule_flush", lambda: None)
+        scenario.host.remove_engine(scenario.engine, "crashed")
+    scenario.run_for(2)
+    assert not scenario.attempt_ids <= scenario.list_running_ids()
+    scenario.fleet.stop(roles=["engine"])
+    scenario.fleet.start(roles=["engine"])
+    scenario.check_completion()
