@@ -64,3 +64,27 @@ def test_result_after_a_hung_probe_gets_its_own(monkeypatch):
 
     asyncio.run(check_completions())
     assert probe.call_count == 2
+
+
+def test_results_share_a_probe_that_starts_after_them_and_outlasts_a_cancellation(monkeypatch):
+    is_started, can_answer = asyncio.Event(), asyncio.Event()
+
+    async def answer_probe(*_):
+        is_started.set()
+        await can_answer.wait()
+
+    monkeypatch.setattr(health, "fetch_model", probe := AsyncMock(side_effect=answer_probe))
+
+    async def check_completions():
+        breaker = create_breaker()
+        async with asyncio.timeout(TIMEOUT_S), asyncio.TaskGroup() as group:
+            group.create_task(breaker.check_completion(Completion()))
+            await is_started.wait()
+            tasks = [group.create_task(breaker.check_completion(Completion())) for _ in range(20)]
+            await asyncio.sleep(0)
+            tasks[0].cancel()
+            can_answer.set()
+        assert not any(task.cancelled() for task in tasks[1:])
+
+    asyncio.run(check_completions())
+    assert probe.call_count == 2

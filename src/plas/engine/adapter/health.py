@@ -25,6 +25,7 @@ from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.gauges import ServerLoad, fetch_load
 from plas.engine.adapter.server_info import ServerInfo
+from plas.engine.adapter.shared_probe import SharedProbe
 from plas.engine.host.server import EngineHost
 
 PROBE_INTERVAL_S = 0.5
@@ -67,6 +68,7 @@ class CircuitBreaker:
         self._has_answered = False
         self._has_failure = asyncio.Event()
         self._check_result: asyncio.Future[bool] = asyncio.Future()
+        self._model_probe = SharedProbe(self._find_model_mismatch)
 
     async def check_health(self) -> bool:
         """Return whether the server answers a canary, so that a failure was the request's own.
@@ -83,12 +85,8 @@ class CircuitBreaker:
         if info.response_model and name not in ("", info.model, info.response_model):
             await self._raise_fault(ModelMismatchError(f"it has answered with the model {name!r}"))
         # A server can repeat the request's `model`, and a proxy can name any of its deployments.
-        try:
-            await fetch_model(self._client, info.model)
-        except ModelMismatchError as error:
+        if (error := await self._model_probe.fetch_result()) is not None:
             await self._raise_fault(error)
-        except ServerError:
-            pass  # A server that stops after a whole response causes no second run.
 
     async def check_rejection(self) -> None:
         """Return unless the server rejects all requests, and another one can take its calls."""
@@ -123,6 +121,15 @@ class CircuitBreaker:
                 is_answered, self._is_open = False, True
             self._host.update_engine(self._engine, partial(self._engine.set_faulty, self._is_open))
             check_result.set_result(is_answered)
+
+    async def _find_model_mismatch(self) -> ModelMismatchError | None:
+        try:
+            await fetch_model(self._client, self._info.model)
+        except ModelMismatchError as error:
+            return error
+        except ServerError:
+            pass  # A server that stops after a whole response causes no second run.
+        return None
 
     async def _raise_fault(self, fault: ServerError) -> None:
         """Make `wait_for_fault` return `fault`, and wait for the cancellation that follows."""
