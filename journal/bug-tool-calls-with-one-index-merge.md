@@ -6,9 +6,11 @@
 
 **Cause.** A server that gives each fragment its own ID and repeats the name sends the same deltas for one call.
 
-**Fix.** None is possible from the deltas alone. Splitting them would make an agent run a call that the model did not
-make.
+**Fix.** A fragment without a new ID shows that the server has one ID per call. The calls are separated if such a fragment
+comes anywhere in the response, up to the first one with the second call's arguments.
 
-**Cost.** The bug stays open for servers that repeat an index and send empty arguments instead of `{}`.
+**Cost.** The calls still merge if every fragment up to that one has a new ID. No fix is possible for that: the deltas equal
+those of one call, and splitting them would make an agent run a call that the model did not make.
 
-**Tests.** An expected failure in tests/engine/test_known_issues.py.
+**Tests.** `test_tool_calls_with_one_index_are_separated_by_their_ids` (tests/engine/test_answers.py), and an expected
+failure in tests/engine/test_known_issues.py.

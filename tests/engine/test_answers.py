@@ -84,10 +84,22 @@ def test_tool_call_is_streamed_with_its_whole_name(names):
             [("a", "f", ""), ("b", "f", "{}"), ("c", "f", ""), ("d", "f", "[]")],
             [("f", "{}"), ("f", "[]")],
         ),
+        ([("a", "f", ""), ("b", "f", ""), (None, None, "[]")], [("f", ""), ("f", "[]")]),
+        (
+            [("a", "f", ""), ("b", "f", ""), ("c", "f", ""), ("c", "f", "[]")],
+            [("f", ""), ("f", ""), ("f", "[]")],
+        ),
+        ([("a", "f", ""), (None, None, ""), ("b", "f", "[]")], [("f", ""), ("f", "[]")]),
+        (
+            [("a", "f", ""), ("b", "f", ""), ("a", None, "{}"), ("b", None, "[]")],
+            [("f", "{}"), ("f", "[]")],
+        ),
     ],
     ids=[
         *("whole calls", "no arguments", "ID per fragment", "ID without a name", "late ID"),
         *("empty first fragment", "empty last fragment", "empty second start", "two fragmented"),
+        *("later fragment without an ID", "repeated ID", "earlier fragment without an ID"),
+        "interleaved",
     ],
 )
 def test_tool_calls_with_one_index_are_separated_by_their_ids(fragments, expected):

@@ -98,6 +98,10 @@ class Completion(msgspec.Struct):
     _tool_calls_by_key: dict[tuple[int | None, str], ToolCall] = {}
     _latest_ids: dict[int | None, str] = {}
     """A key is an index and the server's ID. A delta without an ID has the latest of its index."""
+    _ambiguous_keys: list[tuple[int | None, str]] = []
+    """Each has repeated the name of its call, as another call or as a further fragment."""
+    _has_id_per_call: bool = False
+    """A fragment has come without a new ID."""
 
     def add_chunk(self, chunk: Chunk) -> None:
         if isinstance(chunk.model, str) and chunk.model:
@@ -148,12 +152,19 @@ class Completion(msgspec.Struct):
     def _add_tool_call_delta(self, delta: ToolCallDelta) -> None:
         index, latest_id = delta.index, self._latest_ids.get(delta.index, "")
         key = (index, delta.id or latest_id)
-        if (tool_call := self._tool_calls_by_key.get(key)) is None:
+        if key not in self._tool_calls_by_key:
             tool_call = self._tool_calls_by_key.get((index, latest_id))
             if tool_call is None or _starts_next_call(delta, tool_call, latest_id):
                 tool_call = ToolCall("", FunctionCall("", ""))
                 self.tool_calls.append(tool_call)
+            elif latest_id and delta.function and delta.function.name == tool_call.function.name:
+                self._ambiguous_keys.append(key)
             self._tool_calls_by_key[key] = tool_call
+        elif key[1]:
+            self._has_id_per_call = True
+        if self._has_id_per_call:
+            self._separate_ambiguous_calls()
+        tool_call = self._tool_calls_by_key[key]
         self._latest_ids[index] = key[1]
         tool_call.id = tool_call.id or delta.id or ""
         if delta.function is not None:
@@ -161,6 +172,15 @@ class Completion(msgspec.Struct):
             if delta.function.name and delta.function.name != tool_call.function.name:
                 tool_call.function.name += delta.function.name
             tool_call.function.arguments += delta.function.arguments or ""
+
+    def _separate_ambiguous_calls(self) -> None:
+        """A call that has arguments stays whole, because they can have been streamed."""
+        while self._ambiguous_keys:
+            previous = self._tool_calls_by_key[key := self._ambiguous_keys.pop()]
+            if previous.function.name and not previous.function.arguments:
+                tool_call = ToolCall(key[1], FunctionCall(previous.function.name, ""))
+                self.tool_calls.insert(self.tool_calls.index(previous) + 1, tool_call)
+                self._tool_calls_by_key[key] = tool_call
 
 
 def _starts_next_call(delta: ToolCallDelta, previous: ToolCall, previous_id: str) -> bool:
