@@ -7,10 +7,14 @@ showed one of several replicas.
 
 **Cause.** The metrics confirmed requests only if they counted all of them.
 
-**Fix.** A request with a `max_tokens` is discarded early only if the server has reported no work at all for 600 s.
+**Fix.** A request with a `max_tokens` is discarded early only if the server has reported no work at all for 600 s. Metrics
+whose token counter falls, or omits the adapter's own test request, show only one replica and are no such report.
+If vLLM counts too few requests, the deficit is attributed to those sent since the last complete count, at most 5 s
+earlier. The others stay confirmed while those explain it.
 
-**Cost.** A hung request on a busy server again gets four times the duration of its `max_tokens`. Counts name no
-request, so two cases stay open: a healthy request without `max_tokens` beside a missing one, and any request whose URL
-shows the metrics of an idle replica. Their retries get four times the timeout.
+**Cost.** A hung request on a busy server again gets four times the duration of its `max_tokens`. The metrics are read
+every 5 s instead of 30 s. Counts name no request, so a healthy one without `max_tokens` still runs again if it was sent
+within 5 s of a missing one, if another one vanishes after it was counted, or if no complete metrics exist. Keeping it
+would keep a hung one for hours. Its retry gets four times the timeout.
 
-**Tests.** tests/engine/test_server_progress.py, with expected failures for the open cases.
+**Tests.** tests/engine/test_server_progress.py, with an expected failure for the open case.

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 from types import SimpleNamespace
 
 import pytest
@@ -150,11 +151,9 @@ def test_silent_request_is_kept_while_llama_cpp_shows_a_busy_slot(is_processing,
     ("sampling", "running_count"),
     [
         (Sampling(50_000), 1),
-        *(
-            pytest.param(
-                *case, marks=pytest.mark.xfail(strict=True, reason="metrics name no request")
-            )
-            for case in [(UNLIMITED, 1), (Sampling(50_000), 0)]
+        (Sampling(50_000), 0),
+        pytest.param(
+            UNLIMITED, 1, marks=pytest.mark.xfail(strict=True, reason="metrics name no request")
         ),
     ],
 )
@@ -165,5 +164,48 @@ def test_silent_requests_are_kept_if_the_metrics_show_only_one_replica(sampling,
     detector = QueueDetector(harness.engine.requests)
     for now in range(30, int(2 * TOKEN_TIMEOUT_S), 30):
         harness.advance_time(30)
+        harness.engine.requests.canary_sent_at = now - 5
         detector.record_load(ServerLoad(running_count, 0, now * running_count), now)
     assert list(harness.open_requests) == [0, 1]
+
+
+@pytest.mark.parametrize(("replica_count", "is_kept"), [(1, False), (2, True)])
+def test_idle_metrics_count_only_if_they_show_every_canary(replica_count, is_kept):
+    harness = Harness(max_num_seqs=None)
+    harness.dispatch_call(0, is_streaming=False, sampling=Sampling(50_000))
+    detector = QueueDetector(harness.engine.requests)
+    for now in range(1, int(2 * TOKEN_TIMEOUT_S)):
+        harness.advance_time(1)
+        harness.engine.requests.canary_sent_at = now - now % 8 - 0.5
+        counted_tokens = 3 * ((now - 1) // (8 * replica_count))  # The counter lags by one poll.
+        detector.record_load(ServerLoad(0, 0, counted_tokens), now)
+    assert bool(harness.open_requests) == is_kept
+
+
+def run_with_hung_requests(harness, samplings_by_time, hang_times):
+    """A request's attempt ID is the time at which it is sent, and the key of `hang_times`."""
+    detector = QueueDetector(harness.engine.requests)
+    for now in range(1, int(2 * TOKEN_TIMEOUT_S)):
+        harness.advance_time(1)
+        if now in samplings_by_time:
+            harness.dispatch_call(now, is_streaming=False, sampling=samplings_by_time[now])
+        if detector.needs_load(now):
+            count = sum(now < hang_times.get(item, math.inf) for item in harness.open_requests)
+            detector.record_load(ServerLoad(count, 0, now), now)
+    return list(harness.open_requests)
+
+
+@pytest.mark.parametrize(
+    ("sampling", "expected"), [(UNLIMITED, [1, 10, 50]), (Sampling(50_000), [1, 10, 20, 50])]
+)
+def test_requests_before_and_after_a_missing_one_are_kept(sampling, expected):
+    samplings = {1: UNLIMITED, 10: UNLIMITED, 20: sampling, 50: UNLIMITED}
+    assert run_with_hung_requests(Harness(max_num_seqs=None), samplings, {20: 20}) == expected
+
+
+def test_missing_request_does_not_hide_one_that_hangs_later():
+    samplings, hang_times = (
+        {1: UNLIMITED, 10: Sampling(50_000), 20: Sampling(50_000)},
+        {20: 20, 1: 99},
+    )
+    assert 1 not in run_with_hung_requests(Harness(max_num_seqs=None), samplings, hang_times)

@@ -24,6 +24,7 @@ class CanaryResult(msgspec.Struct):
     is_answered: bool = False
     step_s: float | None = None
     """The time per token in wall seconds, if every token was timed."""
+    has_tokens: bool = False
 
 
 async def send_canary(
@@ -63,4 +64,5 @@ async def send_canary(
     except TimeoutError:
         return CanaryResult()
     intervals_s = [end - start for start, end in pairwise(times_by_token_count.values())]
-    return CanaryResult(True, min(intervals_s) if len(intervals_s) == CANARY_TOKENS - 1 else None)
+    step_s = min(intervals_s) if len(intervals_s) == CANARY_TOKENS - 1 else None
+    return CanaryResult(True, step_s, has_tokens=completion.token_count > 0)

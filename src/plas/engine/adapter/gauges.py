@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections import deque
 from collections.abc import Callable
 
@@ -15,7 +16,7 @@ from plas.engine.adapter.slots import QUEUED_DELAY_S
 
 POLL_INTERVAL_S = 1.0
 SLOT_POLL_INTERVAL_S = 5.0
-CONFIRMATION_INTERVAL_S = 30.0
+CONFIRMATION_INTERVAL_S = 5.0
 """Model seconds between the polls that show that open requests are still running."""
 METRIC_NAMES = (
     "vllm:num_requests_running",
@@ -59,7 +60,7 @@ async def poll_llama_slots(
         if any(slot.is_processing for slot in slots):
             requests.busy_at = requests.polled_at
         if sum(slot.is_processing for slot in slots) >= min(len(requests.by_attempt), len(slots)):
-            requests.confirmed_at = requests.polled_at
+            requests.confirm_requests(requests.polled_at)
 
 
 class _Sample(msgspec.Struct):
@@ -76,10 +77,20 @@ class QueueDetector:
         self._queued: deque[_Sample] = deque(maxlen=int(QUEUE_TIMEOUT_S / POLL_INTERVAL_S))
         """The latest samples, all with waiting requests."""
         self._largest_batch = self._output_tokens = 0
+        self._confirmed_at = -math.inf
+        """When the metrics last showed new tokens and all open requests."""
+        self._counted_at = -math.inf
+        """When they last showed all open requests."""
+        self._suspect_ids: set[int] | None = None
+        """The requests that were sent between that poll and the next one."""
+        self._changed_at = math.inf
+        """The time of the first poll that showed `_output_tokens`."""
+        self._expects_tokens = False
+        """A canary was sent after `_changed_at`, and had tokens before the latest poll."""
 
     def needs_load(self, now: float) -> bool:
         requests = self._requests
-        if requests.by_attempt and now - requests.confirmed_at >= CONFIRMATION_INTERVAL_S:
+        if requests.by_attempt and now - self._confirmed_at >= CONFIRMATION_INTERVAL_S:
             return True
         is_untested = len(requests.by_attempt) > self._largest_batch or not requests.has_free_slot()
         return is_untested or bool(self._queued)
@@ -87,12 +98,8 @@ class QueueDetector:
     def record_load(self, load: ServerLoad | None, now: float) -> None:
         slots, queued = self._requests.slots, self._queued
         if load is not None:
-            has_all = load.running_count + load.waiting_count >= len(self._requests.by_attempt)
-            if has_all and load.output_tokens > self._output_tokens:
-                self._requests.confirmed_at = now
-            if load.running_count and load.output_tokens != self._output_tokens:
-                self._requests.busy_at = now  # The counter of another replica can be lower.
-            self._output_tokens, self._requests.polled_at = load.output_tokens, now
+            self._confirm_requests(load, now)
+            self._record_activity(load, now)
         if load is None or not load.waiting_count:
             queued.clear()
             if load is not None:
@@ -111,6 +118,34 @@ class QueueDetector:
         if len(queued) == queued.maxlen and is_decoding and not is_growing:
             self._largest_batch = max(batch_sizes)
             slots.decrease(self._largest_batch, QUEUED_DELAY_S, now)
+
+    def _confirm_requests(self, load: ServerLoad, now: float) -> None:
+        """Attribute a deficit in the count to the requests that were new when it appeared."""
+        by_attempt = self._requests.by_attempt
+        missing_count = len(by_attempt) - load.running_count - load.waiting_count
+        if missing_count <= 0:
+            self._counted_at, self._suspect_ids = now, None
+        elif self._suspect_ids is None:
+            self._suspect_ids = {
+                attempt_id
+                for attempt_id, request in by_attempt.items()
+                if request.sent_at >= self._counted_at
+            }
+        suspect_ids = by_attempt.keys() & (self._suspect_ids or ())
+        if missing_count <= len(suspect_ids) and load.output_tokens > self._output_tokens:
+            self._requests.confirm_requests(now, suspect_ids)
+            if not suspect_ids:
+                self._confirmed_at = now
+
+    def _record_activity(self, load: ServerLoad, now: float) -> None:
+        """Metrics that omit a canary, or whose counter falls, show only one of several replicas."""
+        requests, new_tokens = self._requests, load.output_tokens - self._output_tokens
+        is_partial = new_tokens < 0 or (self._expects_tokens and not new_tokens)
+        if is_partial or (new_tokens and load.running_count):
+            requests.busy_at = now
+        self._changed_at = now if new_tokens else min(self._changed_at, now)
+        self._expects_tokens = requests.canary_sent_at > self._changed_at
+        self._output_tokens, requests.polled_at = load.output_tokens, now
 
 
 async def follow_load(

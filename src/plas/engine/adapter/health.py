@@ -179,6 +179,8 @@ class CircuitBreaker:
             is_ambiguous = not is_working and await self._can_be_full(earlier_load)
         finally:
             earlier_load.cancel()
+        if result.has_tokens:
+            requests.canary_sent_at = started_at
         if result.step_s is not None:
             self._record_step_time(result.step_s * clock.time_scale)
         if is_working or is_ambiguous:

@@ -48,6 +48,8 @@ class OpenRequest(msgspec.Struct):
     """The prediction for an opaque request."""
     first_step: float | None = None
     """The predicted count of the server's decode steps at the first token, or None before it."""
+    confirmed_at: float = -math.inf
+    """The latest time at which the server's metrics showed tokens and counted this request."""
 
     def can_be_prefilling(self, now: float) -> bool:
         if self.is_opaque:
@@ -67,10 +69,10 @@ class OpenRequests:
         """The time of the latest token of any request."""
         self.block_stored_at = -math.inf
         """The time of the latest KV event that shows work."""
-        self.confirmed_at = -math.inf
-        """The latest time at which the server's metrics showed tokens and all of the requests."""
+        self.canary_sent_at = -math.inf
+        """When the latest canary that has got tokens was sent."""
         self.busy_at = -math.inf
-        """The latest time at which they showed that any request runs."""
+        """When the server's metrics last showed a running request, or omitted a canary."""
         self.polled_at = -math.inf
         """The latest time at which the server has reported its load."""
         self.prompt_tokens = 0
@@ -239,6 +241,11 @@ class OpenRequests:
             and excess_s > self._bound_silence_s(request)
         ]
 
+    def confirm_requests(self, now: float, missing_ids: Collection[int] = ()) -> None:
+        for attempt_id, request in self.by_attempt.items():
+            if attempt_id not in missing_ids:
+                request.confirmed_at = now
+
     def list_unconfirmed_requests(self, now: float) -> list[OpenRequest]:
         """Return the opaque requests that nothing has shown to be running.
 
@@ -250,7 +257,7 @@ class OpenRequests:
         unconfirmed = []
         for request in self.by_attempt.values():
             if request.is_opaque:
-                checked_at, confirmed_at = now, self.confirmed_at
+                checked_at, confirmed_at = now, request.confirmed_at
                 if request.attempt.has_requested_limit:
                     checked_at, confirmed_at = self.polled_at, max(confirmed_at, self.busy_at)
                 ratio = TIMEOUT_GROWTH_RATIO ** min(request.attempt.dispatch.discarded_count, 8)
