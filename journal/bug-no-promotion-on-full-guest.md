@@ -9,6 +9,6 @@
 **Fix.** For a call beyond `promotion_threshold_s`, the limit is two attempts for each slot. A guest with a free slot is
 still preferred. The limit keeps a backlog from filling the queue that the server's own shard shares.
 
-**Cost.** Such a call can preempt a request of either shard. A shard's progress bound still omits the calls of guests.
+**Cost.** Such a call can preempt a request of either shard.
 
 **Tests.** tests/scheduler/test_guest_engines.py.

@@ -3,7 +3,7 @@
 import pytest
 
 from plas.engine.adapter.open_requests import QUEUE_TIMEOUT_S
-from plas.protocol.engines import Abort, Finished, Grant
+from plas.protocol.engines import Abort, EngineStatus, Finished, Grant, Sampling
 from tests.engine.server_harness import LARGE_CEILING_US, Harness
 
 
@@ -48,3 +48,23 @@ def test_guest_is_served_and_timed_out_while_the_shard_of_its_server_is_suspende
     while guest.next_event_at <= QUEUE_TIMEOUT_S:
         guest.advance(guest.next_event_at)
     assert [(item.attempt_id, item.outcome) for item in guest.reports] == [(2, "aborted")]
+
+
+def test_guest_reports_its_streams_that_the_reserve_excludes_also_to_a_new_owner():
+    def take_status():
+        status = guest.reports.pop()
+        assert isinstance(status, EngineStatus)
+        guest.reports.clear()
+        return status.excluded_tenants, status.excluded_count
+
+    harness = Harness(max_num_seqs=8)
+    guest = harness.engine.create_guest(1)
+    for attempt_id in range(8):
+        harness.dispatch_call(attempt_id, sampling=Sampling(50_000))
+    harness.dispatch_call(0, guest=guest, sampling=Sampling(50_000))
+    assert take_status() == (("t",), 1)
+    guest.snapshot_attempts(0.0)
+    assert take_status() == (("t",), 1)
+    for attempt_id in range(3):
+        harness.complete_request(attempt_id)
+    assert take_status() == ((), 0)

@@ -3,7 +3,18 @@
 import pytest
 
 from plas.protocol import calls
-from plas.protocol.engines import Abort, Dispatch, EngineFailed, EngineJoined, Progress
+from plas.protocol.engines import (
+    Abort,
+    Dispatch,
+    EngineFailed,
+    EngineJoined,
+    EngineStatus,
+    Progress,
+    Sampling,
+)
+from plas.protocol.priority import FOREGROUND
+from plas.protocol.segments import pack_segment
+from plas.scheduler.server.stats_reply import build_stats
 from tests.scheduler.shard_harness import build_finished
 from tests.scheduler.test_engine_absence import OVERFLOW
 
@@ -76,3 +87,39 @@ def test_full_guest_gets_one_promoted_call_for_each_slot(guest_host):
         assert dispatch.priority.overdue_in_s == 0
         guest_host.report(build_finished(dispatch))
         assert harness.get_call(call_id).status == "completed"
+
+
+def test_call_of_a_new_program_is_a_foreground_call_on_a_guest(guest_host):
+    [dispatch] = guest_host.take_commands(Dispatch)
+    assert dispatch.priority.get_class() is FOREGROUND
+
+
+def test_only_a_short_call_gets_the_reserved_slot_of_a_guest(guest_host):
+    harness = guest_host.harness
+    guest_host.take_commands(Dispatch)
+    guest_host.report(EngineStatus(0, 0, 7, 1, excluded_tenants=("t",), excluded_count=1))
+    harness.send(
+        calls.Submit,
+        "long",
+        1,
+        pack_segment(1, 100),
+        b"x",
+        Sampling(50_000),
+        wait=calls.Wait.STREAM,
+    )
+    harness.submit("short")
+    harness.complete_all(**OVERFLOW)
+    harness.advance(1, harness.host, guest_host)
+    assert [dispatch.call_id for dispatch in guest_host.take_commands(Dispatch)] == ["short"]
+
+
+def test_progress_bound_includes_the_outputs_that_block_a_guest(guest_host):
+    def get_bound_s():
+        return build_stats(harness.shard, calls.GetStats(1, 0), harness.now).worst_case_bound_s
+
+    harness = guest_host.harness
+    harness.submit("c1")
+    harness.host.complete_next(**OVERFLOW)
+    bound_s = get_bound_s()
+    guest_host.report(EngineStatus(0, 0, 1, 0, blocked_s=5000.0))
+    assert get_bound_s() == pytest.approx(bound_s + 2 * 5000.0)

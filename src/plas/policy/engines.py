@@ -35,6 +35,10 @@ def get_context_limit(spec: EngineSpec) -> int:
     return min(spec.cache_tokens, spec.context_tokens or spec.cache_tokens)
 
 
+def is_long_stream(call: OpenCall) -> bool:
+    return call.is_streaming and call.record.sampling.max_tokens > SHORT_OUTPUT_TOKENS
+
+
 class EngineLoad(msgspec.Struct, gc=False, eq=False):
     """Counts the active contexts: those of bound calls, and of calls that have just ended."""
 
@@ -80,11 +84,7 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
 
     def excludes_call(self, call: OpenCall) -> bool:
         """Return whether the server reserves its remaining slots for other calls than `call`."""
-        return (
-            call.program.tenant in self.excluded_tenants
-            and call.is_streaming
-            and call.record.sampling.max_tokens > SHORT_OUTPUT_TOKENS
-        )
+        return call.program.tenant in self.excluded_tenants and is_long_stream(call)
 
     def compute_recompute_s(self, token_count: int) -> float:
         return self.spec.cost_model.compute_prefill_ps(0, token_count) / PS_PER_S

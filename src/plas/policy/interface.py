@@ -75,6 +75,9 @@ class Policy(Protocol):
     def enqueue_call(self, call: OpenCall, now: float) -> None:
         """The call is runnable. The policy calls `start_attempt` for it, now or later."""
 
+    def compute_priority(self, call: OpenCall, now: float) -> Priority:
+        """Return the priority of a call that the shard itself binds to a guest engine."""
+
     def adopt_call(self, call: OpenCall, engine: EngineHandle, now: float) -> None:
         """The call was bound by an earlier owner. `engine` can be draining, and so removed."""
 

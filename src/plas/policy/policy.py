@@ -139,7 +139,7 @@ class PlasPolicy:
         is_restart = len(call.record.depends_on) > 1 or not call.parent_tokens
         if is_restart and state.branch_loads and len(program.open_calls) == 1:
             self._release_contexts(program, self._contexts.abandon_contexts(state), call.prompt)
-        priority = self._compute_priority(call, now)
+        priority = self.compute_priority(call, now)
         priority_class = priority.get_class()
         is_short = priority_class is FOREGROUND and call.prompt_tokens < SHORT_PREFILL_TOKENS
         load = cached = self._contexts.find_cached_engine(call)
@@ -163,7 +163,7 @@ class PlasPolicy:
 
     def adopt_call(self, call: OpenCall, engine: EngineHandle, now: float) -> None:
         self._add_call(call)
-        priority_class = self._compute_priority(call, now).get_class()
+        priority_class = self.compute_priority(call, now).get_class()
         self._contexts.bind_call(call, self._pool.get_load(engine), priority_class)
 
     def release_call(
@@ -280,7 +280,7 @@ class PlasPolicy:
         self._pool.prompt_tokens += call.prompt_tokens
         return state
 
-    def _compute_priority(self, call: OpenCall, now: float) -> Priority:
+    def compute_priority(self, call: OpenCall, now: float) -> Priority:
         target = self._monitor.slowdown_target
         scale_us = self._monitor.scale.scale_us * get_program_state(call.program).tenant.scale_ratio
         return compute_priority(call, target, scale_us, self._overdue_wait_s, now)
@@ -289,7 +289,7 @@ class PlasPolicy:
         """Return the priority of a queued call, which never returns to the foreground."""
         if queued_class is BACKGROUND:
             return BACKGROUND_PRIORITY
-        return self._compute_priority(call, now)
+        return self.compute_priority(call, now)
 
     def _count_service(self, program: Program, priority_class: PriorityClass) -> None:
         state = get_program_state(program)

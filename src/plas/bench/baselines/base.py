@@ -68,6 +68,9 @@ class BaselinePolicy(ABC):
         else:
             self._calls_without_engine[call] = None
 
+    def compute_priority(self, call: OpenCall, now: float) -> Priority:
+        return BACKGROUND_PRIORITY
+
     def adopt_call(self, call: OpenCall, engine: EngineHandle, now: float) -> None:
         if engine in self._loads:
             self._loads[engine].call_count += 1

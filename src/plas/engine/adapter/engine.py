@@ -421,3 +421,5 @@ class ServerEngine:
         if status is not None:
             self.spec = status.spec or self.spec
             self.reports.append(status)
+        for guest in self._guests.values():
+            guest.report_status(self._waiting.values(), self._status_reporter.blocked_s)

@@ -1,15 +1,19 @@
 """A real server as an engine of a further shard, whose own servers have shorter contexts."""
 
 import math
+from collections.abc import Iterable
 from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
 
+from plas.engine.adapter.attempt import Attempt
+from plas.engine.adapter.status import fill_exclusions
 from plas.protocol.engines import (
     Abort,
     Dispatch,
     EngineCommand,
     EngineReport,
+    EngineStatus,
     Finished,
     Grant,
     Progress,
@@ -35,6 +39,8 @@ class GuestEngine:
         self.is_suspended = False
         self._engine = engine
         self._id_offset = index << ATTEMPT_ID_BITS  # Attempt IDs are unique only in a shard.
+        self._status = EngineStatus(index, 0, 0, 0)
+        self._has_reported_status = False
 
     @property
     def next_event_at(self) -> float:
@@ -43,6 +49,14 @@ class GuestEngine:
 
     def add_report(self, report: Progress | Finished) -> None:
         self.reports.append(self._restore_id(report))
+
+    def report_status(self, waiting: Iterable[Attempt], blocked_s: float) -> None:
+        """Report a change of the server's exclusions or `blocked_s`, but none of its load."""
+        status = EngineStatus(self.spec.engine, 0, 0, 0, blocked_s=blocked_s)
+        fill_exclusions(status, self._engine.requests, waiting)
+        if status != self._status:
+            self._status, self._has_reported_status = status, True
+            self.reports.append(status)
 
     def handle_command(self, command: EngineCommand, now: float) -> None:
         if isinstance(command, Dispatch | Abort | Grant | SetService | Stream):
@@ -59,6 +73,8 @@ class GuestEngine:
         self._engine.report_progress(now, min_interval_s, streaming_only)
 
     def snapshot_attempts(self, now: float) -> list[Progress]:
+        if self._has_reported_status:
+            self.reports.append(self._status)
         attempts = self._engine.list_attempts(self.spec.engine)
         return [self._restore_id(item.build_progress(now, from_start=True)) for item in attempts]
 

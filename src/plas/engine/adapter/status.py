@@ -1,7 +1,7 @@
 """Decides when a server's load and measurements are reported to its shard."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 import msgspec
 
@@ -12,6 +12,15 @@ from plas.policy.batching import PROMOTED_LEVEL
 from plas.protocol.engines import EngineSpec, EngineStatus
 
 UNSHARED_RATIO_TOLERANCE = 0.1
+
+
+def fill_exclusions(
+    status: EngineStatus, requests: OpenRequests, waiting: Iterable[Attempt]
+) -> None:
+    if tenants := list_excluded_tenants(requests):
+        own_attempts = (item for item in waiting if item.dispatch.engine == status.engine)
+        status.excluded_tenants = tuple(sorted(tenants))
+        status.excluded_count = count_excluded_attempts(own_attempts, tenants)
 
 
 class StatusReporter:
@@ -33,10 +42,7 @@ class StatusReporter:
         status = EngineStatus(spec.engine, 0, len(requests.by_attempt), len(waiting))
         status.promoted_count = sum(item.scheduling.level == PROMOTED_LEVEL for item in waiting)
         status.blocked_s = self.blocked_s
-        if tenants := list_excluded_tenants(requests):
-            own_attempts = (item for item in waiting if item.dispatch.engine == spec.engine)
-            status.excluded_tenants = tuple(sorted(tenants))
-            status.excluded_count = count_excluded_attempts(own_attempts, tenants)
+        fill_exclusions(status, requests, waiting)
         requests.cache.fill_status(status)
         calibration = requests.calibration
         confidence = calibration.get_confidence()

@@ -2,6 +2,7 @@
 
 import math
 
+from plas.policy.engines import is_long_stream
 from plas.protocol.settings import Limits
 from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.state import EngineHandle, OpenCall
@@ -31,6 +32,18 @@ class RecentMaximum:
     def get_superseded_time(self) -> float | None:
         """Return when the maximum was last recorded, or None if it is the latest value."""
         return self._samples[0][1] if len(self._samples) > 1 else None
+
+
+def _has_guest_slot(guest: EngineHandle, call: OpenCall, is_promoted: bool) -> bool:
+    """The streams that the server's reserve excludes count only against further such streams."""
+    attempt_count, status = guest.attempt_count, guest.status
+    if status is not None:
+        if not (call.program.tenant in status.excluded_tenants and is_long_stream(call)):
+            attempt_count -= status.excluded_count
+        elif not is_promoted:
+            return False
+    attempts_per_slot = MAX_GUEST_ATTEMPTS_PER_SLOT if is_promoted else 1
+    return attempt_count < attempts_per_slot * guest.spec.max_num_seqs
 
 
 class Capacity:
@@ -79,22 +92,30 @@ class Capacity:
         self, call: OpenCall, guests: list[EngineHandle], is_promoted: bool
     ) -> EngineHandle | None:
         """Return the least loaded of `guests` that can hold `call`, unless all are full."""
-        attempts_per_slot = MAX_GUEST_ATTEMPTS_PER_SLOT if is_promoted else 1
         eligible = (
             guest
             for guest in guests
             if self._get_context_tokens(guest) > call.min_context_tokens
-            and guest.attempt_count < attempts_per_slot * guest.spec.max_num_seqs
+            and _has_guest_slot(guest, call, is_promoted)
         )
         return min(
             eligible,
             key=lambda guest: (
-                guest.attempt_count >= guest.spec.max_num_seqs,
+                not _has_guest_slot(guest, call, is_promoted=False),
                 guest.spec.name in call.avoided_engines,
                 guest.attempt_count,
             ),
             default=None,
         )
+
+    def bound_guest_wait_s(self, waiting_count: int) -> float:
+        """Return the wait for a slot of a guest that cannot preempt, behind all of its calls."""
+        wait_s = 0.0
+        for guest in self.list_guests():
+            if guest.status is not None:
+                calls_per_slot = (guest.attempt_count + waiting_count) / guest.spec.max_num_seqs
+                wait_s = max(wait_s, guest.status.blocked_s * math.ceil(calls_per_slot))
+        return wait_s
 
     def _get_context_tokens(self, engine: EngineHandle) -> int:
         limit_tokens = self._limits.context_tokens

@@ -6,12 +6,14 @@ sequence number exceeds theirs (P2).
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from plas.policy.interface import Policy
 from plas.protocol.call_keys import hash_id
 from plas.protocol.calls import AnyReply, Call, CallStatus, Counters
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, Abort, Finished
-from plas.protocol.priority import WAIT_TIMEOUT_CAUSE, Priority
+from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
 from plas.protocol.segments import clip_segments, count_tokens
 from plas.protocol.settings import Limits
 from plas.scheduler.core.abandoned import AbandonedCalls
@@ -174,6 +176,10 @@ class Lifecycle:
                 del self.suspended_calls[call]
                 self._enqueue(call, now)
 
+    def bound_guest_wait_s(self) -> float:
+        waiting_count = sum(call.min_context_tokens > 0 for call in self.suspended_calls)
+        return self._capacity.bound_guest_wait_s(waiting_count)
+
     def defer_calls(self, program: Program) -> None:
         self._deferral_ticks[program] = DEFERRAL_TICKS
 
@@ -334,7 +340,9 @@ class Lifecycle:
                 self._policy.enqueue_call(call, now)
             else:  # The policy knows only the shard's own engines.
                 capacity.record_engines(now)  # The guest can fail before the next tick.
-                priority = Priority(overdue_in_s=0.0 if is_overdue else None)
+                priority = self._policy.compute_priority(call, now)
+                if is_overdue:
+                    priority = replace(priority, overdue_in_s=0.0)
                 self._attempts.start_attempt(call, guest, now, priority=priority)
 
     def _is_overdue(self, call: OpenCall, now: float) -> bool:

@@ -63,6 +63,8 @@ class ReportHandler:
                 if engine is not None and engine.is_enrolled and not engine.is_draining:
                     engine.status, engine.spec = report, report.spec or engine.spec
                     self._policy.update_engine(engine, report, now)
+                elif engine is not None and engine.spec.is_guest:
+                    engine.status = report
             elif type(report) is Finished:
                 self._handle_finished(link, report, now)
             elif type(report) is Progress:

@@ -73,6 +73,7 @@ def build_stats(
     running_count = sum(len(link.attempts) for link in links)
     open_count = sum(map(len, map(_get_open_calls, live_programs)))
     offset = request.recording_offset
+    bound_s = shard.policy.get_worst_case_bound_s(request.prompt_tokens)
     return ShardStats(
         request_id=request.request_id,
         shard=shard.index,
@@ -83,7 +84,7 @@ def build_stats(
         waiting_call_count=max(0, open_count - running_count),
         running_call_count=running_count,
         waiter_count=shard.waiters.count,
-        worst_case_bound_s=shard.policy.get_worst_case_bound_s(request.prompt_tokens),
+        worst_case_bound_s=bound_s + shard.lifecycle.bound_guest_wait_s(),
         counters=msgspec.structs.asdict(shard.counters),
         engines=engines if request.include_engines else [],
         load=load,
