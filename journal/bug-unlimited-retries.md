@@ -25,4 +25,5 @@ only 90 s after such a backlog.
 
 The same model found that isolated calls were never promoted: 10 of 20 had no token long after their server had
 recovered. A call's isolation now ends at the promotion threshold, unless it has twelve losses and is close to failing
-(`test_isolated_calls_start_at_the_promotion_threshold`). After twelve crashes, calls still run serially to their ends.
+(`test_isolated_calls_start_at_the_promotion_threshold`). [A later fix](bug-calls-stay-isolated-after-recovery.md)
+covers those.

@@ -142,7 +142,6 @@ def test_only_a_request_that_has_run_counts_as_discarded(harness):
     assert harness.host.complete_next().discarded_count == 1
 
 
-@pytest.mark.xfail(strict=True, reason="calls that are close to MAX_LOSS_COUNT run one at a time")
 def test_calls_with_many_losses_start_at_the_promotion_threshold(build_harness):
     harness = build_harness(promotion_threshold_s=20)
     submit_calls(harness)
@@ -150,3 +149,22 @@ def test_calls_with_many_losses_start_at_the_promotion_threshold(build_harness):
         harness.complete_all(outcome="lost")
         harness.advance(21, harness.host)
     assert len(harness.host.take_commands(Dispatch)) == len(PROGRAM_IDS)
+
+
+@pytest.mark.parametrize(("crash_s", "duration_s"), [(5, 400), (50, 400), (300, 600)])
+def test_long_calls_outlast_any_number_of_shared_crashes(build_harness, crash_s, duration_s):
+    harness, running = build_harness(promotion_threshold_s=20), {}
+    submit_calls(harness)
+    for _ in range(STRICT_ISOLATION_LOSS_COUNT):
+        harness.advance(21, harness.host)
+        harness.complete_all(outcome="lost")
+    for _ in range(2000):
+        for item in harness.host.take_commands(Dispatch):
+            running[item.program_id] = item, harness.now
+        harness.advance(5, harness.host)
+        is_crash = "fatal" in running and harness.now >= running["fatal"][1] + crash_s
+        for item, start in list(running.values()):
+            if is_crash or harness.now >= start + duration_s:
+                del running[item.program_id]
+                harness.host.report(build_finished(item, "lost" if is_crash else "completed"))
+    assert [status for status, _ in list_results(harness)] == ["completed", "failed", "completed"]

@@ -4,6 +4,7 @@ A call becomes final only after all of its dependencies have, even if it is canc
 sequence number exceeds theirs (P2).
 """
 
+import math
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -31,10 +32,12 @@ from plas.scheduler.core.history import (
 from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.retries import (
+    ISOLATION_LOSS_COUNT,
     MAX_LOSS_COUNT,
     is_recovery,
     needs_isolation,
     record_failure,
+    record_loss,
 )
 from plas.scheduler.core.state import (
     Attempt,
@@ -85,6 +88,8 @@ class Lifecycle:
         self._deferral_ticks: dict[Program, int] = {}
         """The remaining ticks of each program that queues only overdue calls before its export."""
         self._recovered_at = 0.0
+        self._isolation_ended_at = -math.inf
+        """When a call with `ISOLATION_LOSS_COUNT` losses was last queued without isolation."""
         self._parent_contexts = ParentContexts()
         self._capacity = capacity
         self._log_purge = log_purge
@@ -236,6 +241,12 @@ class Lifecycle:
         self._programs.unload(program, now)
         return True
 
+    def record_loss(self, attempt: Attempt, now: float) -> None:
+        """Count a crash of the engine against the call. `end_attempt` must follow."""
+        if (call := attempt.call) is not None:
+            is_exclusive = attempt.started_at > self._isolation_ended_at
+            record_loss(call, is_exclusive and call in self.isolated_calls, now)
+
     def end_attempt(
         self, attempt: Attempt, charge_us: int, report: Finished | None, now: float
     ) -> None:
@@ -318,8 +329,9 @@ class Lifecycle:
             return
         if is_isolated := needs_isolation(call, self._promotion_threshold_s, now):
             self.isolated_calls[call] = None
-        else:
+        elif call.loss_count >= ISOLATION_LOSS_COUNT:
             self.isolated_calls.pop(call, None)
+            self._isolation_ended_at = now
         if self.held_calls is not None:
             call.phase, call.prompt = CallPhase.HELD, b""
             self.held_calls[call] = None

@@ -29,6 +29,7 @@ from plas.scheduler.core.attempts import Attempts
 from plas.scheduler.core.enrolment import Enrolment
 from plas.scheduler.core.hosts import HostLink, HostLinks
 from plas.scheduler.core.lifecycle import Lifecycle
+from plas.scheduler.core.retries import LOSS_OUTCOMES
 from plas.scheduler.core.state import Attempt, EngineHandle
 from plas.scheduler.core.token_counts import TokenCounts
 from plas.scheduler.core.waiters import Waiters
@@ -104,8 +105,9 @@ class ReportHandler:
         # Short programs get the first choice of the remaining engines.
         for attempt in sorted(attempts, key=lambda attempt: attempt.program.attained_service_us):
             self._counters.attempts_lost += 1
-            if attempt.call and attempt.engine and attempt.engine.spec.is_server:
-                attempt.call.loss_count += 1  # Only a real server's host reads the call's text.
+            # Only a real server's host reads the call's text.
+            if attempt.engine and attempt.engine.spec.is_server:
+                self._lifecycle.record_loss(attempt, now)
             self._lifecycle.end_attempt(attempt, attempt.record.ceiling_us, None, now)
 
     def _handle_progress(self, link: HostLink, progress: Progress, now: float) -> None:
@@ -150,6 +152,8 @@ class ReportHandler:
         if report.outcome == "lost":
             self._counters.attempts_lost += 1
             charge_us = attempt.record.ceiling_us
+        if report.outcome in LOSS_OUTCOMES:
+            self._lifecycle.record_loss(attempt, now)
         self._lifecycle.end_attempt(attempt, charge_us, report, now)
         if engine is not None and engine.is_draining:
             self._release_if_drained(link, engine)

@@ -167,6 +167,8 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     """The state of `record` in the log, or None before the call's first commit."""
     error_count: int = 0
     loss_count: int = 0
+    shared_loss_count: int = 0
+    lost_at: float = 0.0
     discarded_count: int = 0
     rejection_count: int = 0
     first_rejected_at: float = 0.0
