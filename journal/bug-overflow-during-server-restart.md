@@ -15,4 +15,4 @@ An engine counts from its enrolment, because the reproduction could crash it bef
 **Cost:** For 5 minutes after the largest server is removed, an oversized prompt waits before it
 fails. No fix is possible for that: a removal looks like a restart, and the failure is final.
 
-**Test:** `tests/scheduler/test_engine_absence.py`.
+**Tests:** `tests/scheduler/test_engine_absence.py`, and an expected failure in `test_lost_engines.py`.

@@ -5,6 +5,8 @@ import contextlib
 import json
 from unittest.mock import AsyncMock, Mock
 
+import pytest
+
 from plas.engine.adapter import health
 from plas.engine.adapter.chunks import Completion
 from plas.engine.adapter.client import ServerClient, ServerError
@@ -88,3 +90,13 @@ def test_results_share_a_probe_that_starts_after_them_and_outlasts_a_cancellatio
 
     asyncio.run(check_completions())
     assert probe.call_count == 2
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only the probe shows another model")
+def test_slow_probe_does_not_delay_a_result(monkeypatch):
+    monkeypatch.setattr(health, "fetch_model", lambda *_: asyncio.Event().wait())
+
+    async def check_completion():
+        await asyncio.wait_for(create_breaker().check_completion(Completion()), 0.1)
+
+    asyncio.run(check_completion())
