@@ -11,7 +11,6 @@ table `log` held the tenant's prompts and checkpoints.
 owner then deletes the earlier rows, and the gateway waits until the store has none of them.
 
 **Cost:** The deletion takes at least one compaction, and answers with 202 meanwhile. Other tenants'
-live prompts are archived early, or dropped if their clients resend them. The deletion or expiry of
-one program still leaves its text to age out, because a purge for each would copy every prompt.
+live prompts are archived early, or dropped if their clients resend them.
 
 **Test:** `tests/scheduler/test_log_purge.py`, `tests/operations/test_backup_files.py`.

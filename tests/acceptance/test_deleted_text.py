@@ -22,6 +22,11 @@ def read_backup(cluster, backup_directory):
     return b"".join(path.read_bytes() for path in backup_directory.rglob("*") if path.is_file())
 
 
+def read_log(cluster):
+    with closing(sqlite3.connect(cluster.data_directory / "store-0/store.sqlite")) as store:
+        return b"".join(row[0] or b"" for row in store.execute("SELECT prompts FROM log"))
+
+
 def open_client(cluster):
     url = f"{cluster.url}/v1/programs"
     return httpx.Client(base_url=url, timeout=RECOVERY_TIMEOUT_S, trust_env=False)
@@ -43,10 +48,10 @@ def contents(tmp_path_factory):
             assert time.monotonic() < deadline, "the program outlived retention_s"
             time.sleep(0.5)
         contents["expired"] = read_backup(cluster, directory / "expired")
-    with closing(sqlite3.connect(cluster.data_directory / "store-0/store.sqlite")) as store:
-        contents["log"] = b"".join(
-            row[0] or b"" for row in store.execute("SELECT prompts FROM log")
-        )
+        deadline = time.monotonic() + RECOVERY_TIMEOUT_S
+        while b"<prompt " in read_log(cluster) and time.monotonic() < deadline:
+            time.sleep(0.5)
+        contents["log"] = read_log(cluster)
     return contents
 
 
@@ -56,6 +61,5 @@ def test_backup_has_no_prompt_of_a_deleted_or_expired_program(contents):
     assert b"<prompt " not in contents["expired"]
 
 
-@pytest.mark.xfail(strict=True, reason="only a tenant's deletion purges the log before it ages out")
 def test_log_has_no_prompt_of_a_deleted_or_expired_program(contents):
     assert b"<prompt " not in contents["log"]

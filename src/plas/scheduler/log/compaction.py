@@ -31,6 +31,8 @@ class LogLimits(msgspec.Struct, frozen=True):
     compaction_interval_s: float = 60.0
     compaction_interval_bytes: int = 1 << 20
     """A compaction starts this many seconds, or bytes of entries, after the previous one began."""
+    purge_interval_s: float = 60.0
+    """Deletions shorten the log at most this often, because that archives other programs' text."""
 
 
 class Compaction:
@@ -47,7 +49,10 @@ class Compaction:
     ) -> None:
         self.log_start = self.next_log_start = log_start
         self.required_log_start = 0
-        """While this exceeds `log_start`, the next compaction is due and retains no commit."""
+        """While this exceeds `log_start`, a compaction is due, and retains no earlier commit."""
+        self.purge_number = 0
+        """Only earlier commits hold text of deleted programs. It becomes `required_log_start`."""
+        self._purged_at = -math.inf
         self.replay_start = replay_start
         self.starts = starts
         """The candidates for `log_start`. They are logged, so that ages survive a takeover."""
@@ -60,6 +65,13 @@ class Compaction:
         self._entry_bytes = replayed_bytes
         self._credit_bytes = 0.0
         self._committed_at = now
+
+    def start_purge_if_due(self, now: float) -> None:
+        is_due = now - self._purged_at >= self._limits.purge_interval_s
+        if is_due and self.purge_number > self.required_log_start:
+            self.required_log_start = self.purge_number
+            if self.purge_number > self.next_log_start:
+                self._purged_at = now
 
     def needs_commit(self, now: float) -> bool:
         if self._remaining_keys is None:
@@ -80,7 +92,9 @@ class Compaction:
             ):
                 self.next_log_start = start.commit_number
         if self.required_log_start > self.next_log_start:
-            self.next_log_start = commit_number
+            numbers = (start.commit_number for start in self.starts)
+            sufficient = (number for number in numbers if number >= self.required_log_start)
+            self.next_log_start = min(sufficient, default=commit_number)
         self.starts.append(CompactionStart(commit_number, now, self._log_bytes))
         self._remaining_keys = list(keys)
         self._started_at, self._entry_bytes = now, 0

@@ -1,4 +1,4 @@
-"""Removes the commits that can hold a deleted tenant's text from a shard's log."""
+"""Removes the commits that can hold deleted text from a shard's log."""
 
 from plas.protocol.moves import MoveOutcome, PurgeTenantText
 from plas.scheduler.core.commits import CommitQueue
@@ -7,12 +7,16 @@ from plas.scheduler.log.writer import LogWriter
 
 class LogPurge:
     def __init__(self, commits: CommitQueue, log: LogWriter | None) -> None:
-        self.required_number = self.first_stored_number = 0
-        """The driver calls `Store.purge_log` until the second has reached the first."""
+        self.first_stored_number = 0
+        """The driver calls `Store.purge_log` until this has reached `required_number`."""
         self._commits = commits
         self._log = log
         self._numbers: dict[str, int] = {}
         """By tenant, a commit after its last deletion. A repeated request needs no new purge."""
+
+    @property
+    def required_number(self) -> int:
+        return self._log.get_required_log_start() if self._log else 0
 
     def record_deletion(self, tenant: str) -> None:
         self._numbers.pop(tenant, None)
@@ -21,8 +25,7 @@ class LogPurge:
         assert self._log is not None
         next_number = self._commits.transaction.number
         number = request.commit_number or self._numbers.setdefault(request.tenant, next_number)
-        self.required_number = max(self.required_number, min(number, next_number))
-        self._log.require_log_start(self.required_number)
+        self._log.require_log_start(min(number, next_number))
         outcome = MoveOutcome(request.request_id, "incomplete", number)
         if self.first_stored_number >= number:
             outcome.status = "done"

@@ -216,6 +216,8 @@ class ShardRecord(Record):
     """The model time at which the last engine with `context_tokens` left, if it has."""
     commit_stalled_at: float = -math.inf
     """The latest model time at which a commit was stalled. Retention counts from then."""
+    purge_number: int = 0
+    """The `Compaction.purge_number`, so that the next owner completes a purge."""
 
 
 class CommitRecord(Record, Generic[State]):

@@ -11,7 +11,7 @@ from itertools import chain
 import msgspec
 
 from plas.protocol.usage import UsageRecord
-from plas.scheduler.core.commits import Transaction, encode_record
+from plas.scheduler.core.commits import RESULT_INDEX_BITS, Transaction, encode_record
 from plas.scheduler.core.history import iterate_newest_first
 from plas.scheduler.core.state import OpenCall, Program
 from plas.scheduler.log.compaction import Compaction, CompactionKey, LogLimits
@@ -62,6 +62,7 @@ class LogWriter:
             sum(map(len, acquisition.records)),
             now,
         )
+        self._compaction.purge_number = replay.shard.purge_number if replay.shard else 0
         self._shard = shard
         self._time_scale = time_scale
         self._epoch = acquisition.epoch
@@ -78,12 +79,16 @@ class LogWriter:
 
     def needs_commit(self, now: float) -> bool:
         """Return whether the shard must commit even if its transaction is empty."""
+        self._compaction.start_purge_if_due(now)
         is_save_due = now >= self._next_save_at and bool(self._live_keys)
         return is_save_due or self._evicted_bytes > 0 or self._compaction.needs_commit(now)
 
     def require_log_start(self, commit_number: int) -> None:
         """Compact the log at once, so that it needs no commit before `commit_number`."""
-        self._compaction.required_log_start = commit_number
+        self._compaction.required_log_start = max(self.get_required_log_start(), commit_number)
+
+    def get_required_log_start(self) -> int:
+        return self._compaction.required_log_start
 
     def prepare_eviction(self, program: Program) -> bool:
         """Archive or drop the program's prompts. Return whether its row fits the next commit."""
@@ -114,8 +119,12 @@ class LogWriter:
         batch.dropped_prompts = self._dropped_prompts
         compaction = self._compaction
         keys = chain[CompactionKey](self._live_keys, self._usage)
+        compaction.start_purge_if_due(now)
         has_started = compaction.start_if_due(batch.number, keys, now)
         changes = encode_record(self._list_changes(batch, transaction))
+        shard_record.purge_number = compaction.purge_number = max(
+            compaction.purge_number, _compute_purge_number(batch, transaction)
+        )
         compaction.add_credit(len(changes), len(batch.prompts), now)
         usage = list(transaction.usage.values())
         snapshots = self._compact(live, usage, MAX_COMPACTED_PROMPT_BYTES + len(batch.prompts))
@@ -222,6 +231,23 @@ class LogWriter:
                 self._archived_prompts.append((program.key, index, number, offset, length))
                 archived_bytes += PROMPT_OVERHEAD_BYTES + length
         return archived_bytes
+
+
+def _compute_purge_number(batch: Batch, transaction: Transaction) -> int:
+    """Return the commit after the last text of the programs that `batch` deletes, or 0.
+
+    A final call logs no text after its result. A moved program can be deleted in its next shard.
+    """
+    if not (batch.programs or batch.dropped_programs):
+        return 0
+    if batch.dropped_programs or any(
+        program.is_deleted and program.call_count > len(program.history)
+        for program in transaction.programs.values()
+    ):
+        return batch.number + 1
+    if not batch.dropped_results:
+        return 0
+    return min(max(batch.dropped_results) >> RESULT_INDEX_BITS, batch.number) + 1
 
 
 def _write_dormant_program(batch: Batch, program: Program) -> None:
