@@ -7,10 +7,11 @@
 **Cause.** It judged only shards, engines and store members. A node that had left for 30 s counted as removed.
 
 **Fix.** An owner compares the live schedulers and gateways with the number that its configuration lists. It expects
-no more than it has ever seen at once, because one node can be listed under two addresses.
+no more than have ever run at once, because one node can be listed under two addresses. The shard's log keeps that
+count, since at first an owner that had started after the node's end did not expect it.
 
 **Cost.** Removing a listed node now includes removing its entry, and reloading the schedulers.
 
-**Open.** An owner that has started since does not know of the dead node, and an unlisted node is awaited for only 30 s.
+**Open.** An unlisted node is awaited for only 30 s, because nothing tells its failure from its removal.
 
 **Test.** `tests/fault_simulation/test_missing_nodes.py`.

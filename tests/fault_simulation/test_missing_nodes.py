@@ -40,6 +40,18 @@ def test_status_reports_a_dead_node_until_it_returns(start_fleet, role, index):
         assert list_problems(fleet) == []
 
 
+@pytest.mark.parametrize("role", ["scheduler", "gateway"])
+def test_status_reports_a_node_that_died_before_the_owner_started(start_fleet, role):
+    fleet = start_fleet()
+    fleet.stop()
+    fleet.start()
+    fleet.list_processes(role)[0].kill()
+    fleet.simulation.run_for(120)  # The dead scheduler's row has left the store.
+    fleet.restart_process(fleet.list_specs(0, ["scheduler"])[1].name)
+    fleet.simulation.run_for(10)
+    assert list_problems(fleet) == [f"1 of the {role}s of cell 0"]
+
+
 def test_node_is_missing_only_if_it_is_listed_and_has_run():
     tracker = DepartureTracker()
     listed = CellSettings(schedulers=["a:1", "b:1"], gateways=["http://a"])

@@ -120,8 +120,9 @@ class Shard:
             usage_origin, hosts.model = replay.shard.usage_origin, replay.shard.model
             hosts.had_servers = replay.shard.had_servers
         self.lost_hosts: tuple[LostHost, ...] = replay.shard.lost_hosts if replay.shard else ()
-        """The driver sets this. The log keeps it for an owner that has never seen those hosts."""
-        self._logged_lost_hosts = self.lost_hosts
+        self.peak_node_counts = replay.shard.peak_node_counts if replay.shard else {}
+        """The driver sets both. The log keeps them for an owner that has never seen those nodes."""
+        self._logged_nodes = self.lost_hosts, self.peak_node_counts
         self._usage = usage = UsageTotals(usage_origin, replay.usage, commits)
         self.tenant_limits = TenantLimits(usage, now)
         self._log: LogWriter | None = None
@@ -445,9 +446,10 @@ class Shard:
     def _start_commit(self, log: LogWriter, now: float) -> Batch | None:
         wall_time = now / self._time_scale
         is_due = self._commits.needs_commit() or log.needs_commit(wall_time)
-        if not is_due and self.lost_hosts == self._logged_lost_hosts:
+        nodes = self.lost_hosts, self.peak_node_counts
+        if not is_due and nodes == self._logged_nodes:
             return None
-        self._logged_lost_hosts = self.lost_hosts
+        self._logged_nodes = nodes
         transaction = self._commits.take_transaction()
         transaction.started_at = now
         self._commits.in_flight.append(transaction)
@@ -457,6 +459,7 @@ class Shard:
             self.hosts.model,
             has_call_index=True,
             lost_hosts=self.lost_hosts,
+            peak_node_counts=self.peak_node_counts,
             had_servers=self.hosts.had_servers,
             context_tokens=self._capacity.context_tokens.get_maximum(),
             context_lost_at=self._capacity.context_tokens.get_superseded_time(),

@@ -218,6 +218,8 @@ class ShardRecord(Record):
     """The latest model time at which a commit was stalled. Retention counts from then."""
     purge_number: int = 0
     """The `Compaction.purge_number`, so that the next owner completes a purge."""
+    peak_node_counts: dict[str, int] = {}
+    """By role, the most schedulers and gateways that have run in the cell at once."""
 
 
 class CommitRecord(Record, Generic[State]):

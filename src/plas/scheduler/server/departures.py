@@ -45,6 +45,13 @@ class DepartureTracker:
         self._role_counts = Counter(scheduler=len(scheduler_addresses), gateway=len(gateway_ids))
         self._peak_role_counts |= self._role_counts
 
+    def get_peak_counts(self) -> dict[str, int]:
+        return dict(self._peak_role_counts)
+
+    def merge_peak_counts(self, counts: Mapping[str, int]) -> None:
+        """Count the nodes that a former owner has seen, which can have ended before this start."""
+        self._peak_role_counts |= Counter(counts)
+
     def count_missing_nodes(self, settings: CellSettings) -> dict[str, int]:
         """Return, by role, how many of the nodes that `settings` lists have run, and no longer do.
 

@@ -148,6 +148,7 @@ class SchedulerServer:
         )
         self.shards[index].hosts.extend_timeouts(remaining_lease_s)
         self._host_registry.add_lost_hosts(self.shards[index].lost_hosts)
+        self._departures.merge_peak_counts(self.shards[index].peak_node_counts)
         self._configure_shards()
         logger.info(
             "acquired shard %d at epoch %d with %d live programs",
@@ -354,6 +355,7 @@ class SchedulerServer:
         lost_hosts = self._host_registry.list_lost_hosts()
         for shard in self.shards.values():
             shard.lost_hosts = lost_hosts
+            shard.peak_node_counts = self._departures.get_peak_counts()
             shard.waiters.silent_peers = self._silent_peers
             shard.hosts.renews_leases = self._has_store()
             shard.hosts.mark_slow_links(self._slow_peers)
