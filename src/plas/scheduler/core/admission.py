@@ -12,7 +12,7 @@ from plas.scheduler.core.enrolment import Enrolment
 from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs
-from plas.scheduler.core.route_check import check_route, record_model_name
+from plas.scheduler.core.route_check import check_route, continues_retired_part, record_model_name
 from plas.scheduler.core.state import OpenCall, Program, Waiter
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import RequestError
@@ -77,8 +77,11 @@ class Admission:
         return aliased if request.retry_key or has_same_root else program
 
     def admit_call(self, program: Program, request: Submit, waiter: Waiter, now: float) -> None:
-        """Open the call of `request`, or raise `RequestError` and change no program."""
-        check_route(self._enrolment.model_table, program, request)
+        """Open the call of `request`, or raise `RequestError` and at most renew the program."""
+        table = self._enrolment.model_table
+        if continues_retired_part(table, program, request):
+            self._programs.record_rejected_call(program, now)
+        check_route(table, program, request)
         if request.requires_program and not (program.call_count or program.is_deleted):
             raise RequestError("program_not_found", f"program {program.program_id!r} is unknown")
         call = self._build_call(program, request, now)

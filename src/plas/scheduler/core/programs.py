@@ -135,7 +135,7 @@ class Programs:
         self.retire_if_done(program, now)
 
     def record_rejected_call(self, program: Program, now: float) -> None:
-        """Restart the retention of `program`, whose client is about to retry."""
+        """Restart the retention of `program`, whose client is still active."""
         if program.key in self.idle or (
             not program.is_live and self._commits.reserve_snapshot(program)
         ):

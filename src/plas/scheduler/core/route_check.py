@@ -42,6 +42,15 @@ def check_deleted_program(table: ModelTable | None, program: Program, request: S
     raise _build_model_error(RouteObstacle.CALL_POSSIBLY_DELETED)
 
 
+def continues_retired_part(table: ModelTable | None, program: Program, request: Submit) -> bool:
+    """Return whether `program` must remain, because a rollback would return `request` to it."""
+    step = request.route_step
+    if table is None or step is None or step.table_version != table.version:
+        return False
+    is_continued = program.call_count > 0 and not (program.is_finished or request.is_inferred)
+    return is_continued and table.models[step.model_index].is_retired
+
+
 def check_route(table: ModelTable | None, program: Program, request: Submit) -> None:
     """Raise `RequestError` unless the route of `request` lets `program` admit it."""
     step = request.route_step
