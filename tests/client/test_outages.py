@@ -276,3 +276,21 @@ def test_failover_time_does_not_grow_with_separate_faults():
             assert channel._replacement_count == 0
 
     run_with_timeout(run_test)
+
+
+def test_request_outlasts_the_discovery_of_an_earlier_one():
+    async def run_test():
+        async with (
+            start_gateway() as gateway,
+            AsyncClient(gateway.url, retry_timeout_s=6) as client,
+        ):
+            gateway.handshake = b"HTTP/1.1 502 Bad Gateway\r\n\r\n"
+            earlier = asyncio.create_task(client.run_call("p", "a", CALL_REQUEST))
+            await wait_until(lambda: len(gateway.writers) >= 45 or earlier.done())
+            later = asyncio.create_task(client.run_call("p", "b", CALL_REQUEST))
+            with pytest.raises(UnavailableError):
+                await earlier
+            gateway.handshake = UPGRADE_RESPONSE
+            assert (await later).is_final
+
+    run_with_timeout(run_test)

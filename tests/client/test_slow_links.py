@@ -46,3 +46,22 @@ def test_client_keeps_a_degraded_gateway_if_the_others_refuse():
         assert (len(first.requests), second.requests) == (2, [])
 
     asyncio.run(run_test())
+
+
+def test_waiting_request_is_not_resent_over_a_long_round_trip(monkeypatch):
+    def write_late(writer, data):
+        write = writer.transport.write
+        asyncio.get_running_loop().call_later(1.2, lambda: writer.is_closing() or write(data))
+
+    monkeypatch.setattr(asyncio.StreamWriter, "write", write_late)
+
+    async def run_test():
+        async with start_gateway(lambda _: None) as gateway, AsyncClient(gateway.url) as client:
+            call = asyncio.create_task(client.get_results("p", wait_s=600))
+            await wait_until(lambda: gateway.requests)
+            gateway.ping_count = 0
+            await wait_until(lambda: gateway.ping_count > 3)
+            assert len(gateway.requests) == 1
+            call.cancel()
+
+    asyncio.run(run_test())

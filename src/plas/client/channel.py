@@ -27,8 +27,8 @@ from plas.protocol.multiplex import (
     Response,
 )
 
-# A paused gateway is replaced after 0.4 to 0.6 s plus one round trip. Silence is counted in ticks,
-# so that a stall of the client's own event loop is not mistaken for it.
+# A paused gateway is replaced after 0.4 to 0.6 s plus its round trips. Silence is counted in
+# ticks, so that a stall of the client's own event loop is not mistaken for it.
 TICK_INTERVAL_S = 0.1
 PING_AFTER_TICKS = 2
 FAILOVER_AFTER_TICKS = 5
@@ -189,8 +189,10 @@ class Channel:
 
     def _is_healthy(self) -> bool:
         """A request that keeps each gateway busy and silent gets twice the time with each one."""
+        if (connection := self._connection) is None:
+            return False
         max_ticks = FAILOVER_AFTER_TICKS << max(0, self._replacement_count - 1)
-        return self._connection is not None and self._connection.silent_ticks < max_ticks
+        return connection.silent_ticks < max_ticks + connection.max_round_trip_s // TICK_INTERVAL_S
 
     def _expire_requests(self, has_gateway: bool) -> None:
         """Fail each request whose own outage has lasted for `retry_timeout_s` and `SETTLING_S`."""

@@ -74,6 +74,10 @@ class Connection(asyncio.Protocol):
         self.silent_ticks = 0
         """Reset whenever bytes arrive. The channel raises it to detect a dead gateway."""
         self.open_duration_s = 0.0
+        self.max_round_trip_s = 0.0
+        """The lower of `open_duration_s` and the time from then to the first frame."""
+        self._opened_at: float | None = None
+        """Set from the upgrade to the first frame."""
         self.id = ConnectionId(0, 0)
         self.max_request_bytes = math.inf
         self.outcome_timeout_s = 0.0
@@ -117,7 +121,8 @@ class Connection(asyncio.Protocol):
             except BaseException:
                 self.close()
                 raise
-        self.open_duration_s = loop.time() - started_at
+        self._opened_at = loop.time()
+        self.open_duration_s = self.max_round_trip_s = self._opened_at - started_at
 
     @property
     def is_open(self) -> bool:
@@ -149,6 +154,9 @@ class Connection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self.silent_ticks = 0
+        if self._opened_at is not None:
+            elapsed_s = asyncio.get_running_loop().time() - self._opened_at
+            self.max_round_trip_s, self._opened_at = min(self.max_round_trip_s, elapsed_s), None
         buffer = self._buffer
         buffer += data
         if not self._upgraded.done():

@@ -106,11 +106,25 @@ class Router:
             self._discovery.add_done_callback(lambda task: task.cancelled() or task.exception())
         return self._discovery
 
+    async def _wait_for_discovery(self) -> None:
+        """A discovery that an earlier caller has started can fail before this caller's timeout."""
+        deadline = time.monotonic() + self._retry_timeout_s
+        try:
+            await asyncio.shield(self._start_discovery())
+        except UnavailableError as error:
+            if (remaining_s := deadline - time.monotonic()) <= 0:
+                raise
+            try:
+                async with asyncio.timeout(remaining_s):
+                    await asyncio.shield(self._start_discovery())
+            except TimeoutError:
+                raise error from None
+
     async def select_channel(self, tenant: str, program_id: str) -> Channel:
         """Concurrent callers share one discovery of the cells."""
         self._enter_running_loop()
         if not self._cell_channels:
-            await asyncio.shield(self._start_discovery())
+            await self._wait_for_discovery()
         elif time.monotonic() - self._discovered_at > DISCOVERY_INTERVAL_S:
             self._start_discovery()
         cell_count = len(self._cell_channels)
