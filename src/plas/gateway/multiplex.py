@@ -4,7 +4,6 @@ import asyncio
 import logging
 import math
 import re
-import select
 from collections.abc import Callable
 from typing import Annotated, NoReturn, cast
 
@@ -91,7 +90,6 @@ class Channel(asyncio.Protocol):
         self._next_notice_at = 0.0 if self._sends_notices else math.inf
         self._next_upload_notice_at = math.inf
         """Set while each read ends inside a frame."""
-        self._hangup_poller = select.poll()
         self._connection = connection
         self._router = router
         self._headers = headers
@@ -104,8 +102,6 @@ class Channel(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        if not self._transport.is_closing() and (client := transport.get_extra_info("socket")):
-            self._hangup_poller.register(client.fileno(), select.POLLRDHUP)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._server.buffered_bytes -= len(self._buffer)
@@ -113,7 +109,7 @@ class Channel(asyncio.Protocol):
             self._server.abandon_exchange(self._exchanges.pop())
 
     def data_received(self, data: bytes) -> None:
-        if self._hangup_poller.poll(0):
+        if self._connection.is_closed_by_client():
             # The data has waited for a pause of this process, and its client has resent it.
             self._transport.abort()
             return

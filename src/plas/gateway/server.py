@@ -14,6 +14,7 @@ from plas.gateway.compatible.errors import send_api_error
 from plas.gateway.context import HEALTH_PATH, Gateway
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.http.router import Router
+from plas.gateway.http.stalls import StallDetector
 from plas.gateway.large_bodies import LargeBodyPacer
 from plas.gateway.multiplex import open_channel
 from plas.gateway.native import NativeApi
@@ -78,6 +79,7 @@ def check_health(gateway: Gateway, exchange: Exchange) -> None:
 
 async def listen(gateway: Gateway, addresses: Sequence[str], reuse_port: bool = False) -> list[int]:
     """Return the port of each address."""
+    gateway.server.stall_detector = gateway.server.stall_detector or StallDetector()
     for address in addresses:
         check_listen_address(gateway.config, address)
     return [

@@ -1,6 +1,7 @@
 """HTTP/1.1 on one socket: the order of responses, backpressure and timeouts."""
 
 import asyncio
+import select
 import socket
 import struct
 from contextlib import suppress
@@ -83,7 +84,9 @@ class HttpConnection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self.server.event_count += 1
-        if self._parser is not None:
+        if self.server.has_recently_stalled() and self.is_closed_by_client():
+            self.abort()  # The client can have acted on another gateway's answer to this request.
+        elif self._parser is not None:
             self._input += data
             self.server.buffered_bytes += len(data)
             self._process_input()
@@ -153,6 +156,15 @@ class HttpConnection(asyncio.Protocol):
             return False
         unacknowledged_count, _, unsent_bytes = self._read_tcp_info()
         return bool(unacknowledged_count or unsent_bytes or self._is_blocked)
+
+    def is_closed_by_client(self) -> bool:
+        """This is true even before the transport has read up to the end of the input."""
+        if self._transport.is_closing():
+            return True
+        poller = select.poll()
+        if client_socket := self._transport.get_extra_info("socket"):
+            poller.register(client_socket.fileno(), select.POLLRDHUP)
+        return bool(poller.poll(0))
 
     def abort(self) -> None:
         self._transport.abort()

@@ -13,6 +13,7 @@ from plas.gateway.http.connection import HttpConnection
 from plas.gateway.http.exchange import Exchange, send_error
 from plas.gateway.http.request_parser import MAX_HEAD_BYTES
 from plas.gateway.http.router import ErrorSender
+from plas.gateway.http.stalls import StallDetector
 from plas.protocol.rpc import split_address
 from plas.runtime.config import ConfigError
 
@@ -63,6 +64,8 @@ class HttpServer:
         self.can_be_repeat: Callable[[Exchange], bool] = lambda _exchange: False
         self.identify_uploader: Callable[[Exchange], str] | None = None
         """Gets a request without its body. Returns its tenant or "", or raises `HttpError`."""
+        self.stall_detector: StallDetector | None = None
+        """If set, the input of closed connections is dropped after a stall."""
         self.buffered_bytes = 0
         self.upload_bytes: Counter[str] = Counter()
         """The size of each tenant's incomplete bodies."""
@@ -94,6 +97,9 @@ class HttpServer:
         other_bytes = self.upload_bytes[tenant] - request_bytes if tenant else 0
         total_bytes = self.buffered_bytes + other_bytes
         return total_bytes > self.limits.buffered_bytes and request_bytes > MAX_HEAD_BYTES
+
+    def has_recently_stalled(self) -> bool:
+        return self.stall_detector is not None and self.stall_detector.is_recovering()
 
     def has_open_request(self) -> bool:
         return any(connection.has_open_request() for connection in self.connections)
@@ -161,6 +167,8 @@ class HttpServer:
             connection.abort()
         if self._timer is not None:
             self._timer.cancel()
+        if self.stall_detector is not None:
+            self.stall_detector.close()
         await asyncio.sleep(0)
 
     def _check_timeouts(self) -> None:
