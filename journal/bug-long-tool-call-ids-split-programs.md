@@ -23,5 +23,9 @@ It was discarded. The search blocks the gateway for 65,536 hashes per initial sh
 must stay under one root. A root of 36 bits would fit, but a root is the scope of call IDs, and a million openings would
 collide about 7 times.
 
+**Rejected without a prototype.** Asking all shards, with a timeout, depends on their aliases, which a takeover partly
+loses. A retry could then miss its call and run it again, which is worse than a split. Short roots only for calls without
+an ID would split every conversation that mixes both kinds of call.
+
 **Test.** `test_long_tool_call_id_carries_its_inferred_program` in tests/gateway/test_known_issues.py, which is
 expected to fail.

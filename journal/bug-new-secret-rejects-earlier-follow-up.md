@@ -11,8 +11,9 @@
 
 **Cost.** A reused ID reads its parent's prompt up to four times before its rejection.
 
-**Open.** In a finished program the parent's text is gone, and the repeat gets 422. Nothing stored shows which tools
-the parent had, so accepting the repeat would also give its result to a request with other tools.
+**Open.** In a finished program the parent's text is gone, and the repeat gets 422. Its segments keep an unkeyed hash
+of the tools, but not which segment that is, so they cannot show whether a later call of the chain replaced the tools.
+Accepting the repeat could thus give its result to a request with other tools.
 
 **Tests.** `test_new_secret_combines_with_an_earlier_translation` and the expected failure after it, in
 tests/gateway/test_resubmissions.py.

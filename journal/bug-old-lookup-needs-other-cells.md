@@ -14,6 +14,9 @@ later, gateways skip every lookup for earlier releases.
 **Cost:** None. Still open: a fleet that was upgraded from any release keeps the lookup, since its
 data does not say which release began it, and skipping the lookup could run a call twice. After an
 alias has moved, a call with an ID needs each former model's cell for the same reason.
+While that cell is silent, a gateway sees the same whether or not it has the call, so it must either wait
+or risk a second run. Only a copy of the cell's call IDs in the other cells, made at the upgrade or the
+move, would avoid both. That was not tried.
 
 **Test:**
 `tests/gateway/test_released_ids.py::test_only_an_upgraded_fleet_looks_in_the_program_that_a_prompt_id_named`,

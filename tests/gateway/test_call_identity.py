@@ -60,6 +60,13 @@ def test_session_does_not_join_an_explicit_program_of_its_name(http):
     assert http.get("/v1/programs/job1").json()["call_count"] == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="replies name that program too")
+def test_explicit_program_does_not_join_a_session_of_its_name(http):
+    for header in ("X-Session-Id", "X-Program-Id"):
+        send_chat(http, [build_message(header)], {header: "job2"})
+    assert http.get("/v1/programs/job2").json()["call_count"] == 1
+
+
 def test_follow_up_with_new_instructions_waits_for_a_running_response(http, server):
     can_finish = threading.Event()
     server.scripts = [[{"content": "First "}, can_finish, {"content": "answer."}]]
