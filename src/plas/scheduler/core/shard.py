@@ -403,9 +403,14 @@ class Shard:
             for stored in result.programs:
                 key = stored.key
                 is_in_use = key in self.programs.by_key or key in self._loader.loading
-                if not (is_in_use or self.has_uncommitted_change(key)):
+                if is_in_use or self.has_uncommitted_change(key):
+                    continue
+                if self._guard and self._guard.is_stale(key):
+                    # A tombstone would replace the other shard's program at its import.
+                    self._exporter.drop_program(key, ReadResult([stored]))
+                else:
                     self.lifecycle.delete_program(restore_dormant_program(stored, now), now)
-                    has_deleted = True
+                has_deleted = True
             if has_deleted:
                 self._commits.reads.add(PendingRead("", "", read, delete_programs))
 

@@ -38,6 +38,8 @@ class StalePrograms:
         self._after_key: str | None = ""
         """None once the last page of stored keys has been read."""
         self._pending_read_count = 0
+        self._scanned_version = 0
+        """The `PurgeStalePrograms.map_version` for which the last scan began."""
 
     def unload_programs(self, now: float) -> None:
         """Store as many of the live ones as the next commit can take."""
@@ -54,6 +56,8 @@ class StalePrograms:
         return is_stale
 
     def handle_request(self, peer: int, request: PurgeStalePrograms) -> None:
+        if request.map_version > self._scanned_version and not self._pending_read_count:
+            self._scanned_version, self._after_key = request.map_version, ""
         is_done = self.purge_page() and self._guard.slot_maps.current.version >= request.map_version
         outcome = MoveOutcome(request.request_id, "done" if is_done else "not_ready")
         self._commits.add_reply(peer, outcome)
