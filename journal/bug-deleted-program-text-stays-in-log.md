@@ -16,7 +16,5 @@ archived earlier, or dropped if their clients resend them. One pair of simultane
 role, showed no clear difference: 2,125 and 2,171 µs of store CPU per call, and 37 and 36 KB of disk writes. Higher rates
 were not measured.
 
-**Limit.** In PostgreSQL, the log of a shard that a resize has removed still waits for its segments' truncation.
-
 **Test.** `tests/scheduler/test_log_purge.py`, `tests/fault_simulation/test_moved_text.py`, and
 `tests/acceptance/test_deleted_text.py`.

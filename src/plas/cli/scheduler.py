@@ -20,6 +20,7 @@ from plas.runtime.ports import join_address
 from plas.runtime.reload import reload_on_hangup
 from plas.runtime.security import build_credentials, check_listen_address, is_wildcard
 from plas.scheduler.server.driver import SchedulerServer
+from plas.scheduler.server.log_purger import LogPurger
 from plas.scheduler.server.ownership import Ownership
 from plas.scheduler.server.store_check import StoreCheck
 from plas.scheduler.server.upgrade import MigrationGuard
@@ -159,7 +160,7 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
             server.run_commits(),
             server.run_pacing(),
             server.poll_store_status(),
-            server.purge_logs(),
+            LogPurger(store, server.shards, server.slot_maps).run(),
             position_file.run_updates(),
         )
         tasks += map(asyncio.create_task, coroutines)

@@ -63,7 +63,6 @@ MAX_SILENT_TICKS = 24
 MAX_SILENT_PING_INTERVALS = 3
 EXPIRY_INTERVAL_TICKS = 8
 STORE_STATUS_INTERVAL_S = 1.0
-PURGE_INTERVAL_S = 0.01
 FOLLOW_UP_TYPES = (Unsubscribe, SupplyPrompt)
 """These requests have no reply, and their ID is that of a waiting request."""
 
@@ -375,17 +374,6 @@ class SchedulerServer:
                 self._store_status_at = started_at
             self.store_status = status
             await asyncio.sleep(STORE_STATUS_INTERVAL_S)
-
-    async def purge_logs(self) -> None:
-        while True:
-            has_progressed = False
-            for shard in list(self.shards.values()):
-                purge = shard.log_purge
-                if (previous_number := purge.first_stored_number) < purge.required_number:
-                    with suppress(StoreUnavailableError):
-                        purge.first_stored_number = await self._store.purge_log(shard.index)
-                    has_progressed |= purge.first_stored_number > previous_number
-            await asyncio.sleep(PURGE_INTERVAL_S if has_progressed else HEARTBEAT_INTERVAL_S)
 
     async def run_pacing(self) -> None:
         await pace_event_loop(lambda: self._message_count, self._config.batch_pause_s)

@@ -1,0 +1,50 @@
+"""Deletes the log rows that can hold deleted text, ahead of the store's own trimming."""
+
+import asyncio
+from collections.abc import Mapping
+from contextlib import suppress
+
+from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.scheduler.core.shard import Shard
+from plas.scheduler.server.slot_maps import StoredSlotMap
+from plas.store.interface import StoreUnavailableError
+from plas.store.rollback import RollbackDetector
+
+PURGE_INTERVAL_S = 0.01
+
+
+class LogPurger:
+    def __init__(
+        self, store: RollbackDetector, shards: Mapping[int, Shard], slot_maps: StoredSlotMap
+    ) -> None:
+        self._store = store
+        self._shards = shards
+        self._slot_maps = slot_maps
+        self._first_numbers: dict[tuple[int, int], int] = {}
+        """By a removed shard and its epoch, the last result of `Store.purge_log`."""
+
+    async def run(self) -> None:
+        while True:
+            has_progressed = False
+            with suppress(StoreUnavailableError):
+                has_progressed = bool(self._shards) and await self._purge_rows()
+            await asyncio.sleep(PURGE_INTERVAL_S if has_progressed else HEARTBEAT_INTERVAL_S)
+
+    async def _purge_rows(self) -> bool:
+        """Return whether a purge has progressed.
+
+        A removed shard can have held any shard's programs, so its log is emptied first.
+        """
+        for position in self._store.list_positions():
+            key = position.shard, position.epoch
+            previous_number = self._first_numbers.get(key)
+            if position.shard >= self._slot_maps.get_shard_count() and previous_number != 0:
+                self._first_numbers[key] = await self._store.purge_log(position.shard)
+                return self._first_numbers[key] != previous_number
+        has_progressed = False
+        for shard in list(self._shards.values()):
+            purge = shard.log_purge
+            if (previous_number := purge.first_stored_number) < purge.required_number:
+                purge.first_stored_number = await self._store.purge_log(shard.index)
+                has_progressed |= purge.first_stored_number > previous_number
+        return has_progressed
