@@ -99,8 +99,7 @@ class ModelRoutes:
 
     def is_successor(self, model_index: int, name: str) -> bool:
         """Return whether `name` belongs to another model than `model_index`, which it reaches."""
-        models = self.table.models
-        return models[model_index].name != name and any(model.name == name for model in models)
+        return self.table.models[model_index].name != name and self.table.has_model(name)
 
     def build_unknown_model_error(self, requested_name: str) -> HttpError:
         cause = (

@@ -8,6 +8,7 @@ from plas.gateway.http.exchange import HttpError, convert_exception
 from plas.gateway.owners import Owners
 from plas.gateway.pending import Operation
 from plas.protocol import calls
+from plas.protocol.models import find_model
 
 _SUMMED_FIELDS = ("call_count", "prefill_tokens", "decode_tokens", "service_us", "rejection_count")
 
@@ -53,6 +54,9 @@ class ProgramSearch:
     reaches the successor's part only if a call of that part has used the retired name. A shard
     can report that as ambiguous, so a finish or deletion is sent only after a read has succeeded.
     Calls and results cannot be combined, so their search begins with the model that has the name.
+
+    An alias that has meant several models reaches the parts that have used it. If no model has such
+    a part, not even a deleted one, it selects its present model.
     """
 
     def __init__(
@@ -75,10 +79,15 @@ class ProgramSearch:
         self._is_finding_call = False
         self._is_checking_parts = False
         self._skips_successors = False
+        self._requires_alias = False
 
-    def start(self, can_skip_successors: bool = True) -> None:
+    def start(self, is_fallback: bool = False) -> None:
         routes, request = self._owners.model_routes, self._request
         indexes = routes.list_model_indexes(self._model_name)
+        is_alias = bool(self._model_name) and not routes.table.has_model(self._model_name)
+        if is_alias and is_fallback:
+            indexes = [routes.select_model_index(self._model_name)]
+        self._requires_alias = is_alias and len(indexes) > 1
         request.table_version = routes.table.version
         self._is_finding_call = isinstance(request, calls.CancelCall) and len(indexes) > 1
         own_indexes = [
@@ -87,7 +96,7 @@ class ProgramSearch:
         is_change = isinstance(request, calls.FinishProgram | calls.DeleteProgram)
         self._is_checking_parts = is_change and own_indexes != indexes
         self._skips_successors = (
-            can_skip_successors
+            not is_fallback
             and 0 < len(own_indexes) < len(indexes)
             and isinstance(request, calls.GetCall | calls.CancelCall | calls.GetResults)
         )
@@ -126,12 +135,19 @@ class ProgramSearch:
         try:
             if is_stale:  # The shard and the gateway exchange their tables meanwhile.
                 self.start()
-            elif self._skips_successors and any(item.status in (404, 410) for item in self._errors):
-                self.start(can_skip_successors=False)
+            elif self._needs_fallback():
+                self.start(is_fallback=True)
             else:
                 self._send_combined_outcome(call_count)
         except Exception as error:
             self._receiver.handle_error(convert_exception(error, type(self._request).__name__))
+
+    def _needs_fallback(self) -> bool:
+        if self._requires_alias:
+            index = find_model(self._owners.model_routes.table.models, self._model_name)
+            missing_count = sum(error.code == "program_not_found" for error in self._errors)
+            return index is not None and missing_count == len(self._branches)
+        return self._skips_successors and any(error.status in (404, 410) for error in self._errors)
 
     def _start_branches(self, request: calls.Request, model_indexes: list[int]) -> None:
         self._branches, self._replies, self._errors = [], [], []
@@ -145,9 +161,8 @@ class ProgramSearch:
                 is_successor = is_filtered and routes.is_successor(index, name)
                 # If this part has not used `name`, a successor can have the ID under that name.
                 requires_name = self._skips_successors and type(request) is calls.GetCall
-                if (is_successor or requires_name) and isinstance(
-                    branch_request, calls.NameFilteredRequest
-                ):
+                requires_name |= is_successor or self._requires_alias
+                if requires_name and isinstance(branch_request, calls.NameFilteredRequest):
                     branch_request.required_model_name = self._model_name
                 cell = self._owners.locate(branch_request, index)
                 self._owners.start(branch, cell, branch_request, wait_s)
@@ -169,7 +184,7 @@ class ProgramSearch:
         if not self._replies or any(error.status > 410 for error in self._errors):
             raise select_error(self._errors)
         if self._is_finding_call:
-            self._is_finding_call = self._skips_successors = False
+            self._is_finding_call = self._skips_successors = self._requires_alias = False
             indexes = [branch.model_index for branch in self._branches if branch.has_call]
             self._start_branches(self._request, indexes)
         elif self._is_checking_parts:

@@ -75,6 +75,10 @@ class ModelTable(msgspec.Struct, array_like=True, frozen=True):
     def list_served_names(self) -> list[str]:
         return [model.name for model in self.models if not model.is_retired]
 
+    def has_model(self, name: str) -> bool:
+        """Return whether `name` is that of a served or retired model, and so not only an alias."""
+        return any(model.name == name for model in self.models)
+
     def needs_routes(self) -> bool:
         """Return whether the name in a request matters."""
         return len(self.models) > 1 or not self.models[0].accepts_any_name

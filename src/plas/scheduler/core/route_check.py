@@ -16,9 +16,12 @@ def check_search(table: ModelTable | None, program: Program, request: ProgramReq
         raise _build_table_error()
     name = request.required_model_name if isinstance(request, NameFilteredRequest) else ""
     if name and program.call_count and name not in program.model_names:
+        is_alias = table is not None and not table.has_model(name)
+        if is_alias and has_used_model_name(program, name):  # Its calls continue this part.
+            return
         names = (item for item in program.model_names if item != UNRECORDED_MODEL_NAME)
         first_name = next(names, "")
-        if not (first_name or program.is_deleted or isinstance(request, GetCall)):
+        if not (is_alias or first_name or program.is_deleted or isinstance(request, GetCall)):
             raise RequestError(
                 "model_required",
                 f"program {request.program_id!r} has a part outside the model {name!r} without "

@@ -1,0 +1,47 @@
+"""Which parts of a program a request reaches under an alias that has meant several models."""
+
+from tests.models.fleet import ALIASES, REPOINTED_ALIASES
+from tests.models.test_rollouts import get_error_code, submit_call
+
+HAIKU, SONNET = "claude-haiku-5", "claude-sonnet-5"
+
+
+def check_alias_selects_one_part(fleet, alias, other_name):
+    """Program `p` has a call under each name, with that name as its ID."""
+
+    def send_request(method, path):
+        return fleet.http.request(method, f"/v1/programs/p{path}?model={alias}")
+
+    results = send_request("GET", "/results").raise_for_status().json()["results"]
+    assert [call["call_id"] for call in results] == [alias]
+    for method, path in (("GET", ""), ("POST", "/cancel")):
+        assert send_request(method, f"/calls/{alias}{path}").status_code == 200
+        assert send_request(method, f"/calls/{other_name}{path}").status_code == 404
+    send_request("POST", "/finish").raise_for_status()
+    assert get_error_code(submit_call(fleet, "p", "next", alias)) == "program_finished"
+    assert [send_request("DELETE", "").status_code for _ in range(2)] == [200, 410]
+    for call_id in (other_name, "next"):
+        submit_call(fleet, "p", call_id, other_name).raise_for_status()
+
+
+def test_alias_skips_the_model_that_once_accepted_any_name(fleet):
+    fleet.start(names=[], options=("--engines", 2, "--server-model", "large"))
+    submit_call(fleet, "earlier", "c", HAIKU).raise_for_status()
+    assert fleet.reload(ALIASES).returncode == 0
+    for name in (HAIKU, SONNET):
+        submit_call(fleet, "p", name, name).raise_for_status()
+    check_alias_selects_one_part(fleet, HAIKU, SONNET)
+    for program_id, name in (("earlier", SONNET), ("small", "small"), ("large", "large")):
+        submit_call(fleet, program_id, "d", name).raise_for_status()
+    for program_id, status in (("earlier", 200), ("small", 200), ("large", 404)):
+        for method, path in (("GET", "/calls/d"), ("POST", "/calls/d/cancel"), ("DELETE", "")):
+            response = fleet.http.request(method, f"/v1/programs/{program_id}{path}?model={HAIKU}")
+            assert response.status_code == status
+
+
+def test_moved_alias_keeps_the_model_in_which_the_program_has_used_it(fleet):
+    fleet.start(ALIASES)
+    for name in ("agent", "small"):
+        submit_call(fleet, "p", name, name).raise_for_status()
+    assert fleet.reload(REPOINTED_ALIASES).returncode == 0
+    check_alias_selects_one_part(fleet, "agent", "small")
