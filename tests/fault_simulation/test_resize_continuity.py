@@ -117,3 +117,16 @@ def test_call_runs_although_the_coordinator_has_died(start_fleet, monkeypatch, f
         HttpClient(fleet, "t", random.Random(0)).fetch(Request("GET", "/v1/usage"))
     )
     assert sum(tenant["call_count"] for tenant in usage.body["tenants"]) == len(paths)
+
+
+def test_resize_evacuates_a_cell_whose_last_host_has_died(start_fleet):
+    fleet = start_fleet()
+    fleet.resize(2)
+    paths = submit_chains(fleet, [[2000]])
+    fleet.stop(1, ["engine"])
+    fleet.start_resize(1, 1, 1)
+    fleet.simulation.run_until(fleet.resize_process.main_task.done, TIMEOUT_S, "no resize")
+    fleet.simulation.run_for(60)
+    calls = read_calls(fleet, paths)
+    assert {call["status"] for call in calls} == {"completed"}
+    assert max(call["attempt_count"] for call in calls) == 2

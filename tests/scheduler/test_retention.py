@@ -119,3 +119,12 @@ def test_active_programs_part_in_a_retired_model_is_retained(build_harness, idle
         advance_with_retention(harness, RETENTION_S // 2)
         assert submit_call(f"c{index}", is_retired=True).code == "other_model"
     assert isinstance(submit_call("after-rollback", is_retired=False), calls.CallState)
+
+
+def test_cancelled_attempt_on_the_last_host_does_not_keep_its_program(harness):
+    harness.submit("c0")
+    harness.fail_over()
+    harness.send(calls.CancelCall, "c0")
+    harness.advance(2 * RETENTION_S)
+    harness.shard.expire_programs(int(harness.now - RETENTION_S))
+    assert isinstance(harness.send(calls.GetCall, "c0")[0], calls.Error)

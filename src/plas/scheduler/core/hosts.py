@@ -160,11 +160,12 @@ class HostLinks:
         for link in links:
             if link.received_count:
                 self._send_frame(link, [])
-        # If no host is heard, this owner is the one that is cut off, and a retry has nowhere to go.
-        if not any(is_responsive(link) for link in links):
-            return []
+        hears_any_host = any(map(is_responsive, links))
         lost_links = []
         for link in links:
+            # Otherwise this owner can be the one that is cut off, and a retry has nowhere to go.
+            if not (hears_any_host or _needs_settlement(link)):
+                continue
             # A late tick means that this process stalled, which says nothing about the host.
             link.heartbeat_age_s += min(elapsed_wall_s, 2 * HEARTBEAT_INTERVAL_S)
             if link.heartbeat_age_s > link.timeout_s:
@@ -211,6 +212,13 @@ def _split_commands(commands: list[HostCommand]) -> list[list[HostCommand]]:
             batch_bytes += size_bytes
         batches[-1].append(command)
     return batches
+
+
+def _needs_settlement(link: HostLink) -> bool:
+    """Return whether the attempts of `link` block an export, or only keep their programs live."""
+    attempts = link.attempts.values()
+    are_cancelled = bool(attempts) and all(attempt.call is None for attempt in attempts)
+    return are_cancelled or any(attempt.blocks_export for attempt in attempts)
 
 
 def is_responsive(link: HostLink) -> bool:

@@ -200,3 +200,4 @@ class Attempt(msgspec.Struct, gc=False, eq=False):
     notified_service_us: int = 0
     """The attained service that the engine was last told."""
     started_at: float = 0.0
+    blocks_export: bool = False

@@ -136,6 +136,8 @@ class Exporter:
             if program.is_live and program.is_inferred and not program.is_finished:
                 self._continuable_keys.add(key)
             if program.attempts:
+                for attempt in program.attempts.values():
+                    attempt.blocks_export = True
                 if request.defers_calls:
                     self._lifecycle.defer_calls(program)
                 self._commits.add_reply(peer, MoveOutcome(request.request_id, "running"))
