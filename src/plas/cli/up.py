@@ -27,12 +27,15 @@ from plas.cli.options import (
 from plas.cli.server_options import API_KEY_VARIABLE, add_server_arguments, format_server_arguments
 from plas.deploy.data_directory import (
     CONFIG_FILE,
+    IDENTITY_FILE,
     CellSize,
     Identity,
     StoreKind,
     lock_cluster,
     read_identity,
+    write_json,
 )
+from plas.deploy.external_cells import add_restored_cells, adopt_stored_cells
 from plas.deploy.launcher import ClusterDescription, run_cluster
 from plas.deploy.local_models import ModelOptions, assign_models, check_server_resize, group_servers
 from plas.deploy.policies import check_policy_settings
@@ -137,6 +140,8 @@ def run(arguments: argparse.Namespace) -> int:
     data_dir = arguments.data_dir.absolute()
     servers = ServerModels(arguments.server_url, os.environ.get(API_KEY_VARIABLE))
     with lock_cluster(data_dir) as lock_fd:
+        if parse_store_kind(arguments.store) == "url":
+            record_external_cells(arguments, data_dir)
         run_cluster(
             ClusterFiles(arguments, data_dir, servers),
             servers,
@@ -145,6 +150,17 @@ def run(arguments: argparse.Namespace) -> int:
             arguments.clear_rollback,
         )
     return 0
+
+
+def record_external_cells(arguments: argparse.Namespace, data_dir: Path) -> None:
+    """The database can be older than `data_dir` after a restore, or have outlived a former one."""
+    if (identity := read_identity(data_dir)) is None:
+        identity = resolve_identity(arguments, data_dir, None)
+        has_changed = adopt_stored_cells(identity, arguments.store)
+    else:
+        has_changed = arguments.clear_rollback and add_restored_cells(identity, arguments.store)
+    if has_changed:
+        write_json(data_dir / IDENTITY_FILE, identity, sync=True)
 
 
 class ClusterFiles:
