@@ -26,6 +26,8 @@ CACHE_REPORT_OPTIONS = {"vllm": "--enable-prompt-tokens-details", "sglang": "--e
 PROBE_TIMEOUT_S = 120.0
 PROBE_WORD_COUNT = 160
 """The length of a prompt that tests the cache, which holds only whole blocks."""
+OTHER_SALT_COUNT = 16
+"""Each replica behind a URL misses a prompt once, even if it ignores `cache_salt`."""
 PROBE_TOOLS = msgspec.Raw(
     b'[{"type":"function","function":{"name":"probe","parameters":{"type":"object"}}}]'
 )
@@ -304,13 +306,15 @@ async def _test_options(client: ServerClient, info: ServerInfo) -> None:
 
 
 async def probe_cache_salt(client: ServerClient, info: ServerInfo) -> None:
-    """Trust `cache_salt` only if a prompt is cached under the same salt and not under another."""
+    """Trust `cache_salt` only if a prompt is cached under the same salt and not under others."""
     text = _build_uncached_text()
     trial = msgspec.structs.replace(info, accepts_cache_salt=True, needs_tenant_marker=False)
     trial.accepts_cache_salt = await send_probe(client, trial, text, salt="a") is not None
     same_salt_tokens = await _probe_cached_tokens(client, trial, text, salt="a")
-    is_shared = not same_salt_tokens or await _probe_cached_tokens(client, trial, text, salt="b")
-    info.accepts_cache_salt, info.needs_tenant_marker = trial.accepts_cache_salt, bool(is_shared)
+    is_shared = not same_salt_tokens
+    for salt in map(str, range(OTHER_SALT_COUNT)):
+        is_shared = is_shared or bool(await _probe_cached_tokens(client, trial, text, salt=salt))
+    info.accepts_cache_salt, info.needs_tenant_marker = trial.accepts_cache_salt, is_shared
     info.is_cache_salt_untested = False
     if is_shared:
         info.warnings.append(
