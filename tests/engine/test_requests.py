@@ -48,7 +48,12 @@ def test_history_has_the_reasoning_of_outputs_and_the_last_tools():
         tool_choice="auto",
     )
     body = build_body(conversation)
-    assistant = {"role": "assistant", "content": "yes", "reasoning_content": "hmm"}
+    assistant = {
+        "role": "assistant",
+        "content": "yes",
+        "reasoning_content": "hmm",
+        "reasoning": "hmm",
+    }
     assert body["messages"] == [USER, assistant, USER]
     assert not body.keys() & {"tools", "tool_choice"}
 

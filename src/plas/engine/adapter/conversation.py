@@ -126,5 +126,6 @@ def _encode_output(call: Call) -> msgspec.Raw:
         call.text,
         decode_tool_calls(call.tool_calls) or None,
         reasoning_content=call.reasoning or None,
+        reasoning=call.reasoning or None,  # vLLM's `/tokenize` reads only this name.
     )
     return msgspec.Raw(msgspec.json.encode(message))

@@ -1,0 +1,14 @@
+# The token count of a follow-up omitted earlier reasoning
+
+**Found by** a model, testing the code for 0.4.0.
+
+**Symptom.** On vLLM, a request with `previous_response_id` and `truncation: auto` got a context overflow.
+
+**Cause.** The adapter sent earlier reasoning only as `reasoning_content`. vLLM's chat route renames that to
+`reasoning`, and its `/tokenize` does not.
+
+**Fix.** It sends both names, as the gateway does for a whole `input`.
+
+**Cost.** Requests contain that reasoning twice.
+
+**Test.** `test_history_has_the_reasoning_of_outputs_and_the_last_tools` (tests/engine/test_requests.py).
