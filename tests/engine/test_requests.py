@@ -11,6 +11,8 @@ from plas.engine.adapter.conversation import InvalidPromptError, assemble_conver
 from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.server_info import ServerInfo
 from plas.protocol.calls import Call, PromptPart, Timing
+from plas.protocol.engines import Sampling
+from tests.engine.server_harness import Harness
 
 USER = {"role": "user", "content": "hello"}
 TOOLS = [{"type": "function", "function": {"name": "f", "parameters": {"z": 1, "a": 2}}}]
@@ -187,3 +189,25 @@ def test_prompt_bound_covers_a_token_per_byte(texts):
 def test_size_of_a_prompt_with_an_image_bounds_nothing():
     content = [{"type": "image_url", "image_url": {"url": "data:,"}}]
     assert build_conversation([{"role": "user", "content": content}]).max_prompt_tokens is None
+
+
+@pytest.mark.parametrize(
+    ("prefill", "is_continued", "expected"),
+    [
+        ("a", True, ["ax"]),
+        ("", True, ["x"]),
+        ([{"type": "text", "text": "a"}], True, [[{"type": "text", "text": "ax"}]]),
+        ("a", False, ["a", "x"]),
+        (None, True, ["x"]),
+    ],
+)
+def test_follow_up_has_a_continued_message_as_one_turn(prefill, is_continued, expected):
+    messages = [USER] if prefill is None else [USER, {"role": "assistant", "content": prefill}]
+    harness, options = Harness(), json.dumps({"continue_final_message": is_continued}).encode()
+    harness.prompt_parts = [PromptPart(json.dumps(messages).encode(), None)]
+    harness.dispatch_call(0, sampling=Sampling(5, options=options))
+    harness.generate_tokens(0, 1)
+    result = harness.complete_request(0)
+    output = Call("c", "completed", 1, 1, 0, 1, 1, 1, Timing(), text="x", details=result.details)
+    body = build_body(build_conversation(messages, [USER], output=output))
+    assert [message["content"] for message in body["messages"]] == ["hello", *expected, "hello"]

@@ -44,13 +44,15 @@ class ChatMessage(msgspec.Struct, gc=False, omit_defaults=True):
 
 
 class AnswerDetails(msgspec.Struct, gc=False, omit_defaults=True):
-    """The parts of a real server's response that only clients read."""
+    """The parts of a real server's response that the scheduler does not read."""
 
     prompt_tokens_details: dict[str, Any] | None = None
     completion_tokens_details: dict[str, Any] | None = None
     has_null_content: bool = False
     refusal_length: int = 0
     """The server's `refusal` is this many last characters of the text, which follow-ups repeat."""
+    is_continuation: bool = False
+    """The output continues the last message of its prompt, if that is the assistant's text."""
 
 
 _details_decoder = msgspec.json.Decoder(AnswerDetails)

@@ -172,6 +172,7 @@ class Attempt:
         output = self.output
         text = output.completion.text + output.completion.refusal
         tool_calls = output.encode_tool_calls()
+        is_continuation = self.conversation is not None and self.conversation.is_continued()
         return Finished(
             engine=self.dispatch.engine,
             attempt_id=self.dispatch.attempt_id,
@@ -194,7 +195,7 @@ class Attempt:
             unconfirmed_service_us=self._unconfirmed_us,
             first_token_s=self._first_token_s,
             output_tokens=output.completion.final_token_count or output.completion.token_count,
-            details=output.encode_details(),
+            details=output.encode_details(is_continuation),
             was_rejected=self.was_rejected,
         )
 

@@ -10,7 +10,13 @@ from typing import Any
 import msgspec
 
 from plas.protocol.calls import Call, PromptPart
-from plas.protocol.chat import TOOLS_ROLE, ChatMessage, decode_tool_calls, decompress_content
+from plas.protocol.chat import (
+    TOOLS_ROLE,
+    ChatMessage,
+    decode_details,
+    decode_tool_calls,
+    decompress_content,
+)
 
 # What a chat template can add: a default system prompt with instructions for tools, and markers
 # around each message. The JSON punctuation of the messages is counted on top of these.
@@ -56,6 +62,11 @@ class Conversation(msgspec.Struct, gc=False):
     """That of `Sampling`, if the server can reject a `max_tokens` beyond its context."""
     budget_rejection: str = ""
     """The server's error for the thinking budget, if that has been removed from `options`."""
+
+    def is_continued(self) -> bool:
+        """With `add_generation_prompt`, the server decides whether its reply repeats a prefill."""
+        is_requested = bytes(self.options.get("continue_final_message", b"")) == b"true"
+        return is_requested and "add_generation_prompt" not in self.options
 
     def has_stop_sequence(self, text: str) -> bool:
         stop = msgspec.json.decode(self.options.get("stop", b"null"))
@@ -110,6 +121,8 @@ def assemble_conversation(parts: list[PromptPart], options: bytes) -> Conversati
             conversation.messages.append(msgspec.Raw(memoryview(content)[1:-1]))
         if part.output is not None:
             conversation.messages.append(_encode_output(part.output))
+            if decode_details(part.output.details, 0).is_continuation:
+                _join_continuation(conversation.messages)
             json_bytes += len(part.output.tool_calls)
         template_tokens += MESSAGE_TEMPLATE_TOKENS * (len(outlines) + 1)
     # A token covers at least one byte of text. The size of a media part bounds nothing.
@@ -118,6 +131,25 @@ def assemble_conversation(parts: list[PromptPart], options: bytes) -> Conversati
         text_bytes = sum(map(len, conversation.messages)) + RENDERED_JSON_RATIO * json_bytes
         conversation.max_prompt_tokens = template_tokens + text_bytes
     return conversation
+
+
+def _join_continuation(messages: list[msgspec.Raw]) -> None:
+    """Merge the output at the end of `messages` into the assistant message that it continues."""
+    *earlier_messages, encoded_output = (
+        message for item in messages[-2:] for message in split_messages(item)
+    )
+    prefill = msgspec.json.decode(earlier_messages.pop()) if earlier_messages else {}
+    if prefill.get("role") != "assistant" or prefill.get("tool_calls"):
+        return
+    output, content = msgspec.json.decode(encoded_output), prefill.get("content") or ""
+    if isinstance(content, str):
+        content += output["content"]
+    elif isinstance(content[-1].get("text"), str):
+        content[-1]["text"] += output["content"]
+    else:
+        content.append({"type": "text", "text": output["content"]})
+    joined = msgspec.json.encode(prefill | output | {"content": content})
+    messages[-2:] = [*earlier_messages, msgspec.Raw(joined)]
 
 
 def _encode_output(call: Call) -> msgspec.Raw:

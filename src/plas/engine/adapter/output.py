@@ -38,16 +38,17 @@ class Output:
         tool_calls = self.completion.tool_calls
         return bool(tool_calls) and is_json(tool_calls[-1].function.arguments)
 
-    def encode_details(self) -> bytes:
+    def encode_details(self, is_continuation: bool) -> bytes:
         """Return `Finished.details`."""
         usage, refusal = self.completion.usage, self.completion.refusal
-        if usage is None and not refusal:
+        if usage is None and not (refusal or is_continuation):
             return b""
         details = AnswerDetails(
             usage.prompt_tokens_details if usage else None,
             usage.completion_tokens_details if usage else None,
             self.completion.has_null_content,
             len(refusal),
+            is_continuation,
         )
         return msgspec.json.encode(details)
 
