@@ -2,6 +2,7 @@
 
 import pytest
 
+from plas.deploy.policies import POLICY_NAMES
 from plas.protocol import calls
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, Dispatch, EngineFailed, EngineJoined
 from plas.protocol.settings import Limits
@@ -102,3 +103,23 @@ def test_engine_that_fails_before_its_first_tick_is_remembered(build_harness):
     harness.submit("c0")
     harness.host.complete_next(**OVERFLOW)
     assert harness.get_call("c0").status == "waiting"
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+def test_every_policy_moves_an_overflowing_call_to_a_larger_engine(build_harness, policy):
+    harness = build_harness(spec_fields={"context_tokens": 32_000}, name=policy)
+    harness.submit("c0")
+    host = harness.add_host(context_tokens=64_000)
+    harness.host.complete_next(**OVERFLOW)
+    harness.advance(1, harness.host, host)
+    host.complete_next()
+    assert harness.get_call("c0").status == "completed"
+
+
+def test_overflowing_call_does_not_wait_after_a_reload_has_lowered_the_limit(build_harness):
+    harness = build_harness(spec_fields={"context_tokens": 32_000})
+    harness.submit("c0")
+    harness.advance(1, harness.host, harness.add_host(context_tokens=64_000))
+    harness.shard.set_limits(Limits(context_tokens=32_000))
+    harness.host.complete_next(**OVERFLOW)
+    assert harness.get_call("c0").status == "failed"

@@ -24,6 +24,10 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
 get_call_count = attrgetter("call_count")
 
 
+def _can_hold(engine: EngineHandle, call: OpenCall) -> bool:
+    return call.min_context_tokens < (engine.spec.context_tokens or math.inf)
+
+
 class BaselinePolicy(ABC):
     """Rejects programs only at the cluster's own limit on live programs."""
 
@@ -128,6 +132,9 @@ class BaselinePolicy(ABC):
         now: float,
         priority: Priority = BACKGROUND_PRIORITY,
     ) -> None:
+        if not _can_hold(engine, call):
+            loads = (load for load in self._loads.values() if _can_hold(load.handle, call))
+            engine = min(loads, key=get_call_count, default=self._loads[engine]).handle
         self._loads[engine].call_count += 1
         cached_tokens = call.parent_tokens if call.program.last_engine == engine.spec.name else 0
         prefill_us = engine.spec.cost_model.compute_prefill_us(

@@ -72,6 +72,8 @@ class Capacity:
 
     def is_context_absent(self, min_context_tokens: int) -> bool:
         """Return whether only a guest or a recent engine exceeds `min_context_tokens`."""
+        if min_context_tokens >= self._limits.context_tokens:  # A reload can have lowered it.
+            return False
         if self._hosts.find_max_context_tokens(self._limits.context_tokens) > min_context_tokens:
             return False
         return self.context_tokens.get_maximum() > min_context_tokens or any(
