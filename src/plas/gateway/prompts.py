@@ -167,6 +167,7 @@ class PromptEncoder:
         sampling.truncates_prompt = call.truncates_prompt
         if parameters.max_tokens and not (call.can_lower_max_tokens or call.truncates_prompt):
             sampling.has_exact_max_tokens = True
+        sampling.has_default_max_tokens = not parameters.max_tokens
         body = _msgpack_encoder.encode((keys.prompt_key, parent, sampling.options, definition))
         body_hash = xxh3_64_intdigest(definition, seed)
         submit = Submit(0, 0, tenant, program_id, call_id, body_hash, b"", b"", sampling)

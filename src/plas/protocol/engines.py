@@ -42,6 +42,8 @@ class Sampling(msgspec.Struct, array_like=True, gc=False):
     """The client has asked for a stream, which a real server parses differently."""
     has_exact_max_tokens: bool = False
     """A real server gets `max_tokens` even beyond its context, and its rejection is the result."""
+    has_default_max_tokens: bool = False
+    """The client has set no `max_tokens`."""
 
 
 class EngineSpec(msgspec.Struct, array_like=True, gc=False):

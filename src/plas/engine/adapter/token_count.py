@@ -1,9 +1,11 @@
 """Lets a server's tokenizer count a prompt, without running the model."""
 
 import contextlib
+import re
 
 import msgspec
 
+from plas.engine.adapter.canary import CANARY_MESSAGE
 from plas.engine.adapter.client import ServerClient, ServerError
 from plas.engine.adapter.conversation import Conversation, InvalidPromptError, assemble_conversation
 from plas.engine.adapter.requests import Request, encode_request
@@ -17,6 +19,7 @@ DEFAULT_LIMIT_TOKENS = Limits().context_tokens
 TIMEOUT_S = 20.0
 TRUNCATION_OPTION = "truncate_prompt_tokens"
 MISSING_ROUTE_STATUSES = (404, 405, 501)
+MIN_TOKENS_ERROR_PATTERN = re.compile(r"less than or equal to max_tokens=([1-9]\d*)")
 
 
 class _Tokens(msgspec.Struct):
@@ -38,6 +41,7 @@ class TokenCounter:
         self._client = client
         self._info = info
         self._limit_tokens = limit_tokens
+        self._default_output_tokens: int | None = None
 
     async def answer_command(self, command: CountPrompt, tenant_salt: str | None) -> PromptCounted:
         report = PromptCounted(command.engine, command.query_id, None)
@@ -79,7 +83,11 @@ class TokenCounter:
             conversation.options[TRUNCATION_OPTION] = msgspec.Raw(b"%d" % token_count)
         elif token_count is None or is_server_limit:
             return None
-        conversation.max_output_tokens = max(1, limit_tokens - token_count)
+        output_tokens = max(1, limit_tokens - token_count)
+        is_unlimited = sampling.has_default_max_tokens and sampling.max_tokens >= limit_tokens
+        if is_unlimited and server_tokens and self._info.kind == "vllm":
+            output_tokens = min(output_tokens, await self._fetch_default_output_tokens())
+        conversation.max_output_tokens = output_tokens
         overflow = find_context_overflow(token_count, limit_tokens)
         # vLLM rejects a `max_tokens` beyond its context, and SGLang one beyond the remaining part.
         checked_tokens = {"vllm": sampling.max_tokens, "sglang": token_count + sampling.max_tokens}
@@ -96,6 +104,26 @@ class TokenCounter:
             with contextlib.suppress(ServerError):
                 return await self._count_tokens(conversation, tenant_salt)
         return None
+
+    async def _fetch_default_output_tokens(self) -> int:
+        """Return the output limit that a `max_tokens` would replace on vLLM.
+
+        Only its rejection of a larger `min_tokens` shows the model's `max_new_tokens`.
+        """
+        if self._default_output_tokens is None:
+            output_tokens = self._limit_tokens
+            body = {"model": self._info.model, "messages": [CANARY_MESSAGE], "min_tokens": 1 << 30}
+            try:
+                await self._client.fetch(
+                    "/v1/chat/completions", msgspec.json.encode(body), TIMEOUT_S
+                )
+            except ServerError as error:
+                if match := MIN_TOKENS_ERROR_PATTERN.search(str(error)):
+                    output_tokens = int(match[1])
+                elif error.is_overload():
+                    return output_tokens
+            self._default_output_tokens = output_tokens
+        return self._default_output_tokens
 
     async def _measure_prompt(
         self, dispatch: Dispatch, conversation: Conversation, tenant_salt: str | None

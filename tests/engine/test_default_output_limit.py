@@ -1,0 +1,46 @@
+"""The fleet's context limit does not replace the default output limit of a model on vLLM."""
+
+import asyncio
+import json
+from types import SimpleNamespace
+
+import pytest
+
+from plas.engine.adapter.client import ServerError
+from plas.engine.adapter.conversation import assemble_conversation
+from plas.engine.adapter.server_info import ServerInfo
+from plas.engine.adapter.token_count import TokenCounter
+from plas.protocol.engines import Sampling
+from tests.engine.server_harness import PROMPT_PARTS
+
+REJECTION = "min_tokens must be less than or equal to max_tokens=20, got 1025."
+
+
+@pytest.mark.parametrize(
+    ("sampling", "rejection", "expected"),
+    [
+        (Sampling(1000, has_default_max_tokens=True), REJECTION, 20),
+        (Sampling(1000, has_default_max_tokens=True), "another wording", 990),
+        (Sampling(500, has_default_max_tokens=True), REJECTION, 990),
+        (Sampling(1000), REJECTION, 990),
+    ],
+)
+def test_default_applies_only_without_a_limit_of_the_client_or_operator(
+    sampling, rejection, expected
+):
+    probes = []
+
+    async def fetch(path, body, _timeout_s):
+        if path == "/tokenize":
+            return b'{"count": 10}'
+        probes.append(json.loads(body))
+        raise ServerError(rejection, 400)
+
+    info = ServerInfo(kind="vllm", model="m", context_tokens=1024)
+    counter = TokenCounter(SimpleNamespace(fetch=fetch), info, 1000)
+    dispatch = SimpleNamespace(sampling=sampling, prompt_tokens=10)
+    for _ in range(2):
+        conversation = assemble_conversation(PROMPT_PARTS, b"")
+        assert asyncio.run(counter.enforce_limit(dispatch, conversation, None)) is None
+        assert conversation.max_output_tokens == expected
+    assert len(probes) <= 1
