@@ -7,8 +7,8 @@
 **Cause.** The adapter sent earlier reasoning only as `reasoning_content`. vLLM's chat route renames that to
 `reasoning`, and its `/tokenize` does not.
 
-**Fix.** It sends both names, as the gateway does for a whole `input`.
+**Fix.** It sends vLLM both names, as the gateway does for a whole `input`.
 
 **Cost.** Requests contain that reasoning twice.
 
-**Test.** `test_history_has_the_reasoning_of_outputs_and_the_last_tools` (tests/engine/test_requests.py).
+**Test.** tests/engine/test_requests.py.

@@ -9,12 +9,12 @@
 
 **Fix.** Each command frame states the shard's longest context. A host with a larger server adds it to that shard as a
 guest: an engine with its own index and lease, whose attempts share the server's queue, slots and health checks. The policy
-and the engine counts omit guests. A guest gets only calls that have overflowed the shard's own engines, oldest first, as
-background calls until the promotion threshold. Moving the server instead would drain it for each such call, and leave
+and the engine counts omit guests. A guest gets only calls that have overflowed the shard's own engines, oldest
+first. Moving the server instead would drain it for each such call, and leave
 a shard without engines. A second adapter for it would take the other's requests for a stall.
 
-**Cost.** None while all servers have one context length. Each such call is first rejected by a smaller server. A shard's
-progress bound does not count the calls of guests. Servers of other cells are not used, and `max_model_len` is still the
+**Cost.** None while all servers have one context length. Each such call is first rejected by a smaller server.
+Servers of other cells are not used, and `max_model_len` is still the
 context that every shard has by itself.
 
 **Tests.** tests/engine/test_context_across_shards.py and tests/scheduler/test_guest_engines.py.

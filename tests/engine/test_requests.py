@@ -40,6 +40,12 @@ def test_unknown_fields_and_key_order_are_kept():
         assert json.dumps(body[name]) == json.dumps(expected)
 
 
+def test_vllm_gets_earlier_reasoning_under_the_name_that_its_tokenizer_reads():
+    output = Call("c", "completed", 1, 1, 0, 1, 1, 1, Timing(), text="yes", reasoning="hmm")
+    conversation = assemble_conversation([PromptPart(b"[]", output)], b"", is_vllm=True)
+    assert build_body(conversation)["messages"][0]["reasoning"] == "hmm"
+
+
 def test_history_has_the_reasoning_of_outputs_and_the_last_tools():
     output = Call("c", "completed", 1, 1, 0, 1, 1, 1, Timing(), text="yes", reasoning="hmm")
     conversation = build_conversation(
@@ -50,12 +56,7 @@ def test_history_has_the_reasoning_of_outputs_and_the_last_tools():
         tool_choice="auto",
     )
     body = build_body(conversation)
-    assistant = {
-        "role": "assistant",
-        "content": "yes",
-        "reasoning_content": "hmm",
-        "reasoning": "hmm",
-    }
+    assistant = {"role": "assistant", "content": "yes", "reasoning_content": "hmm"}
     assert body["messages"] == [USER, assistant, USER]
     assert not body.keys() & {"tools", "tool_choice"}
 

@@ -96,7 +96,9 @@ def split_messages(messages: msgspec.Raw) -> list[msgspec.Raw]:
 
 
 @raise_as_invalid_prompt()
-def assemble_conversation(parts: list[PromptPart], options: bytes) -> Conversation:
+def assemble_conversation(
+    parts: list[PromptPart], options: bytes, is_vllm: bool = False
+) -> Conversation:
     """Raises `InvalidPromptError`."""
     conversation = Conversation(options=_options_decoder.decode(options) if options else {})
     template_tokens, json_bytes, has_media = TEMPLATE_TOKENS, len(options), False
@@ -120,7 +122,7 @@ def assemble_conversation(parts: list[PromptPart], options: bytes) -> Conversati
         elif outlines:
             conversation.messages.append(msgspec.Raw(memoryview(content)[1:-1]))
         if part.output is not None:
-            conversation.messages.append(_encode_output(part.output))
+            conversation.messages.append(_encode_output(part.output, is_vllm))
             if decode_details(part.output.details, 0).is_continuation:
                 _join_continuation(conversation.messages)
             json_bytes += len(part.output.tool_calls)
@@ -152,12 +154,13 @@ def _join_continuation(messages: list[msgspec.Raw]) -> None:
     messages[-2:] = [*earlier_messages, msgspec.Raw(joined)]
 
 
-def _encode_output(call: Call) -> msgspec.Raw:
+def _encode_output(call: Call, is_vllm: bool) -> msgspec.Raw:
     message = ChatMessage(
         "assistant",
         call.text,
         decode_tool_calls(call.tool_calls) or None,
         reasoning_content=call.reasoning or None,
-        reasoning=call.reasoning or None,  # vLLM's `/tokenize` reads only this name.
     )
+    if is_vllm:  # Its `/tokenize` reads only this name, which another server can reject.
+        message.reasoning = message.reasoning_content
     return msgspec.Raw(msgspec.json.encode(message))

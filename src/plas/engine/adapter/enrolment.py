@@ -173,7 +173,8 @@ class Enrolment:
         else:
             parts = (await self._host.fetch_prompt(dispatch)).parts
         try:
-            conversation = assemble_conversation(parts, dispatch.sampling.options)
+            is_vllm = self._info.kind == "vllm"
+            conversation = assemble_conversation(parts, dispatch.sampling.options, is_vllm)
             if budget_tokens := dispatch.sampling.thinking_budget_tokens:
                 conversation.options.setdefault(BUDGET_OPTION, msgspec.Raw(b"%d" % budget_tokens))
             if self._info.kind != "llama.cpp":  # It accepts any `max_tokens`.
