@@ -17,4 +17,9 @@ a shard without engines. A second adapter for it would take the other's requests
 Servers of other cells are not used, and `max_model_len` is still the
 context that every shard has by itself.
 
+**Open.** A prompt that only another cell's server can hold still fails. A gateway cannot send the call there, because
+its ID, dependencies and service belong to its program's shard. A guest would need a host with the connections and
+leases of a second cell, so that one cell's load delays another. That was not tried.
+tests/engine/test_context_across_cells.py is expected to fail.
+
 **Tests.** tests/engine/test_context_across_shards.py and tests/scheduler/test_guest_engines.py.
