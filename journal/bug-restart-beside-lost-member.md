@@ -9,6 +9,7 @@
 **Fix.** After SIGTERM, once PostgreSQL has ended, the member removes the lost member and itself from etcd. The survivor
 keeps a quorum and admits it again. A standby then catches up as usual. A primary first leaves the note about its
 [sole standby](bug-crash-beside-lost-member.md) in etcd, and takes it out before its next start. Its disk is never believed.
+If the loss is too recent for that note, the primary keeps serving after SIGTERM until it has one, for up to 20 s.
 
 **Remaining.** After SIGKILL or a power loss, no fix is possible. Let `a` be the primary, with `c` silent and `b` restarted.
 Either `b` merely crashed, or `b` and `c` were cut off, elected `c` and committed, and `b` came back on an old disk.

@@ -38,6 +38,11 @@ def get_postgres_directory(member):
     return member.data_directory / "member" / "postgres"
 
 
+def is_etcd(process):
+    with suppress(psutil.NoSuchProcess):
+        return process.name() == "etcd"
+
+
 def invert_bit(path, offset):
     with path.open("r+b") as file:
         file.seek(offset)
@@ -119,6 +124,19 @@ async def test_commits_continue_after_a_restart_while_a_member_is_down(servers, 
         await writer.wait_for_commits()
         members[-1].start()
         await wait_for_redundancy(servers)
+
+
+async def test_commits_continue_after_crashes_of_etcd_and_postgres_while_a_member_is_down(servers):
+    async with run_writer(create_store(servers.config, 0)) as writer:
+        _, standby, _ = await kill_last_standby(servers)
+        [etcd] = [process for process in standby.list_processes() if is_etcd(process)]
+        with connect_to(servers, standby) as connection:
+            backend = psutil.Process(connection.info.backend_pid)
+            server = backend.parent()
+            etcd.kill()
+            backend.kill()
+        await wait_until(lambda: not server.is_running())
+        await writer.wait_for_commits()
 
 
 async def test_loss_of_the_source_of_a_rewind_loses_no_commit(servers):

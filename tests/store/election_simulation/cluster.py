@@ -6,6 +6,7 @@
 import asyncio
 import itertools
 import logging
+import math
 import random
 import selectors
 import sys
@@ -44,6 +45,8 @@ class SimulatedCluster:
         self.cut_links = Counter()
         self.acknowledged_wal = ()
         self.events = []
+        self.max_lag_record_count = math.inf
+        """A standby receives older WAL at once, and the rest at 2.5 times the rate of commits."""
         self.allows_cascading = self.rng.random() < 0.5
         """A standby can stream from another one only if that has a replication slot for it."""
         self.members = {
@@ -78,8 +81,8 @@ class SimulatedCluster:
             for member in self.members.values():
                 member.kill()
 
-    async def wait_for_recovery(self):
-        first_number, deadline = next(self.numbers), self._get_time() + RECOVERY_TIMEOUT_S
+    async def wait_for_recovery(self, timeout_s=RECOVERY_TIMEOUT_S):
+        first_number, deadline = next(self.numbers), self._get_time() + timeout_s
         while not (
             self.acknowledged_wal
             and self.acknowledged_wal[-1][1] > first_number

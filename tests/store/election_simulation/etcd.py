@@ -53,9 +53,18 @@ class SimulatedEtcd(EtcdMember):
             await self._cluster.sleep_randomly()
             self._start_server()
             self.status.is_running = True
-            await self._watch_quorum(SimpleNamespace(poll=self._get_exit_code, returncode=0))
+            while True:
+                self._process = SimpleNamespace(poll=self._get_exit_code, returncode=0)
+                identity = self.identity
+                await self._watch_quorum(self._process)
+                await self._wait_for_resumption()
+                self.identity = identity
         finally:
             self._end_session()
+
+    def crash(self):
+        """The process exits, and stays in the member list."""
+        self.identity, self._process.returncode = None, 1
 
     async def read_key(self, _key):
         return await self._execute(lambda: (self.raft.leader_key, self.raft.revision))

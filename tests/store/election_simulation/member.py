@@ -12,7 +12,12 @@ from plas.deploy.member.failover import Failover
 from plas.deploy.member.patroni import LEADER_KEY, format_standby_names
 from plas.deploy.member.peers import STATUS_TIMEOUT_S, PeerStatuses
 from plas.deploy.member.processes import MemberError
-from plas.deploy.member.restarts import PatroniSession, complete_restart, prepare_restart
+from plas.deploy.member.restarts import (
+    PatroniSession,
+    complete_restart,
+    prepare_restart,
+    wait_until_restartable,
+)
 from plas.deploy.member.stalls import Activity, Stall, StallDetector
 from plas.deploy.member.status import DatabaseStatus
 from plas.deploy.member.supervisor import RESTART_DELAY_S
@@ -108,7 +113,8 @@ class SimulatedDatabase:
             return
         self.is_streaming = True
         if source_files.wal[: len(wal)] == wal:
-            self.files.wal = source_files.wal[: len(wal) + self._cluster.rng.randrange(6)]
+            lsn = max(len(wal), len(source_files.wal) - self._cluster.max_lag_record_count)
+            self.files.wal = source_files.wal[: lsn + self._cluster.rng.randrange(6)]
         # The primary compares only the LSN, even if the standby has diverged.
         if source.database.is_primary and self._member.name in source_files.standby_names:
             self._cluster.acknowledge(source_files.wal[: len(self.files.wal)])
@@ -212,6 +218,9 @@ class SimulatedMember:
     async def stop(self):
         """Stop cleanly. Return whether that ended the member, and not a `kill` meanwhile."""
         task = self.task
+        await wait_until_restartable(self.peers, self.failover)
+        if self.task is not task:
+            return False
         task.cancel()
         for patroni_task in self._patroni_tasks:
             patroni_task.cancel()

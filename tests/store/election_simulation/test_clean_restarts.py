@@ -30,9 +30,27 @@ def test_commits_continue_after_clean_restarts_while_a_member_is_down(names, has
                 member.database.files = old_files
             member.start()
             await assert_commits_continue(cluster, after_s=10)
+        cluster.max_lag_record_count = 100
         cluster.members["c"].start()
+        await cluster.wait_for_recovery(timeout_s=10)
 
     run_in_virtual_time(cluster.run(restart_members))
+
+
+@pytest.mark.parametrize("delay_s", [0, 1])
+def test_commits_continue_if_the_primary_restarts_just_after_the_loss_of_a_member(delay_s):
+    cluster = SimulatedCluster(0)
+    primary, _, lost = cluster.members.values()
+
+    async def restart_primary():
+        lost.kill()
+        await asyncio.sleep(delay_s)
+        await primary.stop()
+        primary.start()
+        await assert_commits_continue(cluster, after_s=10)
+        lost.start()
+
+    run_in_virtual_time(cluster.run(restart_primary))
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -63,3 +81,18 @@ async def restart_members_among_other_faults(cluster):
 @pytest.mark.parametrize("seed", range(20))
 def test_commits_survive_clean_restarts_on_any_disk_among_random_faults(seed):
     assert find_violation(seed, restart_members_among_other_faults) is None
+
+
+async def crash_etcd_among_other_faults(cluster):
+    async def crash_etcd():
+        for _ in range(FAULT_PHASE_S // 4):
+            await asyncio.sleep(cluster.rng.uniform(0.1, 8))
+            if (etcd := cluster.members[cluster.rng.choice("abc")].etcd).identity:
+                etcd.crash()
+
+    await asyncio.gather(restart_members_among_other_faults(cluster), crash_etcd())
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_commits_survive_crashes_of_etcd_among_random_faults(seed):
+    assert find_violation(seed, crash_etcd_among_other_faults) is None

@@ -127,7 +127,6 @@ def test_commits_continue_after_a_crash_of_postgres_just_as_another_member_is_lo
     run_in_virtual_time(cluster.run(crash_primary))
 
 
-@pytest.mark.xfail(strict=True, reason="Without a quorum, etcd cannot admit the standby again")
 def test_commits_continue_after_a_full_disk_on_the_standby_while_another_member_is_down():
     cluster = SimulatedCluster(0)
     _, standby, stopped = cluster.members.values()
@@ -135,7 +134,7 @@ def test_commits_continue_after_a_full_disk_on_the_standby_while_another_member_
     async def crash_etcd_and_postgres():
         stopped.kill()
         await asyncio.sleep(5)
-        standby.etcd.identity = None  # Its etcd exits, and stays in the member list.
+        standby.etcd.crash()
         standby.database.stop_server()
         await assert_commits_continue(cluster, after_s=60)
         stopped.start()

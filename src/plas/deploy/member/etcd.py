@@ -1,4 +1,4 @@
-"""Runs the member's etcd, always on an empty data directory.
+"""Runs the member's etcd, whose data never outlasts the supervisor's process.
 
 Raft is unsafe if a member votes from an old or empty disk under its former identity. Here a member
 that starts either joins the running etcd cluster under a new identity, or bootstraps a new one
@@ -14,6 +14,7 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
+from plas.deploy.data_directory import sync_path
 from plas.deploy.member.context import LOOPBACK, TICK_S, MemberContext
 from plas.deploy.member.etcd_client import EtcdClient
 from plas.deploy.member.etcd_proxy import run_proxy
@@ -41,6 +42,14 @@ def read_etcd_version(program: Path) -> tuple[int, int]:
     return int(major), int(minor)
 
 
+def _sync_files(data_directory: Path) -> None:
+    """Fail unless all writes of etcd have survived. The page cache outlasts its process."""
+    if not any(data_directory.glob("member/wal/*.wal")):
+        raise MemberError("etcd has no log to resume")
+    for path in data_directory.rglob("*"):
+        sync_path(path)
+
+
 class EtcdMember:
     def __init__(self, context: MemberContext, peers: Peers, client: EtcdClient) -> None:
         self._context = context
@@ -64,14 +73,28 @@ class EtcdMember:
             await self._wait_for_admission()
             command = self._build_command(data_directory)
             addresses = [(peer.host, peer.etcd_peer_port) for peer in self._context.peers]
-            async with (
-                run_proxy(addresses) as proxy_url,
-                run_process(self._context, "etcd", command, proxy_url=proxy_url) as process,
-            ):
-                self.status.is_running = True
-                await self._watch_quorum(process)
+            async with run_proxy(addresses) as proxy_url:
+                while True:
+                    async with run_process(
+                        self._context, "etcd", command, proxy_url=proxy_url
+                    ) as process:
+                        self.status.is_running = True
+                        await self._watch_quorum(process)
+                    if self._version < (3, 5):  # It can keep a vote in its own buffer.
+                        raise MemberError("etcd has crashed, and is too old to resume")
+                    await self._wait_for_resumption()
+                    await asyncio.to_thread(_sync_files, data_directory)
         finally:
             self.status = EtcdStatus(secrets.token_hex(8))
+
+    async def _wait_for_resumption(self) -> None:
+        """Return if a crashed etcd must resume, because no quorum could admit a new one."""
+        self.status.has_quorum = False
+        while self._compute_bootstrap_token() is None:
+            await asyncio.sleep(CHECK_INTERVAL_S)
+            if not self._context.is_disk_full():
+                return logger.warning("etcd has crashed while a member is lost; resuming it")
+        raise MemberError("etcd has crashed; see logs/etcd.log")
 
     async def _wait_for_admission(self) -> None:
         while True:
@@ -116,7 +139,8 @@ class EtcdMember:
         return "-".join(sorted([self.status.session_id, *(peer.etcd.session_id for peer in peers)]))
 
     async def _watch_quorum(self, process: subprocess.Popen[bytes]) -> None:
-        loop = asyncio.get_running_loop()
+        """Return if etcd has crashed on data that it can use again."""
+        loop, had_quorum = asyncio.get_running_loop(), False
         deadline = loop.time() + self._quorum_timeout_s
         while process.poll() is None:
             self.status.has_quorum = await self._has_quorum()
@@ -131,10 +155,11 @@ class EtcdMember:
             elif token != self.status.bootstrap_token and not any(p.etcd.is_running for p in peers):
                 raise MemberError("both peers have left the etcd cluster")
             if self.status.has_quorum:
-                self._quorum_timeout_s = QUORUM_TIMEOUT_S
+                self._quorum_timeout_s, had_quorum = QUORUM_TIMEOUT_S, True
                 await self._serve_peers()
             await asyncio.sleep(CHECK_INTERVAL_S)
-        raise MemberError(f"etcd exited with code {process.returncode}; see logs/etcd.log")
+        if process.returncode == 0 or not (had_quorum or self._context.is_disk_full()):
+            raise MemberError(f"etcd exited with code {process.returncode}; see logs/etcd.log")
 
     async def _has_quorum(self) -> bool:
         try:

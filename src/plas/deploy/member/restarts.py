@@ -6,19 +6,22 @@ election can omit it, and its leader key tells the returning member whom to catc
 
 import asyncio
 import logging
+from contextlib import suppress
 
 import msgspec
 
-from plas.deploy.member.context import MemberContext
+from plas.deploy.member.context import MemberContext, wait_until
 from plas.deploy.member.etcd import EtcdMember, get_peer_url
 from plas.deploy.member.etcd_client import EtcdClient
 from plas.deploy.member.failover import Failover
-from plas.deploy.member.peers import Peers
+from plas.deploy.member.peers import STATUS_TIMEOUT_S, Peers
 from plas.deploy.member.processes import MemberError
 from plas.deploy.member.status import SoleStandby
 
 ATTEMPT_COUNT = 5
 RETRY_DELAY_S = 0.5
+MAX_STOP_DELAY_S = 20.0
+"""Exceeds the default `wal_sender_timeout`."""
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +48,34 @@ class PatroniSession:
         if etcd_status.is_running:
             self._etcd_status = etcd_status
         return False
+
+
+async def wait_until_restartable(peers: Peers, failover: Failover) -> None:
+    """Delay a stop beside a lost member until `prepare_restart` can do without that member."""
+    get_time = asyncio.get_running_loop().time
+    earlier_statuses, started_at = peers.get_statuses(), get_time()
+
+    def can_stop() -> bool:
+        statuses = peers.get_statuses()
+        if any(status is earlier for status in statuses for earlier in earlier_statuses):
+            return False  # That peer can have gone silent just now.
+        if len(statuses) != 1:
+            return True
+        [survivor] = statuses
+        if not survivor.unreachable_names:  # After this time, only one link is cut.
+            return get_time() - started_at > 2 * STATUS_TIMEOUT_S
+        etcd = failover.status.etcd
+        if etcd.is_running and survivor.etcd.is_running and not etcd.has_quorum:
+            return False
+        return (
+            failover.sole_standby is not None
+            or failover.status.database.state != "primary"
+            or not survivor.database.is_following(failover.status)
+        )
+
+    with suppress(TimeoutError):
+        async with asyncio.timeout(MAX_STOP_DELAY_S):
+            await wait_until(can_stop)
 
 
 async def prepare_restart(

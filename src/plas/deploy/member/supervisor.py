@@ -28,7 +28,12 @@ from plas.deploy.member.patroni import (
 )
 from plas.deploy.member.peers import Peers
 from plas.deploy.member.processes import MemberError, run_process
-from plas.deploy.member.restarts import PatroniSession, complete_restart, prepare_restart
+from plas.deploy.member.restarts import (
+    PatroniSession,
+    complete_restart,
+    prepare_restart,
+    wait_until_restartable,
+)
 from plas.deploy.member.stalls import Stall, StallDetector, read_activity
 from plas.deploy.member.zeroed_pages import ZeroedPageCheck
 from plas.runtime.config import ConfigError
@@ -104,6 +109,7 @@ class MemberSupervisor:
 
     async def drain(self) -> None:
         """Shut PostgreSQL down cleanly, so that its next start needs no crash recovery."""
+        await wait_until_restartable(self._peers, self._failover)
         self._is_draining = True
         if self._patroni is not None and self._patroni.poll() is None:
             self._patroni.terminate()
