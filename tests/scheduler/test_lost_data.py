@@ -30,6 +30,13 @@ def fail_reads(harness, *read_types):
     harness.database.commit = commit_with_errors
 
 
+def lose_program(harness):
+    harness.send(calls.FinishProgram)
+    harness.advance(10, harness.host)
+    harness.restart()
+    fail_reads(harness, ReadProgram)
+
+
 def test_program_with_a_lost_result_continues_and_can_be_deleted(harness):
     fail_reads(harness, ReadResults)
     for [reply] in (harness.send(calls.GetCall, "first"), harness.submit("first")):
@@ -40,10 +47,7 @@ def test_program_with_a_lost_result_continues_and_can_be_deleted(harness):
 
 
 def test_call_of_a_lost_program_does_not_run_again(harness):
-    harness.send(calls.FinishProgram)
-    harness.advance(10, harness.host)
-    harness.restart()
-    fail_reads(harness, ReadProgram)
+    lose_program(harness)
     assert [reply.code for reply in harness.submit("first")] == ["data_lost"]
     assert harness.host.take_commands(Dispatch) == []
 
@@ -55,3 +59,9 @@ def test_running_call_with_a_lost_prompt_is_cancelled(harness):
     del harness.database.commit
     call = harness.get_call("second")
     assert (error.code, call.status, call.error) == ("data_lost", "cancelled", error.message)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its row names its results")
+def test_lost_program_can_be_deleted(harness):
+    lose_program(harness)
+    assert isinstance(harness.send(calls.DeleteProgram)[0], calls.ProgramState)

@@ -15,6 +15,7 @@ from plas.store.interface import (
     ReadPrompts,
     ReadResult,
     ReadResults,
+    StoredProgram,
     StorePermanentError,
     StoreUnavailableError,
 )
@@ -84,7 +85,6 @@ def list_reads(number, key):
     [
         ("results_0", ReadResults([1])),
         ("programs", ReadProgram("a")),
-        ("programs", ReadProgramKeys("", 1)),
         ("call_index", ReadProgram("other", [b"a" * 16])),
         ("call_index", ReadCallKeys("a")),
         ("archived_prompts", ReadPrompts([("a", 0, 0, 0, 1)])),
@@ -111,6 +111,18 @@ async def test_drop_of_a_replaced_row_keeps_the_other_row(postgres, store, table
     assert await commit_and_archive(store, 5, reads=list_reads(2, "b")) == expected
     assert await commit_and_archive(store, 6, reads=list_reads(1, "a")) == [ReadResult()] * 4
     assert postgres.execute("SELECT count(*) FROM plas_cell_0.stored_keys") == [(5,)]
+
+
+@pytest.mark.parametrize("other_keys", [[], ["b"]])
+async def test_lost_program_stays_in_the_list_of_keys(postgres, store, other_keys):
+    await write_rows(store, 1, "a")
+    if other_keys:
+        lose_rows(postgres, "programs")
+    else:
+        postgres.execute("DELETE FROM plas_cell_0.programs")
+    rows = [(key, ProgramStatus.DORMANT, b"") for key in ("a", *other_keys)]
+    reads = await commit_and_archive(store, 2, programs=rows[1:], reads=[ReadProgramKeys("", 10)])
+    assert reads == [ReadResult([StoredProgram(*row) for row in rows])]
 
 
 async def test_write_of_a_replaced_program_keeps_the_other_row(postgres, store):

@@ -427,8 +427,12 @@ BEGIN
             WHERE shard + 0 = read_shard AND kind::text = 'p'
             AND bytes > convert_to(read ->> 1, 'UTF8') ORDER BY bytes LIMIT read[2]::bigint
         LOOP
-            PERFORM check_program(read_shard, listed_key);
-            RETURN QUERY SELECT key, status, ''::bytea FROM find_program(read_shard, listed_key);
+            -- A lost program counts as dormant, so that only its own read fails.
+            RETURN QUERY SELECT listed_key, listed_status, ''::bytea FROM coalesce(
+                (SELECT status FROM find_program(read_shard, listed_key)),
+                (SELECT 1::smallint
+                 FROM find_stored_key(read_shard, 'p', convert_to(listed_key, 'UTF8')))
+            ) AS listed_status WHERE listed_status IS NOT NULL;
         END LOOP;
     ELSIF read ->> 0 = 'expired' THEN
         FOR expired IN SELECT DISTINCT ON (updated_at, key) * FROM (
