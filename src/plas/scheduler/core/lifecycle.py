@@ -10,7 +10,6 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from plas.policy.interface import Policy
-from plas.protocol.call_keys import hash_id
 from plas.protocol.calls import AnyReply, Call, CallStatus, Counters
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, Abort, Finished
@@ -39,6 +38,7 @@ from plas.scheduler.core.retries import (
     record_failure,
     record_loss,
 )
+from plas.scheduler.core.route_check import build_tombstone
 from plas.scheduler.core.state import (
     Attempt,
     CallPhase,
@@ -209,8 +209,7 @@ class Lifecycle:
     def delete_program(self, program: Program, now: float) -> None:
         program.is_finished = program.is_deleted = True
         if not program.is_inferred:
-            call_ids = (*program.history, *program.open_calls)
-            program.deleted_id_hashes = b"".join(map(hash_id, call_ids))
+            program.deleted_id_hashes = build_tombstone(program)
         self._waiters.end_program(program)
         self._abandoned.discard_program(program)
         self._log_purge.record_deletion(program.tenant)

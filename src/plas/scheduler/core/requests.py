@@ -103,6 +103,7 @@ class RequestHandler:
             target = program
         if request.is_inferred or request.is_lookup:
             waiter.program_id = target.program_id
+        route_check.check_unnamed_call(self._enrolment.model_table, target, request)
         call = submission.find_submitted_call(target, request)
         if call is not None:
             if request.retry_key:

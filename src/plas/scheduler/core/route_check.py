@@ -4,9 +4,17 @@ from plas.protocol.call_keys import DIGEST_BYTES, hash_id, split_bytes
 from plas.protocol.calls import GetCall, NameFilteredRequest, ProgramRequest, SearchRequest, Submit
 from plas.protocol.models import ModelTable, RouteMode, RouteObstacle
 from plas.scheduler.core.state import Program
-from plas.scheduler.core.submission import UNRECORDED_MODEL_NAME, RequestError, has_used_model_name
+from plas.scheduler.core.submission import (
+    UNRECORDED_MODEL_NAME,
+    RequestError,
+    find_call,
+    has_used_model_name,
+)
 
 MAX_MODEL_NAME_COUNT = 64
+# In a tombstone. No call ID has a control character.
+_HAS_NAMES_ID = "\x00"
+_NAME_ID_PREFIX = "\x01"
 
 
 def check_search(table: ModelTable | None, program: Program, request: ProgramRequest) -> None:
@@ -31,12 +39,39 @@ def check_search(table: ModelTable | None, program: Program, request: ProgramReq
         raise RequestError("program_not_found", message)
 
 
+def check_unnamed_call(table: ModelTable | None, program: Program, request: Submit) -> None:
+    """Raise `other_model` if `program` has the ID of a call without a model, but no such call.
+
+    Another model can have the call itself. If none does, the route returns to this one.
+    """
+    step = request.route_step
+    if table is None or step is None or step.requested_name or step.mode != RouteMode.JOIN:
+        return
+    is_named = _has_recorded_names(program) and "" not in program.model_names
+    if is_named and not program.is_inferred and find_call(program, request.call_id):
+        if step.table_version != table.version:
+            raise _build_table_error()
+        if not table.models[step.model_index].is_retired:
+            raise _build_model_error(RouteObstacle.CALL_POSSIBLY_DELETED)  # No step may admit it.
+
+
+def build_tombstone(program: Program) -> bytes:
+    """Return the `deleted_id_hashes` of an explicit program."""
+    ids = [*program.history, *program.open_calls]
+    if _has_recorded_names(program):
+        ids += (_HAS_NAMES_ID, *(_NAME_ID_PREFIX + name for name in program.model_names))
+    return b"".join(map(hash_id, ids))
+
+
 def check_deleted_program(table: ModelTable | None, program: Program, request: Submit) -> None:
     """Raise `other_model` if a later step of the route can have the call, or its program."""
     step = request.route_step
     if step is None or step.mode == RouteMode.CREATE:
         return
-    if hash_id(request.call_id) in split_bytes(program.deleted_id_hashes, DIGEST_BYTES):
+    hashes, name = set(split_bytes(program.deleted_id_hashes, DIGEST_BYTES)), step.requested_name
+    matches_any_name = not name or hash_id(_HAS_NAMES_ID) not in hashes
+    has_used_name = matches_any_name or hash_id(_NAME_ID_PREFIX + name) in hashes
+    if has_used_name and hash_id(request.call_id) in hashes:
         return
     if table is not None and step.table_version != table.version:
         raise _build_table_error()
@@ -96,6 +131,10 @@ def record_model_name(program: Program, request: Submit) -> None:
         if program.call_count and not names:
             names = (UNRECORDED_MODEL_NAME,)
         program.model_names = (*names, step.requested_name)
+
+
+def _has_recorded_names(program: Program) -> bool:
+    return bool(program.model_names) and program.model_names[0] != UNRECORDED_MODEL_NAME
 
 
 def _lacks_dependency(program: Program, request: Submit) -> bool:

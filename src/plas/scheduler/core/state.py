@@ -83,8 +83,8 @@ class Program(msgspec.Struct, gc=False, eq=False):
     is_finished: bool = False
     is_deleted: bool = False
     deleted_id_hashes: bytes = b""
-    """The state of its tombstone: `hash_id` of each call ID. It is empty for an inferred program,
-    whose calls are in the call index, and for a deletion before store schema 12."""
+    """The state of its tombstone: `hash_id` of each call ID and model name. It is empty for an
+    inferred program, whose calls are in the call index, and before store schema 12."""
     is_live: bool = False
     """Whether the policy knows it. A program that was loaded only to be read is not live."""
     open_calls: dict[str, "OpenCall"] = {}

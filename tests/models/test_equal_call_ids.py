@@ -1,0 +1,32 @@
+"""A resubmission finds its own result although another model has the same call ID."""
+
+from tests.models.fleet import ALIASES, build_messages
+from tests.models.test_rollouts import get_error_code, submit_call
+
+
+def test_resubmission_without_a_model_prefers_the_part_with_such_calls(fleet):
+    def submit_unnamed_call(call_id):
+        body = {"messages": build_messages(call_id), "max_tokens": 5}
+        response = fleet.http.put(f"/v1/programs/p/calls/{call_id}?wait_s=60", json=body)
+        return response.raise_for_status().json()
+
+    fleet.start(ALIASES)
+    submit_call(fleet, "p", "first", "large").raise_for_status()
+    result = submit_unnamed_call("shared")
+    submit_call(fleet, "p", "shared", "small").raise_for_status()
+    assert submit_unnamed_call("shared") == result
+    result = submit_call(fleet, "p", "unique", "small").raise_for_status().json()
+    assert submit_unnamed_call("unique") == result
+    assert fleet.count_calls_by_model() == {"large": 2, "small": 2}
+
+
+def test_tombstone_answers_only_for_the_model_names_of_its_part(fleet):
+    fleet.start(names=["large"])
+    fleet.start(ALIASES)
+    for call_id in ("c0", "c1"):
+        submit_call(fleet, "p", call_id, "large").raise_for_status()
+    result = submit_call(fleet, "p", "c0", "small").raise_for_status().json()
+    fleet.http.delete("/v1/programs/p?model=large").raise_for_status()
+    assert submit_call(fleet, "p", "c0", "small").json() == result
+    submit_call(fleet, "p", "c1", "small").raise_for_status()
+    assert get_error_code(submit_call(fleet, "p", "c0", "large")) == "program_deleted"
