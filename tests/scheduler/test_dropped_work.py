@@ -6,8 +6,6 @@ from plas.protocol import calls
 from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.settings import Limits
 from plas.scheduler.core.retries import MAX_SERVER_ERRORS
-from plas.scheduler.core.volatile_prompts import SUPPLY_TIMEOUT_S
-from tests.scheduler.test_volatile_prompts import submit
 
 
 def mark_open_bug(reason):
@@ -22,17 +20,6 @@ def test_next_call_of_an_admitted_program_is_queued_at_the_active_limit(build_ha
         harness.host.complete_next()
     replies = [harness.submit("c1")[0] for harness.program_id in "abc"]
     assert [type(reply) for reply in replies] == [calls.CallState] * 3
-
-
-@mark_open_bug("only gateways have the prompt of a call without an ID")
-def test_call_survives_a_long_absence_of_its_gateway(build_harness):
-    harness = build_harness(spec_fields={"is_server": True})
-    submit(harness, "c0")
-    harness.restart()
-    harness.send(calls.GetCall, "c0", calls.Wait.FINAL)
-    harness.send(calls.GetPrompt, "c0")
-    harness.advance(SUPPLY_TIMEOUT_S + 1, harness.host)
-    assert harness.get_call("c0").status != "cancelled"
 
 
 @mark_open_bug("retiring a model cancels its open calls")

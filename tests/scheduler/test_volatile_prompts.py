@@ -7,8 +7,9 @@ from plas.protocol import calls
 from plas.protocol.calls import PromptPart, Wait
 from plas.protocol.engines import Abort, Dispatch
 from plas.scheduler.core import commits, volatile_prompts
+from plas.scheduler.core.abandoned import RETRY_WINDOW_S
 from plas.scheduler.core.volatile_prompts import ENTRY_OVERHEAD_BYTES, SUPPLY_TIMEOUT_S
-from tests.scheduler.shard_harness import GATEWAY_PEER
+from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 
 WAIT = Wait.ADMISSION_AND_FINAL
 
@@ -82,16 +83,36 @@ def test_waiting_gateway_supplies_the_prompt_after_a_takeover(harness, joins_fir
 def test_call_without_a_supplier_is_cancelled(harness):
     submit(harness, "c0")
     harness.restart()
+    [dispatch] = harness.host.take_commands(Dispatch)
     replies = harness.send(calls.GetCall, "c0", Wait.FINAL)
     prompts = harness.send(calls.GetPrompt, "c0")
     harness.advance(SUPPLY_TIMEOUT_S - 1, harness.host)
-    assert not prompts
+    assert not (prompts or harness.host.take_commands(Abort))
     harness.advance(2, harness.host)
+    assert harness.host.take_commands(Abort)
+    harness.host.report(build_finished(dispatch, "aborted", 0, ""))
+    harness.advance(RETRY_WINDOW_S - SUPPLY_TIMEOUT_S, harness.host)
     assert (replies[-1].call.status, replies[-1].call.error) == (
         "cancelled",
         calls.PROMPT_LOST_CAUSE,
     )
-    assert prompts[0].code == "call_not_found" and harness.host.take_commands(Abort)
+    assert prompts[0].code == "call_not_found" and not harness.host.take_commands(Dispatch)
+
+
+@pytest.mark.parametrize("is_retry", [False, True])
+def test_call_survives_a_long_absence_of_its_gateway(harness, is_retry):
+    submit(harness, "c0")
+    harness.restart()
+    harness.send(calls.GetPrompt, "c0")
+    harness.advance(SUPPLY_TIMEOUT_S + 1, harness.host)
+    harness.host.complete_next(outcome="aborted", service_us=0, text="")
+    harness.advance(RETRY_WINDOW_S - SUPPLY_TIMEOUT_S - 2, harness.host)
+    assert not harness.host.take_commands(Dispatch)
+    replies = submit(harness, "retry" if is_retry else "c0", retry_key=b"c0", is_retry=is_retry)
+    supply_prompt(harness, replies)
+    harness.advance(5, harness.host)
+    assert list_contents(harness.host.complete_next()) == [b"whole"]
+    assert (replies[-1].call.call_id, replies[-1].call.status) == ("c0", "completed")
 
 
 def test_stall_of_the_store_does_not_count_against_the_supplier(harness):
@@ -113,6 +134,8 @@ def test_timeout_of_an_abandoned_call_counts_from_its_abandonment(harness):
     harness.advance(SUPPLY_TIMEOUT_S, harness.host)
     harness.send(calls.GetPrompt, "c0")
     harness.advance(1, harness.host)
+    assert harness.host.take_commands(Abort)
+    harness.advance(RETRY_WINDOW_S - SUPPLY_TIMEOUT_S, harness.host)
     assert harness.get_call("c0").status == "cancelled"
 
 

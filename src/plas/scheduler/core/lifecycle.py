@@ -168,11 +168,11 @@ class Lifecycle:
                 self._enqueue(call, now)
 
     def resume_suspended_calls(self, now: float) -> None:
-        """Queue the calls that no longer wait for a larger engine or for an export."""
+        """Queue the calls that no longer wait for a larger engine, a prompt or an export."""
         capacity = self._capacity
         guests = capacity.list_guests() if self.suspended_calls else []
         for call in sorted(self.suspended_calls, key=lambda call: call.wait_started_at):
-            if self._is_awaiting_export(call, now):
+            if self._is_awaiting_prompt_or_export(call, now):
                 continue
             # If each call waited for its own threshold, they would overlap as before.
             self._deferral_ticks.pop(call.program, None)
@@ -246,6 +246,10 @@ class Lifecycle:
             is_exclusive = attempt.started_at > self._isolation_ended_at
             record_loss(call, is_exclusive and call in self.isolated_calls, now)
 
+    def abort_attempt(self, attempt: Attempt) -> None:
+        abort = Abort(attempt.record.engine, attempt.record.attempt_id)
+        self._attempts.command_attempt(attempt, abort)
+
     def end_attempt(
         self, attempt: Attempt, charge_us: int, report: Finished | None, now: float
     ) -> None:
@@ -317,7 +321,7 @@ class Lifecycle:
             call.queued_at = now
         capacity, guest = self._capacity, None
         is_overdue = self._is_overdue(call, now)
-        if self._is_awaiting_export(call, now) or (
+        if self._is_awaiting_prompt_or_export(call, now) or (
             call.min_context_tokens
             and capacity.is_context_absent(call.min_context_tokens)
             and (guest := capacity.select_guest(call, capacity.list_guests(), is_overdue)) is None
@@ -359,8 +363,9 @@ class Lifecycle:
     def _is_overdue(self, call: OpenCall, now: float) -> bool:
         return now - call.wait_started_at >= self._promotion_threshold_s
 
-    def _is_awaiting_export(self, call: OpenCall, now: float) -> bool:
-        return call.program in self._deferral_ticks and not self._is_overdue(call, now)
+    def _is_awaiting_prompt_or_export(self, call: OpenCall, now: float) -> bool:
+        is_deferred = call.program in self._deferral_ticks and not self._is_overdue(call, now)
+        return is_deferred or call.awaits_prompt
 
     def _enqueue_deferred(self, program: Program, now: float) -> None:
         limit = self._limits.concurrent_calls_per_program
@@ -378,8 +383,7 @@ class Lifecycle:
         self.suspended_calls.pop(call, None)
         if attempt is not None:
             attempt.call = call.attempt = None
-            abort = Abort(attempt.record.engine, attempt.record.attempt_id)
-            self._attempts.command_attempt(attempt, abort)
+            self.abort_attempt(attempt)
         elif call.phase is CallPhase.QUEUED:
             program.scheduled_count -= 1
             self._policy.release_call(call, None, None, now)

@@ -365,6 +365,8 @@ class Shard:
             self.lifecycle.cancel_call(call, "the client left and did not retry", now)
         for call in self.volatile_prompts.take_expired(now):
             self.lifecycle.cancel_call(call, PROMPT_LOST_CAUSE, now)
+        for attempt in self.volatile_prompts.list_blocked_attempts():
+            self.lifecycle.abort_attempt(attempt)
         self.statistics.tick(now, sum(e.spec.speed for e in self.hosts.iterate_usable_engines()))
         if self._stale is not None:
             self._demand_transfer.apply_slot_map()

@@ -14,7 +14,7 @@ class CallPhase(Enum):
     HELD = auto()  # It is runnable, but the hosts have not attached since a takeover.
     DEFERRED = auto()  # It is runnable, but its program is at the limit on concurrent calls.
     ISOLATED = auto()  # It is runnable, but another call that keeps being lost runs first.
-    SUSPENDED = auto()  # It is runnable, but waits for a larger engine or its program's export.
+    SUSPENDED = auto()  # It is runnable, but waits for a larger engine, its prompt or an export.
     QUEUED = auto()  # The policy has it.
     BOUND = auto()  # It has an open attempt.
     FINAL = auto()
@@ -160,6 +160,8 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     polls: list[Waiter] | None = None
     """Requests for the call's state that wait for its engine's next report."""
     is_streaming: bool = False
+    awaits_prompt: bool = False
+    """Whether it gets no attempt until a gateway has supplied its volatile prompt."""
     engine_name: str = ""
     policy_state: object = None
     phase: CallPhase = CallPhase.BLOCKED

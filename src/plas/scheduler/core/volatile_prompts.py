@@ -10,16 +10,17 @@ from collections import OrderedDict
 import msgspec
 
 from plas.protocol.calls import Error, Prompt, PromptNeeded, PromptPart
-from plas.scheduler.core.abandoned import AbandonedCalls
+from plas.scheduler.core.abandoned import RETRY_WINDOW_S, AbandonedCalls
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import decode_summary
-from plas.scheduler.core.state import OpenCall, Program, Waiter
+from plas.scheduler.core.state import Attempt, OpenCall, Program, Waiter
 
 MAX_CACHED_BYTES = 128 << 20
 ENTRY_OVERHEAD_BYTES = 256
 SUPPLY_TIMEOUT_S = 10.0
 """Wall seconds for which an attempt can occupy its engine without a prompt. They count from the
-call's abandonment, if that is earlier, so a queue of such calls blocks an engine only once."""
+call's abandonment, if that is earlier, so a queue of such calls blocks an engine only once.
+The call then waits without an attempt, until `RETRY_WINDOW_S` have passed."""
 
 
 class _Entry(msgspec.Struct, gc=False):
@@ -42,7 +43,7 @@ class VolatilePrompts:
     def __init__(self, commits: CommitQueue, abandoned: AbandonedCalls, time_scale: float) -> None:
         self._commits = commits
         self._abandoned = abandoned
-        self._timeout_s = SUPPLY_TIMEOUT_S * time_scale
+        self._time_scale = time_scale
         self._entries: OrderedDict[tuple[str, int], _Entry] = OrderedDict()
         """By program key and `CallRecord.index`. The least recently used entry is first."""
         self.cached_bytes = 0
@@ -89,6 +90,7 @@ class VolatilePrompts:
         """`content` is the whole prompt. The readers get it even if it does not fit the cache."""
         if (miss := self._misses.pop(call, None)) is not None:
             self._store_entry(call, _Entry(content, 0))
+            call.awaits_prompt = False
             for reader in miss.readers:
                 self._send_prompt(reader, [PromptPart(content, None)])
 
@@ -101,7 +103,9 @@ class VolatilePrompts:
                 if miss.commit_number > self._commits.completed_number:
                     miss.started_at = now
                 started_at = min(miss.started_at, self._abandoned.get_abandonment_time(call))
-                if now - started_at < self._timeout_s:
+                elapsed_s = (now - started_at) / self._time_scale
+                call.awaits_prompt |= elapsed_s >= SUPPLY_TIMEOUT_S
+                if elapsed_s < RETRY_WINDOW_S:
                     continue
                 expired_calls.append(call)
             del self._misses[call]
@@ -110,6 +114,10 @@ class VolatilePrompts:
                 reply = Error(reader.request_id, "call_not_found", message)
                 self._commits.add_reply(reader.peer, reply)
         return expired_calls
+
+    def list_blocked_attempts(self) -> list[Attempt]:
+        """Return the attempts that `take_expired` has found past `SUPPLY_TIMEOUT_S`."""
+        return [call.attempt for call in self._misses if call.awaits_prompt and call.attempt]
 
     def _send_prompt(self, reader: Waiter, parts: list[PromptPart]) -> None:
         reply = Prompt(reader.request_id, parts)
