@@ -46,16 +46,37 @@ async def fetch_load(client: ServerClient, info: ServerInfo) -> ServerLoad | Non
     return None
 
 
+class _LlamaOutput(msgspec.Struct):
+    n_decoded: int = 0
+
+
 class _LlamaSlot(msgspec.Struct):
     is_processing: bool
+    id_task: int = 0
+    next_token: list[_LlamaOutput] | _LlamaOutput = []
+
+    def count_tokens(self) -> int:
+        outputs = self.next_token if isinstance(self.next_token, list) else [self.next_token]
+        return sum(output.n_decoded for output in outputs)
+
+
+async def _fetch_llama_slots(client: ServerClient) -> list[_LlamaSlot]:
+    with contextlib.suppress(ServerError, msgspec.DecodeError, UnicodeError, RecursionError):
+        return msgspec.json.decode(await client.fetch("/slots"), type=list[_LlamaSlot])
+    return []
+
+
+async def fetch_llama_outputs(client: ServerClient) -> dict[int, int]:
+    """Return the output tokens of each request that llama.cpp shows as running, by its task ID."""
+    slots = await _fetch_llama_slots(client)
+    return {slot.id_task: slot.count_tokens() for slot in slots if slot.is_processing}
 
 
 async def poll_llama_slots(
     client: ServerClient, requests: OpenRequests, get_time: Callable[[], float]
 ) -> None:
     """llama.cpp answers `/slots` between two steps, so an answer also shows that it runs."""
-    with contextlib.suppress(ServerError, msgspec.DecodeError, UnicodeError, RecursionError):
-        slots = msgspec.json.decode(await client.fetch("/slots"), type=list[_LlamaSlot])
+    if slots := await _fetch_llama_slots(client):
         requests.polled_at = get_time()
         if any(slot.is_processing for slot in slots):
             requests.busy_at = requests.polled_at

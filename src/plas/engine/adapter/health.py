@@ -23,7 +23,7 @@ from plas.engine.adapter.discovery import (
 )
 from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.fleet_model import FleetModel
-from plas.engine.adapter.gauges import ServerLoad, fetch_load
+from plas.engine.adapter.gauges import ServerLoad, fetch_llama_outputs, fetch_load
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.shared_probe import SharedProbe
 from plas.engine.host.server import EngineHost
@@ -152,7 +152,9 @@ class CircuitBreaker:
             has_slot = self._engine.requests.has_free_slot()
             timeout_s = SILENCE_TIMEOUT_S if has_slot else self._get_stall_timeout_s()
             if not (has_tokens or is_trusted) and self._is_stalled(timeout_s):
-                return
+                is_trusted = await self._test_busy_slots()
+                if not is_trusted:
+                    return
             try:
                 await fetch_model(self._client, self._info.model)
             except ModelMismatchError:
@@ -160,6 +162,21 @@ class CircuitBreaker:
             except ServerError as error:
                 if not has_tokens and (not is_trusted or error.is_unreachable()):
                     return
+
+    async def _test_busy_slots(self) -> bool:
+        """Return whether llama.cpp runs a request, which a canary could push out of its cache."""
+        if self._info.kind != "llama.cpp" or not (
+            earlier := await fetch_llama_outputs(self._client)
+        ):
+            return False
+        started_at = self._host.clock.get_time()
+        await asyncio.sleep(PROBE_INTERVAL_S)
+        outputs = await fetch_llama_outputs(self._client)
+        step_counts = (outputs.get(key, 0) - tokens for key, tokens in earlier.items() if tokens)
+        if (step_count := max(step_counts, default=0)) > 0:
+            self._record_step_time((self._host.clock.get_time() - started_at) / step_count)
+        self._healthy_until = asyncio.get_running_loop().time() + CANARY_TIMEOUT_S
+        return True
 
     async def _test_server(self) -> bool:
         """Return whether the server answers a canary. Raises `ServerError` if it has a fault.

@@ -1,0 +1,41 @@
+"""A test request can overflow the cache that the slots of llama.cpp share."""
+
+import asyncio
+import json
+from itertools import count
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from plas.engine.adapter import health
+from plas.engine.adapter.client import ServerError
+from plas.engine.adapter.discovery import ModelMismatchError
+from tests.engine.helpers import TIMEOUT_S
+from tests.engine.server_harness import Harness
+
+
+@pytest.mark.parametrize("state", ["decoding", "prefilling", "idle", "disabled"])
+def test_silent_server_gets_a_canary_only_if_no_slot_is_busy(monkeypatch, state):
+    async def fetch_slots(_path):
+        if state == "disabled":
+            raise ServerError("not supported", 501)
+        slot = {"is_processing": state != "idle", "id_task": 3}
+        return json.dumps([slot | {"next_token": [{"n_decoded": next(token_counts)}]}])
+
+    token_counts, times = count(1, int(state == "decoding")), count(1000)
+    harness = Harness("llama.cpp", max_num_seqs=4)
+    harness.dispatch_call(0, is_streaming=False)
+    monkeypatch.setattr(health, "PROBE_INTERVAL_S", 0.001)
+    monkeypatch.setattr(health, "send_canary", canary := AsyncMock(side_effect=ServerError("full")))
+    monkeypatch.setattr(health, "fetch_model", AsyncMock(side_effect=ModelMismatchError("end")))
+    host = Mock(clock=Mock(get_time=times.__next__, time_scale=1.0), count_cell_engines=lambda: 2)
+    fields = {"info": harness.info, "model": Mock(), "stall_timeout_s": 8.0}
+    monkeypatch.setattr(health.CircuitBreaker, "_record_step_time", record_step_time := Mock())
+
+    async def wait_for_fault():
+        breaker = health.CircuitBreaker(host, harness.engine, Mock(fetch=fetch_slots), **fields)
+        await asyncio.wait_for(breaker.wait_for_fault(), TIMEOUT_S)
+
+    asyncio.run(wait_for_fault())
+    assert canary.called == (state in ("idle", "disabled"))
+    assert record_step_time.called == (state == "decoding")
