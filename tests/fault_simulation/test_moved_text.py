@@ -46,3 +46,27 @@ def test_tenant_deletion_waits_for_the_log_of_a_removed_shard(start_fleet, monke
     )
     assert fleet.run_command(client.fetch(request)).status == 200
     assert count_logged_prompts(fleet, shard=1) == count_logged_prompts(fleet) == 0
+
+
+def count_rows(fleet, shard):
+    tables = ("programs", "results", "archived_prompts", "log")
+    with closing(sqlite3.connect(fleet.get_store_path(0) / "store.sqlite")) as connection:
+        queries = (f"SELECT count(*) FROM {table} WHERE shard = {shard}" for table in tables)
+        return [connection.execute(query).fetchone()[0] for query in queries]
+
+
+def test_restored_cell_deletes_its_copies_in_a_removed_shard(start_fleet):
+    fleet = start_fleet()
+    fleet.resize(1, 2)
+    results = fleet.run_calls()
+    fleet.send_requests("POST", "/finish", list(results)[:10])
+    assert all(count_rows(fleet, shard=1)[:2])
+    backup_path = fleet.back_up(0)
+    fleet.resize(2, 1)
+    fleet.stop(0, ["store", "scheduler"])
+    fleet.restore(0, backup_path)
+    fleet.start()
+    fleet.simulation.run_for(20)
+    assert count_rows(fleet, shard=1) == [0, 0, 0, 0]
+    fleet.resize(1, 2)
+    assert fleet.send_requests("GET", "/calls/c0") == results

@@ -12,6 +12,13 @@ SCHEMA_VERSION = 14
 LOG_PAGE_BYTES = 8 << 20
 """A takeover reads the log in pages, each of which ends once it has this size."""
 MAX_PURGED_ROW_COUNT = 256
+KEY_COLUMNS = {
+    "programs": "key",
+    "call_index": "call_key",
+    "archived_prompts": "key",
+    "results": "id",
+}
+"""By table, in an order of deletion that leaves no program without its other rows."""
 MAX_READ_BYTES = 4 << 20
 """Reads share commits, so a batch starts no further read once it has read this much."""
 
@@ -261,7 +268,10 @@ class Store(Protocol):
         """
 
     async def purge_log(self, shard: int) -> int:
-        """Remove some commits before `log_start`. Return the first number left, or 0 for none."""
+        """Remove some commits before `log_start`. Return the first number left, or 0 for none.
+
+        A restore can leave other rows in a removed shard. While this removes those, it returns 1.
+        """
 
     async def remove_scheduler(self, name: str, incarnation: int) -> None: ...
 

@@ -20,8 +20,8 @@ class LogPurger:
         self._store = store
         self._shards = shards
         self._slot_maps = slot_maps
-        self._first_numbers: dict[tuple[int, int], int] = {}
-        """By a removed shard and its epoch, the last result of `Store.purge_log`."""
+        self._empty_shards: set[tuple[int, int]] = set()
+        """The removed shards that have no row left, each with its epoch."""
 
     async def run(self) -> None:
         while True:
@@ -33,14 +33,17 @@ class LogPurger:
     async def _purge_rows(self) -> bool:
         """Return whether a purge has progressed.
 
-        A removed shard can have held any shard's programs, so its log is emptied first.
+        A removed shard can have held any shard's programs, so it is emptied first.
         """
         for position in self._store.list_positions():
             key = position.shard, position.epoch
-            previous_number = self._first_numbers.get(key)
-            if position.shard >= self._slot_maps.get_shard_count() and previous_number != 0:
-                self._first_numbers[key] = await self._store.purge_log(position.shard)
-                return self._first_numbers[key] != previous_number
+            if (
+                position.shard >= self._slot_maps.get_shard_count()
+                and key not in self._empty_shards
+            ):
+                if not await self._store.purge_log(position.shard):
+                    self._empty_shards.add(key)
+                return True
         has_progressed = False
         for shard in list(self._shards.values()):
             purge = shard.log_purge

@@ -44,6 +44,7 @@ from plas.store.postgres.migration import (
     read_pending_migration,
 )
 from plas.store.postgres.pool import PrimaryPool
+from plas.store.postgres.removed_shards import purge_removed_shard
 from plas.store.postgres.replication import check_postgres_version
 
 TRIM_INTERVAL_S = 5.0
@@ -198,6 +199,8 @@ class PostgresStore:
             AND number < {log_start} AND shard + 0 = $1 AND number + 0 < {log_start}
             AND number < (SELECT min(number) FROM {rows}) + {MAX_PURGED_ROW_COUNT}"""
         async with self._use_schema() as connection:
+            if await purge_removed_shard(connection, shard):
+                return 1
             await connection.execute(deletion, shard)
             return int(await connection.fetchval(f"SELECT min(number) FROM {rows}", shard) or 0)
 

@@ -13,6 +13,7 @@ import msgspec
 from plas.protocol.call_keys import CALL_KEY_BYTES, split_bytes
 from plas.protocol.statistics import StoreStatus
 from plas.store.interface import (
+    KEY_COLUMNS,
     LOG_PAGE_BYTES,
     MAX_PURGED_ROW_COUNT,
     SCHEMA_VERSION,
@@ -202,6 +203,8 @@ class SqliteDatabase:
 
     def purge_log(self, shard: int) -> int:
         with self.transaction():
+            if self._purge_removed_shard(shard):
+                return 1
             self._trim_log(shard, MAX_PURGED_ROW_COUNT)
             [(number,)] = self._execute("SELECT min(number) FROM log WHERE shard = ?", (shard,))
             return int(number or 0)
@@ -351,6 +354,19 @@ class SqliteDatabase:
     def _execute_many(self, statement: str, rows: Sequence[tuple[Any, ...]]) -> None:
         if rows:
             self._connection.executemany(statement, rows)
+
+    def _purge_removed_shard(self, shard: int) -> bool:
+        """Return whether `shard` has been removed, and some of its rows are now deleted."""
+        query = """SELECT 1 FROM shards
+                   WHERE shard = ? AND owner_incarnation = 0 AND log_start > commit_number"""
+        return bool(self._execute(query, (shard,)).fetchall()) and any(
+            self._execute(
+                f"""DELETE FROM {table} WHERE shard = :shard AND {column} IN (
+                        SELECT {column} FROM {table} WHERE shard = :shard LIMIT :row_count)""",
+                {"shard": shard, "row_count": MAX_PURGED_ROW_COUNT},
+            ).rowcount
+            for table, column in KEY_COLUMNS.items()
+        )
 
     def _trim_log(self, shard: int, row_count: int) -> None:
         self._execute(
