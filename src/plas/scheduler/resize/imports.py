@@ -1,5 +1,6 @@
 """The target shard's side of a resize: it stores incoming programs, one page per commit."""
 
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 
@@ -17,6 +18,8 @@ from plas.scheduler.resize.slot_guard import SlotGuard
 from plas.store.interface import ProgramStatus, ReadProgram, ReadResult, StoredProgram
 
 NO_LOCATION = (0, 0, 0)
+MAX_BACKLOG_BYTES = 64 << 20
+"""Of a cell's uncommitted pages, besides one per shard. One commit can hold all of them."""
 
 
 class Importer:
@@ -32,12 +35,17 @@ class Importer:
         self._programs = programs
         self._take_over_program = take_over_program
         self._loading_keys: set[str] = set()
+        self._backlog_bytes = 0
+        self._stored_pages: deque[tuple[int, int]] = deque()
+        """The commit number and the size of each page in the backlog that has a commit."""
 
     def import_program(self, peer: int, request: ImportProgram) -> None:
-        key = request.move.key
+        key, page = request.move.key, request.page
+        page_bytes = sum(map(len, (page.snapshot, *page.prompts.values(), *page.results)))
 
         def store_page(result: ReadResult, now: float) -> None:
             self._loading_keys.remove(key)
+            self._stored_pages.append((self._commits.transaction.number, page_bytes))
             stored = result.programs[0] if result.programs else None
             self._commits.add_reply(peer, self._store_page(request, stored, now))
 
@@ -50,14 +58,21 @@ class Importer:
         elif request.page.status == "absent":
             self._guard.mark_absent(request.move.resize_id, key)
             self._commits.add_reply(peer, MoveOutcome(request.request_id, "done"))
-        elif key in self._loading_keys:
+        elif key in self._loading_keys or self._is_backlog_full():
             self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
         else:
             self._loading_keys.add(key)
+            self._backlog_bytes += page_bytes
             on_loss = partial(reply_not_ready, self._commits, peer, request.request_id)
             self._commits.reads.add(
                 PendingRead(*split_program_key(key), ReadProgram(key), store_page, on_loss=on_loss)
             )
+
+    def _is_backlog_full(self) -> bool:
+        while self._stored_pages and self._stored_pages[0][0] <= self._commits.completed_number:
+            self._backlog_bytes -= self._stored_pages.popleft()[1]
+        shard_count = self._guard.slot_maps.current.get_shard_count(self._guard.address[0])
+        return self._backlog_bytes * shard_count >= MAX_BACKLOG_BYTES
 
     def _store_page(
         self, request: ImportProgram, stored: StoredProgram | None, now: float
