@@ -3,12 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from plas.deploy.policies import create_policy
 from plas.protocol.moves import ImportProgram, Move, ProgramPage
 from plas.protocol.routing import build_program_key
-from plas.protocol.slots import CellEntry, Resize, SlotMapCache, build_initial_map
-from plas.scheduler.core.shard import Shard
-from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.protocol.slots import CellEntry, Resize, build_initial_map
+from tests.scheduler.guarded_shard import fail_over_with_map
 from tests.scheduler.shard_harness import GATEWAY_PEER
 
 PROMPT = bytes(3 << 20)
@@ -18,12 +16,7 @@ PROMPT = bytes(3 << 20)
 def test_imports_beyond_the_limit_are_repeated_later(harness, shard_count, page_count):
     slot_map = build_initial_map([CellEntry(shard_count)])
     slot_map = replace(slot_map, version=1, resize=Resize(1, slot_map.assignment, slot_map.cells))
-    acquisition = harness.database.acquire_shard(0, harness.shard.epoch, 9)
-    harness.shard = Shard(
-        *(0, harness.settings, harness.limits, 1.0, harness.now, acquisition),
-        create_policy=create_policy,
-        guard=SlotGuard((0, 0), SlotMapCache(slot_map)),
-    )
+    fail_over_with_map(harness, slot_map)
     batches, remaining = harness.record_batches(), list(range(2 * page_count))
     for expected_count in (page_count, 0):
         for index in remaining:

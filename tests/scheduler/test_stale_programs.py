@@ -2,13 +2,11 @@
 
 import pytest
 
-from plas.deploy.policies import create_policy
 from plas.protocol import calls
 from plas.protocol.moves import PurgeStalePrograms
-from plas.protocol.slots import CellEntry, SlotMapCache, build_initial_map
-from plas.scheduler.core.shard import Shard
-from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.protocol.slots import CellEntry, build_initial_map
 from plas.store.interface import ProgramStatus
+from tests.scheduler.guarded_shard import fail_over_with_map
 from tests.scheduler.shard_harness import GATEWAY_PEER
 
 
@@ -21,12 +19,7 @@ def harness(build_harness):
     harness.send(calls.FinishProgram)
     slot_map = build_initial_map([CellEntry(1), CellEntry(1)])
     slot_map.assignment.shards[0] = (1, 0)
-    acquisition = harness.database.acquire_shard(0, harness.shard.epoch, 9)
-    harness.shard = Shard(
-        *(0, harness.settings, harness.limits, 1.0, harness.now, acquisition),
-        create_policy=create_policy,
-        guard=SlotGuard((0, 0), SlotMapCache(slot_map)),
-    )
+    fail_over_with_map(harness, slot_map)
     harness.commit()
     assert list_statuses(harness) == [ProgramStatus.DORMANT]
     return harness

@@ -86,6 +86,12 @@ class Transaction(msgspec.Struct):
         return not (self.programs or self.replies or self.commands)
 
 
+class TombstoneRange(msgspec.Struct):
+    """Every row of one tenant up to `last_key` is a tombstone."""
+
+    last_key: str
+
+
 class CommitQueue:
     """Holds the open transaction, and alone decides when a message leaves the shard.
 
@@ -100,6 +106,8 @@ class CommitQueue:
         self.in_flight: deque[Transaction] = deque()
         """The transactions whose batches the store is committing, oldest first."""
         self.reads = ReadQueue()
+        self.tombstone_ranges: dict[str, TombstoneRange] = {}
+        """By tenant. A commit that can write another kind of row for one removes its entry."""
         self._deferred_replies: deque[tuple[int, AnyReply, int]] = deque()
 
     def needs_commit(self) -> bool:
@@ -231,6 +239,12 @@ class CommitQueue:
         transaction = self.transaction
         self.transaction = Transaction(transaction.number + 1)
         transaction.reads = self.reads.take()
+        if transaction.moved_rows:
+            self.tombstone_ranges.clear()
+        elif self.tombstone_ranges:
+            for program in transaction.programs.values():
+                if not program.is_deleted:
+                    self.tombstone_ranges.pop(program.tenant, None)
         reply_bytes = 0
         while self._deferred_replies and reply_bytes < MAX_DEFERRED_REPLY_BYTES_PER_COMMIT:
             peer, reply, size_bytes = self._deferred_replies.popleft()

@@ -17,7 +17,7 @@ from plas.protocol.routing import build_program_key, split_program_key
 from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.call_index import CallIndex, decode_entries
-from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.commits import CommitQueue, TombstoneRange
 from plas.scheduler.core.history import decode_summary
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs, decode_snapshot
@@ -71,6 +71,11 @@ class Exporter:
 
     def list_programs(self, peer: int, request: ListPrograms) -> None:
         prefix = "" if request.tenant is None else build_program_key(request.tenant, "")
+        # Each pass of a tenant's deletion starts at the first key, and has a timeout.
+        tombstones = TombstoneRange(prefix)
+        if request.tenant is not None:
+            tombstones = self._commits.tombstone_ranges.setdefault(request.tenant, tombstones)
+        after_key = max(request.after_key or "", tombstones.last_key)
 
         def send_keys(keys: list[str], last_key: str | None) -> None:
             if prefix:
@@ -82,6 +87,8 @@ class Exporter:
         def send_stored_keys(result: ReadResult, _now: float) -> None:
             rows = [row for row in result.programs if row.key.startswith(prefix)]
             keys = [row.key for row in rows if not (prefix and row.status == ProgramStatus.DELETED)]
+            if rows and not keys and tombstones.last_key == after_key:
+                tombstones.last_key = rows[-1].key
             send_keys(keys, rows[-1].key if rows else None)
 
         if request.map_version > self._guard.slot_maps.current.version:
@@ -89,7 +96,7 @@ class Exporter:
         elif request.after_key is None:
             send_keys(list(self._programs.by_key), prefix)
         else:
-            read = ReadProgramKeys(request.after_key, LISTED_KEY_COUNT)
+            read = ReadProgramKeys(after_key, LISTED_KEY_COUNT)
             on_loss = partial(reply_not_ready, self._commits, peer, request.request_id)
             self._commits.reads.add(PendingRead("", "", read, send_stored_keys, on_loss=on_loss))
 
