@@ -12,5 +12,7 @@
 
 **Still open.** A program whose calls keep overlapping by more than the threshold prolongs the resize until they stop
 doing so. A program moves only without an attempt, so the alternatives are to abort a call or to delay one without limit.
+Both were built and undone: the first ran a call twice, and the second broke the progress bound. Starting new calls in the
+target would give one program's sequence numbers and service total two writers.
 
 **Tests.** tests/scheduler/test_export_deferral.py.

@@ -17,8 +17,10 @@ once, so that a program that takes no call still gets a successor.
 **Cost.** Idle inferred programs take memory in the target, as they did in the source.
 
 **Limit.** A branch with a call ID still splits beside such a running call. The source cannot see the target's call
-index, so two copies of the request could both be admitted. A conversation also splits if the source has a takeover
-between the export and the import.
+index, so two copies of the request could both be admitted. A fence in the source's memory would end at its takeover.
+A durable reservation in the target's index would give 404 for good if the gateway then failed. Waiting for the move would
+block the branch for the other call's whole duration. None of these was built. A conversation also splits if the source
+has a takeover between the export and the import.
 
 **Tests.** `test_conversation_without_ids_stays_one_program` in `tests/fault_simulation/test_resize_continuity.py`, and
 `test_resize_branches.py` beside it.
