@@ -43,7 +43,7 @@ def test_backward_step_of_the_clock_expires_no_fresh_program(server, monkeypatch
 
 def test_forward_step_of_the_clock_delays_expiry_for_one_retention_period(server, monkeypatch):
     unix_s, monotonic_s, cutoffs = time.time(), time.monotonic(), []
-    server._clock_offset_s = unix_s - monotonic_s
+    server._wall_clock._offset_s = unix_s - monotonic_s
     monkeypatch.setattr(server.shards[0], "expire_programs", lambda *times: cutoffs.append(times))
     for elapsed_s, step_s in ((0, 0), (10, 7200), (3700, 7200)):
         with monkeypatch.context() as patches:

@@ -2,14 +2,11 @@
 
 import asyncio
 import logging
-import math
 import secrets
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from itertools import count
-
-from msgspec.structs import replace
 
 from plas.policy.interface import PolicyFactory
 from plas.protocol import rpc
@@ -31,19 +28,19 @@ from plas.protocol.statistics import StoreStatus
 from plas.protocol.wire import Announcement, PeerRole, Ping, ToScheduler, WatchConnection
 from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
-from plas.scheduler.core.capacity import RecentMaximum
 from plas.scheduler.core.shard import Shard
 from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.server.clock import WallClock
 from plas.scheduler.server.departures import DepartureTracker
 from plas.scheduler.server.host_registry import HostRegistry
 from plas.scheduler.server.leases import LEASE_S
 from plas.scheduler.server.model_publisher import ModelPublisher
+from plas.scheduler.server.peers import Peers
 from plas.scheduler.server.pipeline import (
     MAX_COMMITS_IN_FLIGHT,
     CommitPipeline,
     choose_commit_interval_s,
 )
-from plas.scheduler.server.round_trips import PeerRoundTrips
 from plas.scheduler.server.slot_maps import StoredSlotMap
 from plas.scheduler.server.stats_reply import build_stats
 from plas.store.interface import (
@@ -58,16 +55,12 @@ from plas.store.rollback import RollbackDetector
 # Every request holds memory until its commit ends, which takes as long as an outage of the store.
 MAX_BACKLOG_BYTES = 128 << 20
 REQUEST_OVERHEAD_BYTES = 1024
-RESPONSIVE_SILENT_TICKS = 4
-MAX_SILENT_TICKS = 24
-MAX_SILENT_PING_INTERVALS = 3
 EXPIRY_INTERVAL_TICKS = 8
 STORE_STATUS_INTERVAL_S = 1.0
 FOLLOW_UP_TYPES = (Unsubscribe, SupplyPrompt)
 """These requests have no reply, and their ID is that of a waiting request."""
 
 logger = logging.getLogger(__name__)
-_NO_PING = Ping()
 
 
 class SchedulerServer:
@@ -95,38 +88,21 @@ class SchedulerServer:
         self._cell = cell
         self._store = store
         self._create_policy = create_policy
-        self._peers: dict[rpc.Connection, int] = {}
-        self._connections: dict[int, rpc.Connection] = {}
-        self._pings: dict[rpc.Connection, Ping] = {}
-        """The last ping of each peer."""
-        self._round_trips: PeerRoundTrips[int] = PeerRoundTrips()
-        self._watched_peers: dict[rpc.Connection, int] = {}
-        """By the connection that has sent a `WatchConnection` for the peer."""
-        self._slow_peers: set[int] = set()
-        self._silent_peers: set[int] = set()
-        self._leaseless_hosts: set[int] = set()
-        """Their engines cannot work, so shards do not hear them, and retry their calls."""
+        self._peers = Peers()
         self._unflushed_connections: set[rpc.Connection] = set()
         self._announced_change: tuple[int, int] | None = None
         self.slot_maps = StoredSlotMap(store, cell, config, self._apply_slot_map)
         self._model_publisher = ModelPublisher(cell, config, allows_model_rollback)
-        self._peer_ids = count()
         self._has_events = asyncio.Event()
         self._pipeline = CommitPipeline(store, self._apply_outcomes)
         self._inbox: list[tuple[rpc.Connection, list[ToScheduler]]] = []
         self._failure: Exception | None = None
         self._message_count = 0
         self._commit_interval_s = 0.0
-        # Close to other machines' clocks, so that stored wait clocks carry over, but never jumping.
-        self._clock_offset_s = time.time() - time.monotonic()
-        self._clock_lead_s = RecentMaximum(math.inf)
-        """Of that clock over Unix time, which can step, and with which the store stamps rows."""
+        self._wall_clock = WallClock()
 
     def read_clock(self) -> float:
-        return self._read_wall_clock() * self._config.time_scale
-
-    def _read_wall_clock(self) -> float:
-        return time.monotonic() + self._clock_offset_s
+        return self._wall_clock.get_time() * self._config.time_scale
 
     def add_shard(
         self, index: int, acquisition: Acquisition, remaining_lease_s: float = 0.0
@@ -160,7 +136,7 @@ class SchedulerServer:
     def apply_config(self, config: ClusterConfig) -> None:
         """Use the models, limits, tenants' settings and retention of a reloaded `config`."""
         self._config, self._model_publisher = config, ModelPublisher(self._cell, config)
-        self._host_registry.expire_hosts(self._read_wall_clock(), requires_replacement=False)
+        self._host_registry.expire_hosts(self._wall_clock.get_time(), requires_replacement=False)
         self._configure_shards()
 
     def _configure_shards(self) -> None:
@@ -207,19 +183,12 @@ class SchedulerServer:
         self._announced_change = change
 
     def accept_connection(self, connection: rpc.Connection) -> None:
-        peer = self._peers[connection] = next(self._peer_ids)
-        self._connections[peer] = connection
+        self._peers.add_connection(connection)
         connection.send(self._build_announcement())
 
     def forget_connection(self, connection: rpc.Connection) -> None:
         self._handle_inbox()
-        peer = self._peers.pop(connection)
-        del self._connections[peer]
-        self._pings.pop(connection, None)
-        self._round_trips.remove_peer(peer)
-        watched_peer = self._watched_peers.pop(connection, peer)
-        if connection.is_closed_by_peer and watched_peer in self._connections:
-            self._connections[watched_peer].is_closed_by_peer = True
+        peer, watched_peer = self._peers.remove_connection(connection)
         with self._stop_on_error():
             for shard in self.shards.values():
                 shard.handle_disconnect(peer)
@@ -227,15 +196,10 @@ class SchedulerServer:
                     shard.hosts.confirm_close(watched_peer)
 
     def count_responsive_peers(self, role: PeerRole) -> int:
-        node_ids = {
-            ping.node_id
-            for connection, ping in self._pings.items()
-            if ping.role == role and connection.silent_ticks <= RESPONSIVE_SILENT_TICKS
-        }
-        return len(node_ids)
+        return self._peers.count_responsive_peers(role)
 
     def close_connections(self) -> None:
-        for connection in list(self._peers):
+        for connection in list(self._peers.ids):
             connection.close()
 
     def receive_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
@@ -254,7 +218,7 @@ class SchedulerServer:
                 self._send_output(shard)
 
     def _handle_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
-        peer, now, shards = self._peers[connection], self.read_clock(), self.shards
+        peer, now, shards = self._peers.ids[connection], self.read_clock(), self.shards
         pipeline = self._pipeline
         for message in messages:
             if isinstance(message, Ping):
@@ -264,14 +228,14 @@ class SchedulerServer:
                 self.slot_maps.offer(message)
                 continue
             if isinstance(message, WatchConnection):
-                self._add_watch(connection, message.client_nonce)
+                self._peers.add_watch(connection, message.client_nonce)
                 continue
             shard = shards.get(message.shard)
             if shard is None:
                 if not isinstance(message, (ReportFrame, Hello, *FOLLOW_UP_TYPES)):
                     text = f"scheduler {self._name} does not own shard {message.shard}"
                     connection.send(Error(message.request_id, "not_owner", text))
-            elif peer in self._leaseless_hosts and isinstance(message, (ReportFrame, Hello)):
+            elif peer in self._peers.leaseless_hosts and isinstance(message, (ReportFrame, Hello)):
                 continue
             elif isinstance(message, ReportFrame):
                 shard.handle_frame(message, now)
@@ -297,47 +261,18 @@ class SchedulerServer:
             else:
                 shard.handle_resize_request(peer, message, now)
 
-    def _add_watch(self, watch: rpc.Connection, client_nonce: bytes) -> None:
-        for connection, peer in self._peers.items():
-            if connection.get_client_nonce() == client_nonce:
-                self._watched_peers[watch] = peer
-
     async def run_ticks(self) -> None:
         for tick in count():
             initial_message_count = self._message_count
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             with self._stop_on_error():
                 self._tick_shards(expires_programs=tick % EXPIRY_INTERVAL_TICKS == 0)
-            self._silent_peers.clear()
-            for connection, peer in list(self._peers.items()):
-                interval_s = self._pings.get(connection, _NO_PING).interval_s
-                if connection.silent_ticks * HEARTBEAT_INTERVAL_S > interval_s > 0:
-                    self._silent_peers.add(peer)
-                if self._watched_peers.get(connection) not in self._connections:
-                    connection.silent_ticks += 1
-                if connection.silent_ticks > MAX_SILENT_TICKS and self._is_ping_overdue(connection):
-                    connection.close()
+            self._peers.update_silent_peers(HEARTBEAT_INTERVAL_S)
             self._commit_interval_s = choose_commit_interval_s(
                 (self._message_count - initial_message_count) / HEARTBEAT_INTERVAL_S
             )
             self._announce(includes_remote_peers=False)
             self._has_events.set()
-
-    def _is_ping_overdue(self, connection: rpc.Connection) -> bool:
-        timeout_s = MAX_SILENT_PING_INTERVALS * self._pings.get(connection, _NO_PING).interval_s
-        return connection.silent_ticks * HEARTBEAT_INTERVAL_S > timeout_s
-
-    def _update_slow_peers(self) -> None:
-        self._leaseless_hosts = self._round_trips.find_leaseless_hosts()
-        previous_peers, self._slow_peers = self._slow_peers, self._round_trips.find_slow_peers()
-        for peer in (previous_peers ^ self._slow_peers) & self._connections.keys():
-            connection = self._connections[peer]
-            logger.warning(
-                "the link to the %s at %s is %s",
-                self._pings[connection].role,
-                connection.get_peer_host(),
-                "slow" if peer in self._slow_peers else "no longer slow",
-            )
 
     def _has_store(self) -> bool:
         """Return false once the other schedulers can have found this one's lease expired."""
@@ -345,26 +280,23 @@ class SchedulerServer:
 
     def _tick_shards(self, expires_programs: bool) -> None:
         now, retention_s = self.read_clock(), self._config.retention_s
-        wall_s = self._read_wall_clock()
-        self._clock_lead_s.window_s = retention_s or math.inf
-        self._clock_lead_s.record_value(round(wall_s - time.time()), wall_s)
-        self._update_slow_peers()
-        self._host_registry.expire_hosts(self._read_wall_clock())
-        self._departures.update(self._pings, self.scheduler_addresses, time.monotonic())
+        self._wall_clock.record_lead(retention_s)
+        self._peers.update_slow_peers()
+        self._host_registry.expire_hosts(self._wall_clock.get_time())
+        self._departures.update(self._peers.pings, self.scheduler_addresses, time.monotonic())
         lost_hosts = self._host_registry.list_lost_hosts()
         for shard in self.shards.values():
             shard.lost_hosts = lost_hosts
             shard.peak_node_counts = self._departures.get_peak_counts()
-            shard.waiters.silent_peers = self._silent_peers
+            shard.waiters.silent_peers = self._peers.silent_peers
             shard.hosts.renews_leases = self._has_store()
-            shard.hosts.mark_slow_links(self._slow_peers)
+            shard.hosts.mark_slow_links(self._peers.slow_peers)
             shard.tick(now)
             if self.restored_at_ms:
                 shard.purge_stale_programs()
             self._send_output(shard)
             if expires_programs and retention_s is not None:
-                lead_s = self._clock_lead_s.get_maximum()
-                shard.expire_programs(int(min(wall_s - lead_s, time.time()) - retention_s), lead_s)
+                shard.expire_programs(*self._wall_clock.compute_expiry_cutoff(retention_s))
 
     async def poll_store_status(self) -> None:
         while True:
@@ -436,7 +368,8 @@ class SchedulerServer:
 
     def _send_output(self, shard: Shard, max_in_flight: int = 0) -> Batch | None:
         """Send the messages of `shard`, and return its next batch if `max_in_flight` allows one."""
-        connections, ready = self._connections, shard.take_ready(self.read_clock(), max_in_flight)
+        connections = self._peers.connections
+        ready = shard.take_ready(self.read_clock(), max_in_flight)
         for peer, message in ready.messages:
             connection = connections.get(peer)
             if connection is not None:
@@ -456,7 +389,7 @@ class SchedulerServer:
         stats.load.store_age_s = time.monotonic() - self._store_status_at
         stats.load.missing_engine_counts = self._host_registry.count_missing_engines()
         stats.load.missing_server_urls = self._host_registry.list_missing_servers()
-        self._departures.update(self._pings, self.scheduler_addresses, time.monotonic())
+        self._departures.update(self._peers.pings, self.scheduler_addresses, time.monotonic())
         stats.load.departed_nodes = self._departures.list_nodes()
         settings = self._config.cells[self._cell]
         stats.load.missing_node_counts = self._departures.count_missing_nodes(settings)
@@ -479,24 +412,14 @@ class SchedulerServer:
         )
 
     def _announce(self, includes_remote_peers: bool = True) -> None:
-        announcement = self._build_announcement()
-        for connection, peer in self._peers.items():
-            if connection in self._watched_peers:
-                continue
-            if peer in self._slow_peers:
-                connection.send(replace(announcement, has_slow_link=True))
-            elif includes_remote_peers or self._pings.get(connection, _NO_PING).role != "remote":
-                connection.send(announcement)
+        self._peers.send_announcement(self._build_announcement(), includes_remote_peers)
 
     def _handle_ping(self, connection: rpc.Connection, ping: Ping) -> None:
-        self._pings[connection] = ping
+        self._peers.record_ping(connection, ping)
         for position in ping.positions:
             self._store.report_position(position)
-        if ping.echoed_at is not None:
-            round_trip_s = time.monotonic() - ping.echoed_at
-            self._round_trips.add_sample(self._peers[connection], ping.role, round_trip_s)
         if ping.host is not None:
-            self._host_registry.record_ping(ping.host, connection, self._read_wall_clock())
+            self._host_registry.record_ping(ping.host, connection, self._wall_clock.get_time())
         if ping.map_version < self.slot_maps.current.version:
             connection.send(self.slot_maps.current)
         if ping.role == "remote":

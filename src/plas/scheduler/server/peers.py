@@ -1,0 +1,102 @@
+"""A scheduler's connections: their peer IDs, and which of them are silent, slow or closed."""
+
+import logging
+import time
+from itertools import count
+
+from msgspec.structs import replace
+
+from plas.protocol import rpc
+from plas.protocol.wire import Announcement, PeerRole, Ping
+from plas.scheduler.server.round_trips import PeerRoundTrips
+
+RESPONSIVE_SILENT_TICKS = 4
+MAX_SILENT_TICKS = 24
+MAX_SILENT_PING_INTERVALS = 3
+
+logger = logging.getLogger(__name__)
+_NO_PING = Ping()
+
+
+class Peers:
+    def __init__(self) -> None:
+        self.ids: dict[rpc.Connection, int] = {}
+        self.connections: dict[int, rpc.Connection] = {}
+        self.pings: dict[rpc.Connection, Ping] = {}
+        """The last ping of each peer."""
+        self.slow_peers: set[int] = set()
+        self.silent_peers: set[int] = set()
+        self.leaseless_hosts: set[int] = set()
+        """Their engines cannot work, so shards do not hear them, and retry their calls."""
+        self._round_trips: PeerRoundTrips[int] = PeerRoundTrips()
+        self._watched_peers: dict[rpc.Connection, int] = {}
+        """By the connection that has sent a `WatchConnection` for the peer."""
+        self._new_ids = count()
+
+    def add_connection(self, connection: rpc.Connection) -> None:
+        peer = self.ids[connection] = next(self._new_ids)
+        self.connections[peer] = connection
+
+    def add_watch(self, watch: rpc.Connection, client_nonce: bytes) -> None:
+        for connection, peer in self.ids.items():
+            if connection.get_client_nonce() == client_nonce:
+                self._watched_peers[watch] = peer
+
+    def remove_connection(self, connection: rpc.Connection) -> tuple[int, int]:
+        """Return its peer, and the peer that it watches or else its own again."""
+        peer = self.ids.pop(connection)
+        del self.connections[peer]
+        self.pings.pop(connection, None)
+        self._round_trips.remove_peer(peer)
+        watched_peer = self._watched_peers.pop(connection, peer)
+        if connection.is_closed_by_peer and watched_peer in self.connections:
+            self.connections[watched_peer].is_closed_by_peer = True
+        return peer, watched_peer
+
+    def record_ping(self, connection: rpc.Connection, ping: Ping) -> None:
+        self.pings[connection] = ping
+        if ping.echoed_at is not None:
+            round_trip_s = time.monotonic() - ping.echoed_at
+            self._round_trips.add_sample(self.ids[connection], ping.role, round_trip_s)
+
+    def count_responsive_peers(self, role: PeerRole) -> int:
+        node_ids = {
+            ping.node_id
+            for connection, ping in self.pings.items()
+            if ping.role == role and connection.silent_ticks <= RESPONSIVE_SILENT_TICKS
+        }
+        return len(node_ids)
+
+    def update_silent_peers(self, tick_s: float) -> None:
+        """Count a tick of `tick_s`, and close the connections that have been silent too long."""
+        self.silent_peers.clear()
+        for connection, peer in list(self.ids.items()):
+            interval_s = self.pings.get(connection, _NO_PING).interval_s
+            if connection.silent_ticks * tick_s > interval_s > 0:
+                self.silent_peers.add(peer)
+            if self._watched_peers.get(connection) not in self.connections:
+                connection.silent_ticks += 1
+            is_overdue = connection.silent_ticks * tick_s > MAX_SILENT_PING_INTERVALS * interval_s
+            if connection.silent_ticks > MAX_SILENT_TICKS and is_overdue:
+                connection.close()
+
+    def update_slow_peers(self) -> None:
+        self.leaseless_hosts = self._round_trips.find_leaseless_hosts()
+        previous_peers, self.slow_peers = self.slow_peers, self._round_trips.find_slow_peers()
+        for peer in (previous_peers ^ self.slow_peers) & self.connections.keys():
+            connection = self.connections[peer]
+            logger.warning(
+                "the link to the %s at %s is %s",
+                self.pings[connection].role,
+                connection.get_peer_host(),
+                "slow" if peer in self.slow_peers else "no longer slow",
+            )
+
+    def send_announcement(self, announcement: Announcement, includes_remote_peers: bool) -> None:
+        for connection, peer in self.ids.items():
+            if connection in self._watched_peers:
+                continue
+            if peer in self.slow_peers:
+                connection.send(replace(announcement, has_slow_link=True))
+            elif includes_remote_peers or self.pings.get(connection, _NO_PING).role != "remote":
+                connection.send(announcement)
