@@ -12,6 +12,7 @@ tenant's mean, and nothing removed the rest when a program turned out to be shor
 backlog, and foreground calls on less than a quarter of the engines' time.
 
 **Cost.** Retries enter faster under such a light load. On a busier fleet, an overestimate still delays them
-until the tenant's mean has adapted.
+until the tenant's mean has adapted. An admitted program can still grow, so its idleness does not show that its estimate
+was too high. That case has an expected failure in `tests/policy/test_known_issues.py`.
 
 **Test.** `test_overestimated_programs_do_not_delay_retries_on_an_idle_fleet` and its variant for a light load, in `tests/policy/test_admission.py`.
