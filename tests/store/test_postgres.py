@@ -152,6 +152,25 @@ async def test_log_reuses_segments_and_skips_a_locked_one(
     assert await trim_log() == [19, 20, 21]
 
 
+async def test_segment_stays_until_a_dump_has_locked_it(
+    postgres: PostgresServer, store: PostgresStore
+) -> None:
+    query = "SELECT number FROM plas_cell_0.log_0"
+    await store.commit([build_batch(1)])
+    async with store._pool.use_connection() as connection:
+        await connection.execute("CALL trim_log(0, 0, 0)")
+        with psycopg.connect(postgres.url, application_name="pg_dump") as dump:
+            dump.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
+            dump.execute("SELECT")
+            await store.commit([build_batch(2, log_start=2, replay_start=2)])
+            await connection.execute("CALL update_archive(0)")
+            await connection.execute("CALL trim_log(0, 0, 0)")
+            assert dump.execute(query).fetchall() == [(1,)]
+            dump.commit()
+            await connection.execute("CALL trim_log(0, 0, 0)")
+    assert postgres.execute(query) == []
+
+
 async def test_segment_stays_while_another_shard_of_its_group_needs_it(
     store: PostgresStore,
 ) -> None:

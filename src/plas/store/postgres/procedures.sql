@@ -488,6 +488,17 @@ BEGIN
     INTO is_needed;
 END $$;
 
+-- pg_dump takes its snapshot before its locks, and TRUNCATE ignores snapshots. These columns are
+-- visible without privileges.
+CREATE FUNCTION is_dump_running() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pg_stat_clear_snapshot();
+    RETURN EXISTS (
+        SELECT FROM pg_stat_activity
+        WHERE datname = current_database() AND application_name = 'pg_dump'
+        AND backend_xmin IS NOT NULL);
+END $$;
+
 -- Truncates at most one segment of the shard's ring, and advances the ring's head. After that
 -- segment's lock it waits for none that a commit holds, so it cannot deadlock with one.
 CREATE PROCEDURE trim_log(
@@ -510,9 +521,9 @@ BEGIN
             CONTINUE WHEN pg_relation_size('log_' || i) = 0 OR is_segment_needed(i);
             BEGIN
                 EXECUTE format('LOCK log_%s', i);
-                IF NOT is_segment_needed(i) THEN  -- A commit can have added a row before the lock.
-                    EXECUTE format('TRUNCATE log_%s', i);
-                END IF;
+                EXIT WHEN is_segment_needed(i);  -- A commit can have added a row before the lock.
+                EXIT WHEN is_dump_running();
+                EXECUTE format('TRUNCATE log_%s', i);
             EXCEPTION WHEN lock_not_available THEN
             END;
             EXIT;
