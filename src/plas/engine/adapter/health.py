@@ -172,6 +172,7 @@ class CircuitBreaker:
         started_at = self._host.clock.get_time()
         await asyncio.sleep(PROBE_INTERVAL_S)
         outputs = await fetch_llama_outputs(self._client)
+        self._engine.requests.record_work(started_at)
         step_counts = (outputs.get(key, 0) - tokens for key, tokens in earlier.items() if tokens)
         if (step_count := max(step_counts, default=0)) > 0:
             self._record_step_time((self._host.clock.get_time() - started_at) / step_count)
@@ -200,6 +201,8 @@ class CircuitBreaker:
             requests.canary_sent_at = started_at
         if result.step_s is not None:
             self._record_step_time(result.step_s * clock.time_scale)
+        if is_working:
+            requests.record_work(clock.get_time() if result.is_answered else started_at)
         if is_working or is_ambiguous:
             self._healthy_until = asyncio.get_running_loop().time() + CANARY_TIMEOUT_S
         elif not requests.by_attempt or self._is_stalled(self._get_stall_timeout_s()):

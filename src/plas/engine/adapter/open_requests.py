@@ -199,11 +199,17 @@ class OpenRequests:
         """Return whether the request that has just ended ran beside another in its last second."""
         return now - self._concurrent_at < self._time_scale
 
+    def record_work(self, worked_at: float) -> None:
+        """A canary or a report of load has shown work, which opaque requests hide."""
+        if self._silence_started_at is not None:
+            self._silence_started_at = max(self._silence_started_at, worked_at)
+
     def is_stalled(self, timeout_s: float, now: float) -> bool:
-        """Return whether no open request has had a token for `timeout_s` beyond any prefill."""
+        """Return whether the server has shown no work for `timeout_s` beyond any prefill."""
         if self._silence_started_at is None or now - self._silence_started_at < timeout_s:
             return False
-        prefill_s = max(map(self.predict_prefill_s, self.prefilling.values()), default=0.0)
+        prefilling = (item for item in self.by_attempt.values() if item.can_be_prefilling(now))
+        prefill_s = max(map(self.predict_prefill_s, prefilling), default=0.0)
         return now - self._silence_started_at >= timeout_s + PREFILL_MARGIN * prefill_s
 
     def can_be_full_and_silent(self, now: float) -> bool:
