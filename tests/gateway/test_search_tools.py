@@ -43,3 +43,16 @@ def test_repeat_is_looked_up_as_an_earlier_release_has_translated_it(scripted, p
     stored, lookup = submits
     assert (lookup.is_lookup, lookup.body_hash) == (True, stored.body_hash)
     assert lookup.body_mac == restrict_body_mac(stored.body_mac, 3)
+
+
+def test_repeat_of_an_earlier_call_keeps_its_id_without_the_tool_search(scripted):
+    def send_request(*tools):
+        body = {"input": "a", "tools": [RESPONSES_TOOL, *tools]}
+        return scripted.send("POST", "/v1/responses", body, {"X-Program-Id": "p", "X-Call-Id": "c"})
+
+    original = send_request()
+    scripted.owner.send_call(scripted.owner.receive(calls.Submit))
+    repeat = send_request({"type": "tool_search", "execution": "client", "parameters": {}})
+    scripted.owner.send_error(scripted.owner.receive(calls.Submit), "call_id_reused")
+    scripted.owner.send_call(scripted.owner.receive(calls.Submit))
+    assert repeat.read_json()[1]["id"] == original.read_json()[1]["id"]

@@ -60,6 +60,9 @@ class Renderer(ABC):
     @abstractmethod
     def _render_final_events(self, call: Call) -> bytes: ...
 
+    def adopt_translation(self, earlier: "Renderer") -> None:  # noqa: B027
+        """Render a call whose tools an earlier translation version has given to `earlier`."""
+
     def translate_error(self, error: HttpError) -> HttpError:
         return error
 

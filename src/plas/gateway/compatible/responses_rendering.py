@@ -147,6 +147,11 @@ class ResponseRenderer(Renderer):
         self._response.error = {"code": code, "message": message}
         return events + self._render_event("failed", response=self._response)
 
+    def adopt_translation(self, earlier: Renderer) -> None:
+        assert isinstance(earlier, ResponseRenderer)
+        self._id.tools_digest = earlier._id.tools_digest
+        self._translated_tools = earlier._translated_tools
+
     def translate_error(self, error: HttpError) -> HttpError:
         if self._is_streaming and is_context_overflow(error):
             # Some versions of Codex recognize an overflow only by this event.

@@ -147,7 +147,9 @@ class Submission(msgspec.Struct):
         data, prompts = self.body, self.gateway.prompts
         if self.earlier_body:
             request = self.decode(prompts, self.earlier_body, None, False, self.translation_version)
-            request.renderer = self.renderer or request.renderer  # It echoes the client's fields.
+            if self.renderer:  # It echoes the client's fields.
+                self.renderer.adopt_translation(request.renderer)
+                request.renderer = self.renderer
             self.start(request, self.earlier_body)
             return
         # A reply alias includes the input that precedes the last output.
