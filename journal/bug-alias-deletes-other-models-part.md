@@ -11,7 +11,7 @@ check that the program had used it.
 **Fix.** Each shard now applies the rule by which it continues a program under that alias. If every shard reports no
 such program, the request goes to the alias's present model alone.
 
-**Cost.** A second round trip in that case. A deleted part stops that step, so that a repeated `DELETE` cannot reach
-another part. A part that has never used the alias then needs its model's name.
+**Cost.** A second round trip in that case. A deleted part that has used the alias stops that step, so that a repeated
+`DELETE` cannot reach another part. See also bug-moved-alias-misses-parts.md.
 
 **Tests.** tests/models/test_moved_aliases.py.

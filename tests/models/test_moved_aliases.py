@@ -45,3 +45,24 @@ def test_moved_alias_keeps_the_model_in_which_the_program_has_used_it(fleet):
         submit_call(fleet, "p", name, name).raise_for_status()
     assert fleet.reload(REPOINTED_ALIASES).returncode == 0
     check_alias_selects_one_part(fleet, "agent", "small")
+
+
+def test_moved_alias_reaches_parts_that_have_not_recorded_it(fleet):
+    def get_status(method, path, model="agent"):
+        return fleet.http.request(method, f"/v1/programs/{path}?model={model}").status_code
+
+    fleet.start(ALIASES)
+    for program_id, name in (("a", "large"), ("a", "small"), ("b", "large"), ("c", "agent")):
+        submit_call(fleet, program_id, name, name).raise_for_status()
+    assert get_status("GET", "b/calls/large") == 200
+    assert fleet.reload(REPOINTED_ALIASES).returncode == 0
+    assert get_status("DELETE", "a", "large") == 200
+    assert get_status("GET", "a/calls/small") == 200
+    assert [get_status("DELETE", "a") for _ in range(2)] == [200, 410]
+    assert get_status("DELETE", "b") == 404
+    assert [get_status("GET", path) for path in ("b", "b/results", "b/calls/large")] == [200] * 3
+    retirement = '[models.large]\nretired = true\n[models.small]\naliases = ["agent"]\n'
+    assert fleet.reload(retirement).returncode == 0
+    submit_call(fleet, "c", "unnamed", None).raise_for_status()
+    assert get_status("DELETE", "c") == 200
+    assert get_status("GET", "c/calls/unnamed", "small") == 410

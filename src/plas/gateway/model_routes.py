@@ -97,6 +97,16 @@ class ModelRoutes:
             return sorted({step.model_index for step in route})
         raise self.build_unknown_model_error(requested_name)
 
+    def list_former_indexes(self, alias: str) -> list[int]:
+        """Return the other models that `alias` has selected, except by accepting any name."""
+        indexes = {
+            index
+            for models in self.table.former_models
+            if (index := find_model(models, alias)) is not None
+            and not models[index].accepts_any_name
+        }
+        return sorted(indexes - {find_model(self.table.models, alias)})
+
     def is_successor(self, model_index: int, name: str) -> bool:
         """Return whether `name` belongs to another model than `model_index`, which it reaches."""
         return self.table.models[model_index].name != name and self.table.has_model(name)

@@ -56,7 +56,8 @@ class ProgramSearch:
     Calls and results cannot be combined, so their search begins with the model that has the name.
 
     An alias that has meant several models reaches the parts that have used it. If no model has such
-    a part, not even a deleted one, it selects its present model.
+    a part, not even a deleted one, it selects its present model. A read then tries its former
+    models, since a part does not record the names under which it was only read or joined.
     """
 
     def __init__(
@@ -80,14 +81,16 @@ class ProgramSearch:
         self._is_checking_parts = False
         self._skips_successors = False
         self._requires_alias = False
+        self._former_indexes: list[int] = []
 
     def start(self, is_fallback: bool = False) -> None:
         routes, request = self._owners.model_routes, self._request
         indexes = routes.list_model_indexes(self._model_name)
         is_alias = bool(self._model_name) and not routes.table.has_model(self._model_name)
+        self._former_indexes = []
         if is_alias and is_fallback:
-            indexes = [routes.select_model_index(self._model_name)]
-        self._requires_alias = is_alias and len(indexes) > 1
+            indexes, self._former_indexes = self._list_fallback_indexes()
+        self._requires_alias = is_alias and not is_fallback and len(indexes) > 1
         request.table_version = routes.table.version
         self._is_finding_call = isinstance(request, calls.CancelCall) and len(indexes) > 1
         own_indexes = [
@@ -137,6 +140,9 @@ class ProgramSearch:
                 self.start()
             elif self._needs_fallback():
                 self.start(is_fallback=True)
+            elif self._former_indexes and self._is_program_missing():
+                indexes, self._former_indexes = self._former_indexes, []
+                self._start_branches(self._request, indexes)
             else:
                 self._send_combined_outcome(call_count)
         except Exception as error:
@@ -144,10 +150,20 @@ class ProgramSearch:
 
     def _needs_fallback(self) -> bool:
         if self._requires_alias:
-            index = find_model(self._owners.model_routes.table.models, self._model_name)
-            missing_count = sum(error.code == "program_not_found" for error in self._errors)
-            return index is not None and missing_count == len(self._branches)
+            return self._is_program_missing() and any(self._list_fallback_indexes())
         return self._skips_successors and any(error.status in (404, 410) for error in self._errors)
+
+    def _is_program_missing(self) -> bool:
+        missing_count = sum(error.code == "program_not_found" for error in self._errors)
+        return missing_count == len(self._branches)
+
+    def _list_fallback_indexes(self) -> tuple[list[int], list[int]]:
+        """Return the models to ask if no part has used the alias, and those to ask after them."""
+        routes = self._owners.model_routes
+        is_read = isinstance(self._request, calls.GetCall | calls.GetResults | calls.GetProgram)
+        former_indexes = routes.list_former_indexes(self._model_name) if is_read else []
+        index = find_model(routes.table.models, self._model_name)
+        return (former_indexes, []) if index is None else ([index], former_indexes)
 
     def _start_branches(self, request: calls.Request, model_indexes: list[int]) -> None:
         self._branches, self._replies, self._errors = [], [], []

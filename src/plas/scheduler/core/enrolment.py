@@ -38,6 +38,7 @@ class Enrolment:
     ) -> None:
         self.model_table: ModelTable | None = None
         """None in a simulation, whose shard takes the model of its first engine."""
+        self.model_index = 0
         self._policy = policy
         self._hosts = hosts
         self._programs = programs
@@ -82,7 +83,7 @@ class Enrolment:
     def apply_model_table(self, table: ModelTable, cell: int, now: float) -> None:
         """Serve the model of `cell`. While that has no name, the stored model remains."""
         was_retired = self.model_table and self.model_table.get_cell_model(cell).is_retired
-        self.model_table = table
+        self.model_table, self.model_index = table, table.get_model_index(cell)
         previous_name, model = self._hosts.model, table.get_cell_model(cell)
         if model.is_retired:
             self._cancel_open_calls(f"the model {model.name!r} is retired", now)

@@ -73,7 +73,7 @@ class RequestHandler:
     ) -> None:
         request_type, table = type(request), self._enrolment.model_table
         try:
-            route_check.check_search(table, program, request)
+            route_check.check_search(table, self._enrolment.model_index, program, request)
             # The call index lacks the ID of an inferred call, so a successor can admit it.
             if program.is_deleted and not (type(request) is calls.Submit and request.is_inferred):
                 if type(request) is calls.Submit and not request.is_indexed:

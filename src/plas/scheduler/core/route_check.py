@@ -2,7 +2,7 @@
 
 from plas.protocol.call_keys import DIGEST_BYTES, hash_id, split_bytes
 from plas.protocol.calls import GetCall, NameFilteredRequest, ProgramRequest, SearchRequest, Submit
-from plas.protocol.models import ModelTable, RouteMode, RouteObstacle
+from plas.protocol.models import ModelTable, RouteMode, RouteObstacle, find_model
 from plas.scheduler.core.state import Program
 from plas.scheduler.core.submission import (
     UNRECORDED_MODEL_NAME,
@@ -17,26 +17,27 @@ _HAS_NAMES_ID = "\x00"
 _NAME_ID_PREFIX = "\x01"
 
 
-def check_search(table: ModelTable | None, program: Program, request: ProgramRequest) -> None:
+def check_search(
+    table: ModelTable | None, model_index: int, program: Program, request: ProgramRequest
+) -> None:
     """Raise `RequestError` if the gateway can have omitted a model, or asked the wrong one."""
     version = request.table_version if isinstance(request, SearchRequest) else None
     if version is not None and table and version < table.version and table.needs_routes():
         raise _build_table_error()
     name = request.required_model_name if isinstance(request, NameFilteredRequest) else ""
-    if name and program.call_count and name not in program.model_names:
-        is_alias = table is not None and not table.has_model(name)
-        if is_alias and has_used_model_name(program, name):  # Its calls continue this part.
-            return
+    if name and table is not None and not table.has_model(name):
+        if not _matches_alias(table, model_index, program, name):
+            raise _build_unused_name_error(program, name)
+    elif name and program.call_count and name not in program.model_names:
         names = (item for item in program.model_names if item != UNRECORDED_MODEL_NAME)
         first_name = next(names, "")
-        if not (is_alias or first_name or program.is_deleted or isinstance(request, GetCall)):
+        if not (first_name or program.is_deleted or isinstance(request, GetCall)):
             raise RequestError(
                 "model_required",
                 f"program {request.program_id!r} has a part outside the model {name!r} without "
                 "a model name; omit the query parameter `model`, or name that part's model",
             )
-        message = f"program {request.program_id!r} has no call for the model {name!r}"
-        raise RequestError("program_not_found", message)
+        raise _build_unused_name_error(program, name)
 
 
 def check_unnamed_call(table: ModelTable | None, program: Program, request: Submit) -> None:
@@ -68,10 +69,8 @@ def check_deleted_program(table: ModelTable | None, program: Program, request: S
     step = request.route_step
     if step is None or step.mode == RouteMode.CREATE:
         return
-    hashes, name = set(split_bytes(program.deleted_id_hashes, DIGEST_BYTES)), step.requested_name
-    matches_any_name = not name or hash_id(_HAS_NAMES_ID) not in hashes
-    has_used_name = matches_any_name or hash_id(_NAME_ID_PREFIX + name) in hashes
-    if has_used_name and hash_id(request.call_id) in hashes:
+    hashes = set(split_bytes(program.deleted_id_hashes, DIGEST_BYTES))
+    if _has_tombstone_name(hashes, step.requested_name) and hash_id(request.call_id) in hashes:
         return
     if table is not None and step.table_version != table.version:
         raise _build_table_error()
@@ -133,6 +132,20 @@ def record_model_name(program: Program, request: Submit) -> None:
         program.model_names = (*names, step.requested_name)
 
 
+def _matches_alias(table: ModelTable, model_index: int, program: Program, alias: str) -> bool:
+    """Return whether this part has used `alias`, or can continue its part in a retired model."""
+    if program.is_deleted:
+        return _has_tombstone_name(set(split_bytes(program.deleted_id_hashes, DIGEST_BYTES)), alias)
+    if program.model_names == ("",) and find_model(table.models, alias) == model_index:
+        return any(table.models[step.model_index].is_retired for step in table.build_route(alias))
+    return has_used_model_name(program, alias)
+
+
+def _has_tombstone_name(hashes: set[bytes], name: str) -> bool:
+    matches_any_name = not name or hash_id(_HAS_NAMES_ID) not in hashes
+    return matches_any_name or hash_id(_NAME_ID_PREFIX + name) in hashes
+
+
 def _has_recorded_names(program: Program) -> bool:
     return bool(program.model_names) and program.model_names[0] != UNRECORDED_MODEL_NAME
 
@@ -144,6 +157,11 @@ def _lacks_dependency(program: Program, request: Submit) -> bool:
 
 def _build_model_error(obstacle: RouteObstacle) -> RequestError:
     return RequestError("other_model", "the call belongs to another model", obstacle=obstacle)
+
+
+def _build_unused_name_error(program: Program, name: str) -> RequestError:
+    message = f"program {program.program_id!r} has no call for the model {name!r}"
+    return RequestError("program_not_found", message)
 
 
 def _build_table_error() -> RequestError:
