@@ -10,7 +10,7 @@ from plas.gateway.compatible.earlier_translations import (
     restrict_body_mac,
 )
 from plas.gateway.compatible.programs import find_schema_6_program
-from plas.gateway.compatible.requests import CompletionRequest, Parent
+from plas.gateway.compatible.requests import TRANSLATION_VERSION, CompletionRequest, Parent
 from plas.gateway.compatible.responses_chain import find_tools_message
 from plas.gateway.hashing import KEY_BYTES, KEY_ID_BYTES
 from plas.gateway.http.exchange import HttpError
@@ -21,20 +21,32 @@ from plas.protocol.call_keys import get_root
 if TYPE_CHECKING:
     from plas.gateway.compatible.submission import Submission
 
+_NEW_CALL = HttpError(404, "call_not_found", "no earlier release has admitted the call")
+"""As a `Submission.rejection`, this admits the call once the lookups have failed."""
+
+
+def look_up_in_parent_program(submission: "Submission") -> None:
+    """Releases before 0.4.0 ran a follow-up in its parent's program, whatever its session."""
+    submission.has_tried_parent_program = True
+    look_up_earlier_translation(submission, _NEW_CALL)
+
 
 def look_up_earlier_translation(submission: "Submission", error: HttpError) -> None:
     """Raise the request's first `error`, unless an earlier release can have admitted it."""
     rejection = submission.rejection or error
-    if not submission.gateway.owners.model_routes.table.may_have_earlier_calls:
+    earlier = None
+    if submission.gateway.owners.model_routes.table.may_have_earlier_calls:
+        path, version = submission.exchange.path, submission.translation_version
+        earlier = find_earlier_body(path, submission.body, version)
+    if earlier is not None:
+        submission.rejection, submission.earlier_body = rejection, earlier.data
+        submission.translation_version = earlier.translation_version
+    elif rejection is _NEW_CALL:
+        submission.rejection, submission.earlier_body = None, b""
+        submission.translation_version = TRANSLATION_VERSION
+    else:
         raise rejection
-    earlier = find_earlier_body(
-        submission.exchange.path, submission.body, submission.translation_version
-    )
-    if earlier is None:
-        raise rejection
-    submission.rejection, submission.route_step = rejection, None
-    submission.has_tried_other_secret, submission.earlier_body = False, earlier.data
-    submission.translation_version = earlier.translation_version
+    submission.has_tried_other_secret, submission.route_step = False, None
     submission.run_decoding_step(submission.decode_and_start)
 
 

@@ -14,6 +14,7 @@ from plas.gateway.compatible.earlier_lookups import (
     compare_parent_tools,
     list_other_roots,
     look_up_earlier_translation,
+    look_up_in_parent_program,
 )
 from plas.gateway.compatible.earlier_translations import restrict_body_mac
 from plas.gateway.compatible.history import (
@@ -118,6 +119,7 @@ class Submission(msgspec.Struct):
     """`body` as rewritten for an earlier `translation_version`."""
     has_tried_other_secret: bool = False
     has_tried_source: bool = False
+    has_tried_parent_program: bool = False
     # `start` sets these.
     model: str = ""
     parent: Parent | None = None
@@ -257,7 +259,8 @@ class Submission(msgspec.Struct):
                 f"`previous_response_id` belongs to program {parent.program_id!r}, "
                 f"but a header names program {self.explicit_program_id!r}"
             )
-        self.submit.program_id = parent.program_id
+        fork_root = self._find_fork_root(parent)
+        self.submit.program_id = fork_root or parent.program_id
         if parent.is_inferred and self.explicit_program_id is None:
             self._mark_inferred(call)
         submit = self.submit
@@ -265,12 +268,14 @@ class Submission(msgspec.Struct):
             mac, end = submit.body_mac, KEY_ID_BYTES + KEY_BYTES
             digest = sha256(mac[:end] + parent.new_instructions.encode()).digest()
             submit.body_mac = mac[:KEY_ID_BYTES] + digest[:KEY_BYTES] + mac[end:]
-        elif parent.model_index == self.renderer.model_index:
+        elif parent.model_index == self.renderer.model_index and not fork_root:
             self._send_submit()
             return
         # A result can outlive the text of its parent, which only an admission therefore reads.
         if submit.route_step is not None and submit.route_step.mode == RouteMode.JOIN:
             send = partial(self._send_instead, submit)
+        elif fork_root and not self.has_tried_parent_program:
+            send = partial(look_up_in_parent_program, self)
         else:
             send = partial(self._submit_copy, parent, submit)
         if self.has_generated_id:
@@ -278,7 +283,13 @@ class Submission(msgspec.Struct):
         elif self.rejection is not None:
             self._send_submit()
         else:
-            self._look_up_call(parent.program_id, send)
+            self._look_up_call(submit.program_id, send)
+
+    def _find_fork_root(self, parent: Parent) -> str | None:
+        """Return the request's session if it has other call IDs than the program of `parent`."""
+        if self.has_generated_id or self.earlier_body or not (self.session and parent.is_inferred):
+            return None
+        return None if self.session.root == get_root(parent.program_id) else self.session.root
 
     def _mark_inferred(self, call: CallInput) -> None:
         submit, session = self.submit, self.session
