@@ -339,3 +339,14 @@ async def test_dropped_database_is_a_permanent_error(postgres: PostgresServer) -
     with pytest.raises(StorePermanentError, match="does not exist"):
         await retry_until_available(lambda: store.commit([build_batch(1)]))
     await store.close()
+
+
+async def test_store_works_under_a_publication_of_all_tables(postgres: PostgresServer) -> None:
+    postgres.execute("CREATE PUBLICATION changes FOR ALL TABLES")
+    store = PostgresStore(postgres.url, 0)
+    try:
+        await open_and_acquire(store)
+        assert await store.exchange_slot_map(1, b"map", LAYOUT.shard_count) == b"map"
+    finally:
+        postgres.execute("DROP PUBLICATION changes")
+        await store.close()

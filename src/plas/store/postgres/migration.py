@@ -124,6 +124,7 @@ def _build_transaction(schema: str, layout: Layout, version: int, script: str) -
             IF (SELECT schema_version FROM layout) >= {version} THEN RAISE duplicate_table; END IF;
         END $$;
         LOCK schedulers, shards, archive_positions;
+        ALTER TABLE layout REPLICA IDENTITY FULL;  -- A publication rejects the UPDATE otherwise.
         UPDATE layout SET schema_version = {version};
         UPDATE shards SET epoch = epoch + 1 WHERE epoch > 0;
         {_DROP_ROUTINES}
