@@ -16,4 +16,8 @@ attempts. An engine that is already draining can move in the same way. Attempt I
 only be suspended as a whole, so they are aborted if the new shard gives no lease for 30 s or, on a simulated engine, if
 their own lease ends. Both need a second fault before those calls end.
 
+**Regression**, found by a second model. After a second failure, a donor drained an engine that could not move again yet,
+and the empty shard waited for long calls. Such an engine is no longer drained. If no other one arrives in 5 s, its former
+shard's attempts are aborted, so that it can move.
+
 **Tests.** tests/fault_simulation/test_empty_shards.py, on simulated engines and on servers.

@@ -125,3 +125,20 @@ def test_failure_of_the_engine_retries_the_calls_of_both_shards(scenario, monkey
     scenario.fleet.stop(roles=["engine"])
     scenario.fleet.start(roles=["engine"])
     scenario.check_completion()
+
+
+@pytest.mark.parametrize("scenario", [Fleet], indirect=True)
+def test_empty_shard_gets_an_engine_that_is_still_in_an_earlier_move(scenario, monkeypatch):
+    [host] = [
+        host for host in scenario.hosts if host._groups[0].engines and host is not scenario.host
+    ]
+    [engine] = host._groups[0].engines.values()
+    host._groups[0].abort_attempts(engine.spec.engine, host.clock.get_time())
+    with monkeypatch.context() as patch:
+        patch.setattr(host, "_schedule_flush", lambda: None)
+        host.remove_engine(engine, "crashed")
+        host.add_engine(engine, 1)
+    monkeypatch.setattr(host._groups[1], "list_movable_engines", list)
+    scenario.run_for(12)
+    assert scenario.host._groups[0].list_movable_engines() == [scenario.engine.spec.engine]
+    scenario.check_completion()

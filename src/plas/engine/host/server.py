@@ -17,6 +17,7 @@ from plas.engine.host.ledger import LEDGER_INTERVAL_S, Ledger
 from plas.engine.host.moved_engine import EngineMoves
 from plas.engine.host.rebalancing import (
     CHECK_INTERVAL_S,
+    MAX_EMPTY_CHECK_COUNT,
     Rebalancer,
     ShardLoad,
     choose_destinations,
@@ -275,7 +276,14 @@ class EngineHost:
             group = self._groups[shard]
             attempt_counts = Counter(dispatch.engine for dispatch in group.dispatches.values())
             indexes = sorted(group.list_movable_engines(), key=attempt_counts.__getitem__)
-            indexes.sort(key=group.moved_engines.__contains__)  # These cannot move again yet.
+            # These cannot move again before the attempts of their former shards have ended.
+            moved = [
+                group.moved_engines[index] for index in indexes if index in group.moved_engines
+            ]
+            indexes = [index for index in indexes if index not in group.moved_engines]
+            is_overdue = self._rebalancer.empty_check_count >= MAX_EMPTY_CHECK_COUNT
+            if donor is not None and is_overdue and moved and not indexes:
+                moved[0].source.abort_attempts(moved[0].spec.engine, now)
             for index in indexes[:engine_count]:
                 logger.info("draining %s from shard %d", group.engines[index].spec.name, shard)
                 group.drain_engine(index, is_rebalancing=True)
