@@ -8,6 +8,7 @@ import pytest
 from plas.engine.adapter import health
 from plas.engine.adapter.canary import CanaryResult
 from plas.engine.adapter.client import ServerError
+from plas.engine.adapter.connection import ConnectError
 from plas.protocol.segments import pack_segment
 from tests.engine.server_harness import Harness
 
@@ -41,3 +42,26 @@ def test_unstreamed_prefill_can_exceed_its_prediction():
     for ratio, expected in ((3, False), (6, True)):
         requests.update_predictions(ratio * prefill_s)
         assert requests.is_stalled(prefill_s, ratio * prefill_s) == expected
+
+
+@pytest.mark.parametrize(
+    ("cause", "expected_s"), [(ConnectionRefusedError, 140), (TimeoutError, 20)]
+)
+def test_unstreamed_request_outlasts_a_graceful_stop_of_its_server(cause, expected_s):
+    async def fail_canary():
+        harness.now += 20
+        error = ConnectError()
+        error.__cause__ = cause()
+        raise ServerError("no connection") from error
+
+    async def wait_for_fault():
+        host = Mock(clock=Mock(get_time=lambda: harness.now, time_scale=1.0))
+        fields = {"info": harness.info, "model": Mock(), "stall_timeout_s": 8.0}
+        breaker = health.CircuitBreaker(host, harness.engine, Mock(), **fields)
+        breaker._wait_for_check_trigger, breaker._test_server = AsyncMock(), fail_canary
+        await breaker.wait_for_fault()
+
+    harness = Harness()
+    harness.dispatch_call(0, is_streaming=False)
+    asyncio.run(wait_for_fault())
+    assert harness.now == expected_s

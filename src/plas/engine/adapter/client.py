@@ -58,6 +58,12 @@ class ServerError(Exception):
     def is_unreachable(self) -> bool:
         return isinstance(self.__cause__, ConnectError)
 
+    def is_connection_refused(self) -> bool:
+        cause = self.__cause__
+        return isinstance(cause, ConnectError) and isinstance(
+            cause.__cause__, ConnectionRefusedError
+        )
+
     def get_work_extent(self) -> WorkExtent:
         if self.status is None:
             return "none" if self.is_unreachable() else "unknown"

@@ -34,6 +34,8 @@ SILENCE_TIMEOUT_S = 2.0
 STALL_TIMEOUT_S = 8.0
 AMBIGUOUS_SILENCE_TIMEOUT_S = 30.0
 """Wall seconds without any token after which a server that can be full gets no new requests."""
+GRACEFUL_STOP_TIMEOUT_S = 128.0
+"""Wall seconds in which a server that refuses connections can complete its silent requests."""
 SOLE_SERVER_STALL_RATIO = 16
 """The calls of a cell's only server have nowhere to move, so it gets this many stall timeouts. A
 server with one slot and a slow prefill looks the same as one that hangs."""
@@ -114,7 +116,10 @@ class CircuitBreaker:
             try:
                 is_answered = await self._test_server()
             except ServerError as fault:
-                if not self._engine.requests.by_attempt or self._is_stalled(self._stall_timeout_s):
+                requests, timeout_s = self._engine.requests.by_attempt, self._stall_timeout_s
+                if fault.is_connection_refused() and any(r.is_opaque for r in requests.values()):
+                    timeout_s = max(timeout_s, GRACEFUL_STOP_TIMEOUT_S)
+                if not requests or self._is_stalled(timeout_s):
                     return fault
                 if not self._is_open:
                     logger.warning("%s gets no new requests: %s", self._engine.spec.name, fault)
