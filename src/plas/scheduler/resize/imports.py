@@ -2,7 +2,6 @@
 
 from collections import deque
 from collections.abc import Callable
-from functools import partial
 
 import msgspec
 
@@ -49,6 +48,11 @@ class Importer:
             stored = result.programs[0] if result.programs else None
             self._commits.add_reply(peer, self._store_page(request, stored, now))
 
+        def reject_page(now: float) -> None:
+            self._loading_keys.remove(key)
+            self._backlog_bytes -= page_bytes
+            reply_not_ready(self._commits, peer, request.request_id, now)
+
         if request.page.call_keys:  # Release 0.2.0 can have moved the program without them.
             self._commits.add_call_keys(key, request.page.call_keys)
         if request.move.call_keys:
@@ -63,10 +67,9 @@ class Importer:
         else:
             self._loading_keys.add(key)
             self._backlog_bytes += page_bytes
-            on_loss = partial(reply_not_ready, self._commits, peer, request.request_id)
-            self._commits.reads.add(
-                PendingRead(*split_program_key(key), ReadProgram(key), store_page, on_loss=on_loss)
-            )
+            read = PendingRead(*split_program_key(key), ReadProgram(key), store_page)
+            read.on_loss = reject_page
+            self._commits.reads.add(read)
 
     def _is_backlog_full(self) -> bool:
         while self._stored_pages and self._stored_pages[0][0] <= self._commits.completed_number:
