@@ -6,6 +6,7 @@ from plas.protocol import calls
 from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.settings import Limits
 from plas.scheduler.log.writer import SAVE_INTERVAL_S
+from tests.scheduler.test_retries import submit
 
 RETENTION_S = 20
 
@@ -128,3 +129,14 @@ def test_cancelled_attempt_on_the_last_host_does_not_keep_its_program(harness):
     harness.advance(2 * RETENTION_S)
     harness.shard.expire_programs(int(harness.now - RETENTION_S))
     assert isinstance(harness.send(calls.GetCall, "c0")[0], calls.Error)
+
+
+def test_undelivered_result_outlasts_a_retention_below_the_retry_window(harness):
+    harness.unsubscribe(submit(harness, "first"))
+    harness.host.complete_next()
+    advance_with_retention(harness, 2 * RETENTION_S)
+    [reply] = submit(harness, "retry", is_retry=True)
+    assert reply.program_id == "program-first"
+    advance_with_retention(harness, 1)
+    harness.program_id = reply.program_id
+    assert harness.send(calls.GetCall, "first")[0].code == "program_deleted"

@@ -419,11 +419,14 @@ class Shard:
         self._commits.reads.add(PendingRead("", "", read, delete_programs))
 
     def _expire_idle_programs(self, active_before: float) -> None:
-        for program in list(islice(self.programs.idle.values(), EXPIRY_BATCH_SIZE)):
+        delivered = (item for item in self.programs.idle.values() if not item.abandonments)
+        for program in list(islice(delivered, EXPIRY_BATCH_SIZE)):
             readable_at = max(program.last_active_at, self._commit_stalled_at)
             # A finished program is about to get a row, which has the time of its end.
             is_due = readable_at < active_before and program.expects_calls()
             is_due &= program.key not in self._loader.loading
+            # The commit of a claim also reads the result.
+            is_due = is_due and not self.has_uncommitted_change(program.key)
             if is_due and self._commits.reserve_snapshot(program):
                 self.lifecycle.delete_program(program, self._ticked_at)
 
