@@ -1,10 +1,21 @@
 """A resubmission finds its own result although another model has the same call ID."""
 
+import pytest
+
 from tests.models.fleet import ALIASES, build_messages
 from tests.models.test_rollouts import get_error_code, submit_call
 
 
-def test_resubmission_without_a_model_prefers_the_part_with_such_calls(fleet):
+@pytest.mark.parametrize(
+    "is_other_part_deleted",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="its tombstone answers")),
+    ],
+)
+def test_resubmission_without_a_model_prefers_the_part_with_such_calls(
+    fleet, is_other_part_deleted
+):
     def submit_unnamed_call(call_id):
         body = {"messages": build_messages(call_id), "max_tokens": 5}
         response = fleet.http.put(f"/v1/programs/p/calls/{call_id}?wait_s=60", json=body)
@@ -14,6 +25,10 @@ def test_resubmission_without_a_model_prefers_the_part_with_such_calls(fleet):
     submit_call(fleet, "p", "first", "large").raise_for_status()
     result = submit_unnamed_call("shared")
     submit_call(fleet, "p", "shared", "small").raise_for_status()
+    if is_other_part_deleted:
+        fleet.http.delete("/v1/programs/p?model=small").raise_for_status()
+        assert submit_unnamed_call("shared") == result
+        return
     assert submit_unnamed_call("shared") == result
     result = submit_call(fleet, "p", "unique", "small").raise_for_status().json()
     assert submit_unnamed_call("unique") == result
