@@ -121,6 +121,12 @@ def test_chunked_body_follows_100_continue(server):
     assert read_until_closed(client).endswith(b"\r\n\r\nabc")
 
 
+def test_framing_of_small_chunks_does_not_count_as_headers(server):
+    head = b"POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\nConnection: close\r\n\r\n"
+    response = server.request(head + b"1\r\na\r\n" * 100_000 + b"0\r\n\r\n")
+    assert response.endswith(b"\r\n\r\n" + b"a" * 100_000)
+
+
 def test_request_for_an_unknown_upgrade_is_served_with_its_body(server):
     upgrade = build_request(b"/echo", b"first", b"Connection: Upgrade\r\nUpgrade: h2c\r\n")
     response = server.request(upgrade + build_request(b"/echo", b"second"))

@@ -14,6 +14,7 @@ if TYPE_CHECKING:
 
 MAX_HEAD_BYTES = 64 * 1024
 MAX_HEADER_COUNT = 256
+MIN_FRAMING_BYTES = len(b"1\r\n\r\n")
 MIN_CHUNK_BYTES = 1024
 """Smaller pieces of a body are joined, because each piece costs an object."""
 MIN_BYPASS_BYTES = 32 * 1024
@@ -40,6 +41,8 @@ class RequestParser:
         self._target = b""
         self._body_chunks: list[bytes | memoryview] = []
         self._body_bytes = 0
+        self._framing_bytes = 0
+        """The size that chunk framing may add to the body."""
         self._is_bypassing = False
         self._tenant = ""
         self.is_reading_body = False
@@ -60,9 +63,8 @@ class RequestParser:
             if isinstance(error.__context__, HttpError):
                 return error.__context__
             return HttpError(400, "malformed_request", f"the request is not valid HTTP: {error}")
-        # Chunk framing can add to the body's size in proportion.
         if self.received_bytes and (
-            self.received_bytes > MAX_HEAD_BYTES + 2 * self._body_bytes
+            self.received_bytes > MAX_HEAD_BYTES + self._body_bytes + self._framing_bytes
             or len(self._raw_headers) > MAX_HEADER_COUNT
         ):
             message = f"the headers exceed {MAX_HEAD_BYTES} bytes or {MAX_HEADER_COUNT} lines"
@@ -77,7 +79,7 @@ class RequestParser:
         self._target, self._headers, self._tenant, self.is_reading_body = b"", {}, "", False
         self._body_chunks.clear()
         self._raw_headers.clear()
-        self._body_bytes = self.received_bytes = self.missing_body_bytes = 0
+        self._body_bytes = self._framing_bytes = self.received_bytes = self.missing_body_bytes = 0
         return exchange
 
     def close(self) -> None:
@@ -102,6 +104,7 @@ class RequestParser:
 
     def on_body(self, chunk: bytes | memoryview) -> None:
         chunks, chunk_bytes = self._body_chunks, len(chunk)
+        self._framing_bytes += max(chunk_bytes, MIN_FRAMING_BYTES)
         if chunks and len(chunks[-1]) < MIN_CHUNK_BYTES:
             chunks[-1] = bytes(chunks[-1]) + chunk
         else:
