@@ -16,6 +16,8 @@ successor.
 **Open:** In the other order, `X-Program-Id: job1` joins the session's program. Its replies carry that
 header, so the request equals a valid resubmission or continuation. Only another ID for a session's first
 program could separate the two, which would break clients that read or delete it by the session's ID.
+A prototype appended `~plas-session` to that ID. It separated them, but `GET` and `DELETE` under every
+session's ID then got 404, so a deletion that works today would leave the text. It was discarded.
 The test after the following one is expected to fail.
 
 **Test:**
