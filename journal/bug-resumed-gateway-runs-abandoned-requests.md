@@ -13,6 +13,8 @@ other times, a client can still send a call with an ID and close at once.
 **Cost.** A timer every 0.1 s.
 
 **Limit.** A request that the gateway has read before its pause, or that waits for a cut link, can still take effect
-late. A plain HTTP request has no session and number by which a scheduler could order its copies.
+late. A plain HTTP request has no session and number by which a scheduler could order its copies. No check
+in the gateway can replace them: a pause can begin between any check and the write that follows it, and a cut link
+hides the client's close. A deadline would need synchronized clocks and the client's timeout.
 
-**Test.** tests/http/test_stalls.py.
+**Test.** tests/http/test_stalls.py. The limit has an expected failure in tests/gateway/test_late_requests.py.

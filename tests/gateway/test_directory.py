@@ -89,6 +89,16 @@ def test_cell_of_a_large_fleet_is_pinged_while_it_owes_a_reply():
     asyncio.run(run_test())
 
 
+def test_silent_connection_is_reset_so_that_its_requests_are_not_retransmitted():
+    async def run_test():
+        async with connect_remote_cell(2) as cell:
+            cell.is_paused, connection = True, cell.connections[-1]
+            await asyncio.wait([connection.closed])
+            assert not connection.is_closed_by_peer
+
+    asyncio.run(run_test())
+
+
 @pytest.mark.parametrize("message", [Announcement([], [], map_version=3), Redirect(1, 3)])
 def test_only_one_cell_is_asked_for_a_later_slot_map(message):
     async def run_test():

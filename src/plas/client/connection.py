@@ -3,11 +3,8 @@
 import asyncio
 import math
 import re
-import socket
 import ssl
-import struct
 from collections.abc import Callable
-from contextlib import suppress
 from typing import cast
 from urllib.parse import urlsplit
 
@@ -30,6 +27,7 @@ from plas.protocol.multiplex import (
     Response,
     encode_frame,
 )
+from plas.protocol.rpc import reset_transport
 
 CONNECT_TIMEOUT_S = 5.0
 MAX_HANDSHAKE_BYTES = 65_536
@@ -136,12 +134,7 @@ class Connection(asyncio.Protocol):
 
     def close(self) -> None:
         """Close with a reset, so that the kernel delivers none of the unsent requests later."""
-        if not self._transport.is_closing():
-            with suppress(OSError):
-                self._transport.get_extra_info("socket").setsockopt(
-                    socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
-                )
-        self._transport.abort()
+        reset_transport(self._transport)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)

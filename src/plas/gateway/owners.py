@@ -107,6 +107,7 @@ class Owners:
         operation.buffered_bytes = buffered_bytes
         operation.resubmit = resubmit
         operation.is_admitted = False
+        operation.map_version = self.slot_maps.current.version
         operation.queue = queue = link.get_queue(request.shard)
         operation.owner_epoch = queue.owner.epoch
         queue.operations[operation] = None
@@ -186,8 +187,7 @@ class Owners:
             if operation not in queue.operations:  # It has ended with another of its request.
                 continue
             if operation.owner_epoch != queue.owner.epoch and _needs_fence(operation.request):
-                message = "the shard has a new owner; resubmit the same request"
-                self.fail(operation, HttpError(503, "owner_changed", message, REDIRECT_DELAY_S))
+                self.fail(operation, _build_owner_error())
                 continue
             was_sent = operation.request.request_id > 0
             self.resend_count += was_sent and queue.owner.connection is not None
@@ -202,6 +202,10 @@ class Owners:
         if address is None or not self.slot_map.has_shard(address):
             model_index = self.slot_map.model_table.get_model_index(previous_queue.cell)
             address = self.slot_map.locate_program(request.tenant, request.program_id, model_index)
+        is_moved = address != (previous_queue.cell, request.shard)
+        if is_moved and operation.map_version != self.slot_map.version and _needs_fence(request):
+            self.fail(operation, _build_owner_error())
+            return
         cell, request.shard = address
         del previous_queue.operations[operation]
         operation.queue = self.cells.use_link(cell).get_queue(request.shard)
@@ -386,6 +390,11 @@ def _needs_fence(request: Request | ShardRequest) -> bool:
     """
     is_long_poll = type(request) is not Submit and getattr(request, "wait", False)
     return getattr(request, "connection_id", None) is not None and not is_long_poll
+
+
+def _build_owner_error() -> HttpError:
+    message = "the program has a new owner; resubmit the same request"
+    return HttpError(503, "owner_changed", message, REDIRECT_DELAY_S)
 
 
 def _build_unavailable_error(code: str, message: str) -> HttpError:

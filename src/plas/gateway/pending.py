@@ -24,6 +24,7 @@ class Operation(ABC):
         "buffered_bytes",
         "connection",
         "is_admitted",
+        "map_version",
         "owner_epoch",
         "queue",
         "request",
@@ -44,6 +45,8 @@ class Operation(ABC):
     queue: "ShardQueue"
     owner_epoch: int
     """That of the shard when the request joined `queue`."""
+    map_version: int
+    """That of the slot map when the request started."""
     tenant_usage: "Usage | None"
     """None without API keys, since a client can then name any tenant."""
     connection: Connection | None

@@ -9,8 +9,11 @@ import hmac
 import logging
 import os
 import re
+import socket
 import ssl
+import struct
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any, cast
 
 import msgspec
@@ -126,6 +129,10 @@ class Connection(asyncio.Protocol):
         self._is_closed_locally = True
         self._transport.abort()
 
+    def reset(self) -> None:
+        self._is_closed_locally = True
+        reset_transport(self._transport)
+
     def _handle_frames(self, data: bytes | bytearray) -> int:
         """Handle the complete frames at the start of `data`, and return their size."""
         start = 0
@@ -184,6 +191,16 @@ class Connection(asyncio.Protocol):
             self._on_rejection(self)
         self._is_closed_locally = True
         self._transport.close()
+
+
+def reset_transport(transport: asyncio.Transport) -> None:
+    """Close with a TCP reset. After a plain close, the kernel still retransmits pending data."""
+    if not transport.is_closing() and (transport_socket := transport.get_extra_info("socket")):
+        with suppress(OSError):
+            transport_socket.setsockopt(
+                socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
+            )
+    transport.abort()
 
 
 def split_address(address: str) -> tuple[str, int]:

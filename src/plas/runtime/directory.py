@@ -211,7 +211,10 @@ class Directory:
                 self._checks_until_ping = check_count
             for connection in filter(None, self._connections.values()):
                 if connection.silent_ticks >= MAX_SILENT_TICKS:
-                    connection.close()
+                    if self.role == "engine_host":
+                        connection.close()
+                    else:  # A retransmitted request could follow its own resend.
+                        connection.reset()
                 elif is_due or connection.silent_ticks:
                     connection.send(self._build_ping(connection))
                     connection.silent_ticks += tick_count

@@ -1,0 +1,50 @@
+"""A copy of a request must not take effect after its client has resubmitted it elsewhere."""
+
+import socket
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from plas.protocol import calls
+from plas.protocol.moves import Redirect
+from plas.protocol.multiplex import Request, encode_frame
+from tests.gateway.test_multiplex import UPGRADE, read_frame, send_bytes
+from tests.http.background import TIMEOUT_S
+
+
+def test_sdk_request_follows_redirects_only_under_its_first_slot_map(scripted):
+    owners, scheduler = scripted.gateway.owners, scripted.owner
+    with socket.create_connection(("127.0.0.1", scripted.port), TIMEOUT_S) as client:
+        channel = client.makefile("rwb")
+    with channel:
+        send_bytes(channel, UPGRADE[:-2] + b"Plas-Multiplex-Connection: 7 0\r\n\r\n")
+        list(iter(channel.readline, b"\r\n"))
+        send_bytes(channel, encode_frame([Request(1, "DELETE", "/v1/programs/p", "", b"")]))
+        scheduler.send(Redirect(scheduler.receive(calls.DeleteProgram).request_id, 0))
+        resent = scheduler.receive(calls.DeleteProgram)
+        assignment = replace(owners.slot_map.assignment, shards=[(0, 1)])
+        cells = {0: replace(owners.slot_map.cells[0], shard_count=2)}
+        scheduler.send(replace(owners.slot_map, version=1, cells=cells, assignment=assignment))
+        scheduler.send(Redirect(resent.request_id, 1))
+        [response] = read_frame(channel)
+        assert response.status == 503 and b"owner_changed" in response.body
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pause can follow the last check")
+def test_http_request_is_dropped_if_its_client_leaves_during_a_pause(scripted):
+    server = scripted.gateway.server
+    handle_request = server.handler
+    with socket.create_connection(("127.0.0.1", scripted.port), TIMEOUT_S) as client:
+
+        def handle_and_pause(exchange):
+            server.handler = handle_request
+            handle_request(exchange)
+            client.shutdown(socket.SHUT_RDWR)
+            time.sleep(0.6)
+
+        server.handler = handle_and_pause
+        client.sendall(b"DELETE /v1/programs/late HTTP/1.1\r\n\r\n")
+        client.recv(1)
+    scripted.send("GET", "/v1/programs/next")
+    assert scripted.owner.receive(calls.Request).program_id == "next"
