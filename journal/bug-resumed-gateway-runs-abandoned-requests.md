@@ -10,6 +10,10 @@ result that had been acknowledged since. Likewise, a program that had got 429 ra
 **Fix.** For 2 s after its event loop has stalled for 0.5 s, a gateway drops the input of every closed connection. At
 other times, a client can still send a call with an ID and close at once.
 
+A reviewing model found two faults in that. Connections from after the stall lost their requests too; the kernel's time
+of their last output now exempts them. An asyncio client closes TLS with `close_notify` and no FIN, so delayed input
+now waits one iteration of the loop, in which the transport reports that close.
+
 **Cost.** A timer every 0.1 s.
 
 **Limit.** A request that the gateway has read before its pause, or that waits for a cut link, can still take effect

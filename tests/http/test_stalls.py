@@ -1,12 +1,16 @@
 """A request whose client has left is dropped only if a stall of the server has delayed it."""
 
+import socket
+import ssl
+import subprocess
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
 
 from plas.gateway.http import stalls
-from tests.http.background import wait_until
+from tests.gateway.test_security import CERTIFICATE_COMMAND
+from tests.http.background import TIMEOUT_S, wait_until
 from tests.http.test_server import EchoServer, build_request
 
 
@@ -32,3 +36,55 @@ def test_request_of_a_closed_connection_is_dropped_after_a_stall(
         server.loop.call(send_while_the_loop_is_blocked)
         wait_until(lambda: "/open" in paths and server.server.connection_count == 1)
         assert sorted(paths) == expected
+
+
+def test_connection_from_after_a_stall_keeps_its_request(monkeypatch):
+    monkeypatch.setattr(stalls, "RECOVERY_S", 600)
+    with ExitStack() as stack:
+        server, paths = EchoServer(stack), []
+        detector = server.server.stall_detector = server.loop.call(stalls.StallDetector)
+        server.server.handler = lambda exchange: paths.append(exchange.path)
+        server.loop.call(time.sleep, 0.6)
+        wait_until(lambda: detector._resumed_at > 0)
+        server.loop.call(monkeypatch.setattr, stalls, "MIN_STALL_S", 600)
+        time.sleep(0.1)  # This exceeds the resolution of the kernel's TCP timestamps.
+
+        def send_and_close():
+            with server.connect() as client:
+                client.sendall(build_request(b"/closed"))
+
+        server.loop.call(send_and_close)
+        wait_until(lambda: paths == ["/closed"])
+
+
+def test_tls_close_notify_counts_as_a_close(monkeypatch, tmp_path):
+    monkeypatch.setattr(stalls, "RECOVERY_S", 600)
+    subprocess.run(CERTIFICATE_COMMAND.split(), cwd=tmp_path, check=True, capture_output=True)
+    server_tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server_tls.load_cert_chain(tmp_path / "certificate.pem", tmp_path / "key.pem")
+    client_tls = ssl.create_default_context(cafile=tmp_path / "certificate.pem")
+    with ExitStack() as stack:
+        server, paths = EchoServer(stack), []
+        address = ("127.0.0.1", server.loop.run(server.server.listen("127.0.0.1:0", server_tls)))
+        server.server.stall_detector = server.loop.call(stalls.StallDetector)
+
+        def connect_client():
+            plain_socket = socket.create_connection(address, TIMEOUT_S)
+            client = client_tls.wrap_socket(plain_socket, server_hostname=address[0])
+            stack.enter_context(client).sendall(build_request(b"/echo", headers=b""))
+            assert client.recv(1000).endswith(b"\r\n\r\n")
+            return client
+
+        def send_while_the_loop_is_blocked():
+            closed_client.sendall(build_request(b"/closed"))
+            closed_client.setblocking(False)
+            with suppress(ssl.SSLWantReadError):
+                closed_client.unwrap()
+            open_client.sendall(build_request(b"/open"))
+            time.sleep(0.6)
+
+        closed_client, open_client = connect_client(), connect_client()
+        server.server.handler = lambda exchange: paths.append(exchange.path)
+        server.loop.call(send_while_the_loop_is_blocked)
+        wait_until(lambda: "/open" in paths and server.server.connection_count == 1)
+        assert paths == ["/open"]

@@ -23,6 +23,8 @@ TLS_CLOSE_INTERVAL_S = 1.0
 
 _TCP_INFO = struct.Struct("24xI92xQ16xI")
 """`tcpi_unacked`, `tcpi_bytes_acked` and `tcpi_notsent_bytes` of Linux's `struct tcp_info`."""
+_LAST_DATA_SENT = struct.Struct("44xI")
+"""Its milliseconds since the last output, or else since the connection was established."""
 
 
 class HttpConnection(asyncio.Protocol):
@@ -44,6 +46,7 @@ class HttpConnection(asyncio.Protocol):
         self._upgraded_protocol: asyncio.Protocol | None = None
         self._is_processing_input = False
         self._is_reading = True
+        self._has_received_eof = False
         self._is_blocked = False
         self._deadline_tick = server.tick + server.limits.idle_timeout_s
         self._write_deadline_tick = 0
@@ -84,17 +87,22 @@ class HttpConnection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self.server.event_count += 1
-        if self.server.has_recently_stalled() and self.is_closed_by_client():
+        is_delayed = self.server.has_recently_stalled() and self._has_waited_through_stall()
+        if is_delayed and self.is_closed_by_client():
             self.abort()  # The client can have acted on another gateway's answer to this request.
         elif self._parser is not None:
             self._input += data
             self.server.buffered_bytes += len(data)
-            self._process_input()
-            if self._input and self.server.is_over_buffer_limit(len(self._input)):
-                self.abort()
+            if is_delayed:  # A TLS transport reports a `close_notify` only after this data.
+                asyncio.get_running_loop().call_soon(self._accept_input)
+            else:
+                self._accept_input()
         elif self._upgraded_protocol is not None:
             self._deadline_tick = self.server.tick + self.server.limits.idle_timeout_s
             self._upgraded_protocol.data_received(data)
+
+    def eof_received(self) -> None:
+        self._has_received_eof = True
 
     def write(self, data: bytes) -> None:
         if not self._transport.is_closing():
@@ -177,13 +185,24 @@ class HttpConnection(asyncio.Protocol):
             client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, no_linger)
         self.abort()
 
-    def _read_tcp_info(self) -> tuple[int, ...]:
-        """Return the fields of `_TCP_INFO`, which are 0 once the socket is closed."""
+    def _has_waited_through_stall(self) -> bool:
+        (age_ms,) = self._read_tcp_info(_LAST_DATA_SENT)
+        return self.server.has_recently_stalled(age_ms / 1000)
+
+    def _accept_input(self) -> None:
+        if self._has_received_eof:
+            self._stop_parsing()
+        self._process_input()
+        if self._input and self.server.is_over_buffer_limit(len(self._input)):
+            self.abort()
+
+    def _read_tcp_info(self, layout: struct.Struct = _TCP_INFO) -> tuple[int, ...]:
+        """Return the fields of `layout`, which are 0 once the socket is closed."""
+        info = bytes(layout.size)
         if (client_socket := self._transport.get_extra_info("socket")) is not None:
             with suppress(OSError):
-                info = client_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-                return _TCP_INFO.unpack(info)
-        return 0, 0, 0
+                info = client_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, layout.size)
+        return layout.unpack(info)
 
     def _process_input(self) -> None:
         """Dispatch the queued requests in order, and parse further input once none is queued."""

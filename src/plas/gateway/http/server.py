@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import resource
 import ssl
 from collections import Counter, defaultdict
@@ -98,8 +99,8 @@ class HttpServer:
         total_bytes = self.buffered_bytes + other_bytes
         return total_bytes > self.limits.buffered_bytes and request_bytes > MAX_HEAD_BYTES
 
-    def has_recently_stalled(self) -> bool:
-        return self.stall_detector is not None and self.stall_detector.is_recovering()
+    def has_recently_stalled(self, period_s: float = math.inf) -> bool:
+        return self.stall_detector is not None and self.stall_detector.has_stalled(period_s)
 
     def has_open_request(self) -> bool:
         return any(connection.has_open_request() for connection in self.connections)

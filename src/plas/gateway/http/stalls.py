@@ -12,12 +12,14 @@ RECOVERY_S = 2.0
 class StallDetector:
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
-        self._heartbeat_at, self._recovered_at = self._loop.time(), -math.inf
+        self._heartbeat_at, self._resumed_at = self._loop.time(), -math.inf
         self._record_heartbeat()
 
-    def is_recovering(self) -> bool:
+    def has_stalled(self, period_s: float) -> bool:
+        """Return whether a stall has ended within the last `period_s` and `RECOVERY_S`."""
         now = self._loop.time()
-        return now - self._heartbeat_at > MIN_STALL_S or now < self._recovered_at
+        is_heartbeat_late = now - self._heartbeat_at > MIN_STALL_S
+        return is_heartbeat_late or now - self._resumed_at < min(period_s, RECOVERY_S)
 
     def close(self) -> None:
         self._timer.cancel()
@@ -25,6 +27,6 @@ class StallDetector:
     def _record_heartbeat(self) -> None:
         now = self._loop.time()
         if now - self._heartbeat_at > MIN_STALL_S:
-            self._recovered_at = now + RECOVERY_S
+            self._resumed_at = now
         self._heartbeat_at = now
         self._timer = self._loop.call_later(HEARTBEAT_INTERVAL_S, self._record_heartbeat)
