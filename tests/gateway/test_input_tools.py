@@ -52,3 +52,10 @@ def test_function_cannot_have_the_name_of_the_search(responses):
     tools = [SEARCH, {"type": "function", "name": "tool_search"}]
     with pytest.raises(openai.BadRequestError, match="repeats the name"):
         responses.create(model="m", input="a", tools=tools)
+
+
+def test_input_tools_that_the_request_also_lists_allow_a_follow_up(responses):
+    arguments = {"model": "m", "tools": [NAMESPACE, SEARCH]}
+    parent = responses.create(input=[TOOLS_ITEM, USER], **arguments)
+    child = responses.create(input="b", previous_response_id=parent.id, **arguments)
+    assert child.status == "completed"

@@ -29,5 +29,19 @@ def find_input_tools(items: Sequence[EncodedMessage]) -> list[ResponsesTool]:
     return tools
 
 
+def has_other_tools(input_tools: list[ResponsesTool], listed_tools: list[ResponsesTool]) -> bool:
+    """Return whether `input_tools` define a tool that `listed_tools` lack."""
+    return not _collect_names(input_tools) <= _collect_names(listed_tools)
+
+
+def _collect_names(entries: list[ResponsesTool]) -> set[tuple[str | None, str | None]]:
+    """Return the namespace and the name of each tool."""
+    return {
+        (None if tool is entry else entry.name, tool.name)
+        for entry in entries
+        for tool in (entry.tools if entry.type == "namespace" else [entry])
+    }
+
+
 def _contains_item_type(data: bytes) -> bool:
     return any(encoded_type in data for encoded_type in _ENCODED_TYPES)

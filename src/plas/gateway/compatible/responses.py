@@ -9,7 +9,7 @@ import msgspec
 from plas.gateway.compatible.earlier_translations import EARLIER_INPUT_FORMATS
 from plas.gateway.compatible.extensions import BodyDecoder
 from plas.gateway.compatible.history import detect_separator, restore_history
-from plas.gateway.compatible.input_tools import find_input_tools
+from plas.gateway.compatible.input_tools import find_input_tools, has_other_tools
 from plas.gateway.compatible.item_references import ItemReferences, translate_unresolved_opening
 from plas.gateway.compatible.requests import TRANSLATION_VERSION, CompletionRequest
 from plas.gateway.compatible.responses_chain import ResponseId, continue_response, describe_preamble
@@ -62,8 +62,9 @@ def _decode_request(
         items,
         detect_separator(data),
     )
-    if input_tools := find_input_tools(items):
-        body.tools = [*(body.tools or ()), *input_tools]
+    input_tools, listed_tools = find_input_tools(items), body.tools or []
+    if input_tools:
+        body.tools = [*listed_tools, *input_tools]
     tools = collect_tools(body, translation_version)
     call = translate_request(body, tools, extensions, translation_version)
     instructions, parent = body.instructions or "", None
@@ -81,7 +82,7 @@ def _decode_request(
         response_id = (
             describe_preamble(prompts.hash, call, instructions) if is_stored else ResponseId()
         )
-    response_id.has_input_tools = bool(input_tools)
+    response_id.has_input_tools = bool(input_tools) and has_other_tools(input_tools, listed_tools)
     references.check_complete()
     return CompletionRequest(
         body.model,
