@@ -11,7 +11,9 @@ then got 400, even after a rollback. So did the read of a call ID that both part
 call counts in that first step only if its program has used the name there, which is when a resubmission would join
 it. Each part's results can be listed under the name of its own model.
 
-**Cost.** A second round trip for what only the successor has. A client that polls `/results` under the old name sees
-only the old part, without an error.
+**Cost.** A second round trip for what only the successor has.
 
-**Tests.** The three tests of results in tests/models/test_retired_names.py.
+A reviewing model found that a client which polled under the old name then never learned of its later calls. Where the
+retired part ends, the gateway now asks the successors, and answers 400 if the program has continued.
+
+**Tests.** tests/models/test_retired_names.py.

@@ -99,3 +99,35 @@ def test_name_of_a_model_selects_its_own_calls_and_results_first(fleet):
         ):
             page = fleet.http.get(f"/v1/programs/{program_id}/results?model={model}").json()
             assert [call["call_id"] for call in page["results"]] == expected
+
+
+def test_end_of_the_retired_part_is_not_reported_as_the_end_of_the_results(fleet):
+    fleet.start(ALIASES)
+    for program_id in ("continued", "ended"):
+        submit_call(fleet, program_id, "old", "large").raise_for_status()
+    assert fleet.reload(RETIRED_NAME_AS_ALIAS).returncode == 0
+    submit_call(fleet, "continued", "new", "large").raise_for_status()
+    submit_call(fleet, "ended", "other", "small").raise_for_status()
+    path = "/v1/programs/{}/results?model=large&after=1"
+    assert fleet.http.get(path.format("ended")).json()["results"] == []
+    response = fleet.http.get(path.format("continued"))
+    assert response.status_code == 400 and get_error_code(response) == "model_required"
+
+
+def test_call_id_of_a_retired_part_does_not_name_the_call_of_another_model(fleet):
+    def send_request(method, path, model):
+        return fleet.http.request(method, f"/v1/programs/{path}?model={model}")
+
+    fleet.start(ALIASES)
+    for program_id, name in (("kept", "agent"), ("large", "large"), ("agent", "agent")):
+        for model in (name, "small"):
+            submit_call(fleet, program_id, "c", model).raise_for_status()
+    settings = '[models.large]\nretired = true\n[models.small]\naliases = ["agent", "large"]\n'
+    assert fleet.reload(settings).returncode == 0
+    submit_call(fleet, "agent", "next", "agent").raise_for_status()
+    for name in ("large", "agent"):
+        send_request("DELETE", name, "large").raise_for_status()
+        for method, path in (("GET", ""), ("POST", "/cancel")):
+            assert send_request(method, f"{name}/calls/c{path}", name).status_code == 410
+    assert send_request("GET", "agent/calls/next", "agent").status_code == 200
+    assert send_request("GET", "kept/calls/c", "large").json()["model"] == "large"

@@ -14,12 +14,15 @@ _SUMMED_FIELDS = ("call_count", "prefill_tokens", "decode_tokens", "service_us",
 
 
 class _Branch(Operation):
-    __slots__ = ("_search", "has_call", "model_index")
+    __slots__ = ("_search", "had_call", "has_call", "model_index")
 
     def __init__(self, search: "ProgramSearch", model_index: int) -> None:
         self._search: ProgramSearch | None = search
         self.model_index = model_index
-        self.has_call = False
+        self.has_call = self.had_call = False
+
+    def record_error(self, error: calls.Error) -> None:
+        self.had_call = error.had_call
 
     def handle_progress(self, reply: calls.Admitted | calls.TextDelta) -> None:
         self.has_call = True
@@ -72,6 +75,7 @@ class ProgramSearch:
         self._owners = owners
         self._receiver = receiver
         self._request = request
+        self._branch_request: calls.Request = request
         self._model_name = model_name
         self._wait_deadline = time.monotonic() + (wait_s or math.inf)
         self._branches: list[_Branch] = []
@@ -82,12 +86,15 @@ class ProgramSearch:
         self._skips_successors = False
         self._requires_alias = False
         self._former_indexes: list[int] = []
+        self._filters_successors = False
+        self._last_page: calls.Results | None = None
+        """A retired part's empty page, while its successors are asked for a continuation."""
 
     def start(self, is_fallback: bool = False) -> None:
         routes, request = self._owners.model_routes, self._request
         indexes = routes.list_model_indexes(self._model_name)
         is_alias = bool(self._model_name) and not routes.table.has_model(self._model_name)
-        self._former_indexes = []
+        self._former_indexes, self._last_page = [], None
         if is_alias and is_fallback:
             indexes, self._former_indexes = self._list_fallback_indexes()
         self._requires_alias = is_alias and not is_fallback and len(indexes) > 1
@@ -113,6 +120,11 @@ class ProgramSearch:
             request = calls.GetCall(
                 0, 0, *ids, table_version=request.table_version, connection_id=request.connection_id
             )
+        # A retired name finds a call under any name, unless several parts have its ID.
+        is_served = self._model_name in routes.table.list_served_names()
+        self._filters_successors = (
+            type(request) is not calls.GetCall or is_served or own_indexes == indexes
+        )
         self._start_branches(request, own_indexes if self._skips_successors else indexes)
 
     def cancel(self) -> None:
@@ -138,6 +150,18 @@ class ProgramSearch:
         try:
             if is_stale:  # The shard and the gateway exchange their tables meanwhile.
                 self.start()
+            elif self._last_page is not None:
+                self._send_last_page(self._last_page)
+            elif indexes := self._list_continuing_indexes():
+                self._last_page, request = calls.Results(0, []), self._request
+                read = calls.GetProgram(0, 0, request.tenant, request.program_id)
+                read.table_version = request.table_version
+                self._start_branches(read, indexes)
+            elif self._is_call_deleted():
+                raise select_error(self._errors)
+            elif call_count > 1 and not self._filters_successors:
+                self._filters_successors = True
+                self._start_branches(self._branch_request, [b.model_index for b in self._branches])
             elif self._needs_fallback():
                 self.start(is_fallback=True)
             elif self._former_indexes and self._is_program_missing():
@@ -147,6 +171,33 @@ class ProgramSearch:
                 self._send_combined_outcome(call_count)
         except Exception as error:
             self._receiver.handle_error(convert_exception(error, type(self._request).__name__))
+
+    def _list_continuing_indexes(self) -> list[int]:
+        """Return the successors of a retired model whose part has no further result."""
+        routes, name = self._owners.model_routes, self._model_name
+        is_empty = any(type(reply) is calls.Results and not reply.calls for reply in self._replies)
+        if not (is_empty and self._skips_successors) or name in routes.table.list_served_names():
+            return []
+        return [i for i in routes.list_model_indexes(name) if routes.is_successor(i, name)]
+
+    def _send_last_page(self, page: calls.Results) -> None:
+        if self._replies:
+            message = (
+                f"the program has continued outside the retired model {self._model_name!r}; name "
+                "the new model in the query parameter `model`, and list from `after=0`"
+            )
+            raise HttpError(400, "model_required", message)
+        if errors := [error for error in self._errors if error.status not in (404, 410)]:
+            raise select_error(errors)
+        self._receiver.handle_reply(page)
+
+    def _is_call_deleted(self) -> bool:
+        """Like a resubmission, prefer a former model's deleted call to the present model's call."""
+        if not any(branch.had_call for branch in self._branches):
+            return False
+        index = find_model(self._owners.model_routes.table.models, self._model_name)
+        former = [branch for branch in self._branches if branch.model_index != index]
+        return any(item.had_call for item in former) and not any(item.has_call for item in former)
 
     def _needs_fallback(self) -> bool:
         if self._requires_alias:
@@ -166,22 +217,20 @@ class ProgramSearch:
         return (former_indexes, []) if index is None else ([index], former_indexes)
 
     def _start_branches(self, request: calls.Request, model_indexes: list[int]) -> None:
-        self._branches, self._replies, self._errors = [], [], []
+        self._branch_request, self._branches, self._replies, self._errors = request, [], [], []
         wait_s = max(self._wait_deadline - time.monotonic(), 0.0)
         routes, name = self._owners.model_routes, self._model_name
-        # A retired name finds a call like any alias.
-        is_filtered = type(request) is not calls.GetCall or name in routes.table.list_served_names()
         try:
             for index in model_indexes:
                 branch, branch_request = _Branch(self, index), copy(request)
-                is_successor = is_filtered and routes.is_successor(index, name)
+                is_successor = self._filters_successors and routes.is_successor(index, name)
                 # If this part has not used `name`, a successor can have the ID under that name.
                 requires_name = self._skips_successors and type(request) is calls.GetCall
                 requires_name |= is_successor or self._requires_alias
                 if requires_name and isinstance(branch_request, calls.NameFilteredRequest):
                     branch_request.required_model_name = self._model_name
                 cell = self._owners.locate(branch_request, index)
-                self._owners.start(branch, cell, branch_request, wait_s)
+                self._owners.start(branch, cell, branch_request, wait_s, 0, branch.record_error)
                 self._branches.append(branch)
         except HttpError:
             self.cancel()

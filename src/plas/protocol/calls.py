@@ -394,6 +394,8 @@ class Error(Reply):
     program_id: str = ""
     obstacle: RouteObstacle = RouteObstacle.NONE
     """For the code `other_model`."""
+    had_call: bool = False
+    """The deleted program of a `GetCall` had that call ID, and had used the required name."""
 
 
 class ShardStats(Reply):

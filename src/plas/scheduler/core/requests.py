@@ -79,6 +79,8 @@ class RequestHandler:
                 if type(request) is calls.Submit and not request.is_indexed:
                     route_check.check_deleted_program(table, program, request)
                 reply = build_deleted_error(request.request_id, request.program_id)
+                if type(request) is calls.GetCall and (name := request.required_model_name):
+                    reply.had_call = route_check.has_deleted_call(program, request.call_id, name)
                 self._commits.add_reply(peer, reply)
                 return
             if not program.call_count and request_type is not calls.Submit:

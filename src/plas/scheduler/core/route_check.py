@@ -64,13 +64,17 @@ def build_tombstone(program: Program) -> bytes:
     return b"".join(map(hash_id, ids))
 
 
+def has_deleted_call(program: Program, call_id: str, model_name: str) -> bool:
+    hashes = set(split_bytes(program.deleted_id_hashes, DIGEST_BYTES))
+    return _has_tombstone_name(hashes, model_name) and hash_id(call_id) in hashes
+
+
 def check_deleted_program(table: ModelTable | None, program: Program, request: Submit) -> None:
     """Raise `other_model` if a later step of the route can have the call, or its program."""
     step = request.route_step
     if step is None or step.mode == RouteMode.CREATE:
         return
-    hashes = set(split_bytes(program.deleted_id_hashes, DIGEST_BYTES))
-    if _has_tombstone_name(hashes, step.requested_name) and hash_id(request.call_id) in hashes:
+    if has_deleted_call(program, request.call_id, step.requested_name):
         return
     if table is not None and step.table_version != table.version:
         raise _build_table_error()
