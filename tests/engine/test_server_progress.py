@@ -148,23 +148,30 @@ def test_silent_request_is_kept_while_llama_cpp_shows_a_busy_slot(is_processing,
 
 
 @pytest.mark.parametrize(
-    ("sampling", "running_count"),
+    ("sampling", "running_count", "has_canaries"),
     [
-        (Sampling(50_000), 1),
-        (Sampling(50_000), 0),
+        (Sampling(50_000), 1, False),
+        (Sampling(50_000), 1, True),
+        (Sampling(50_000), 0, True),
         pytest.param(
-            UNLIMITED, 1, marks=pytest.mark.xfail(strict=True, reason="metrics name no request")
+            UNLIMITED,
+            1,
+            True,
+            marks=pytest.mark.xfail(strict=True, reason="metrics name no request"),
         ),
     ],
 )
-def test_silent_requests_are_kept_if_the_metrics_show_only_one_replica(sampling, running_count):
+def test_silent_requests_are_kept_if_the_metrics_show_only_one_replica(
+    sampling, running_count, has_canaries
+):
     harness = Harness(max_num_seqs=None)
     for attempt_id in range(2):
         harness.dispatch_call(attempt_id, is_streaming=False, sampling=sampling)
     detector = QueueDetector(harness.engine.requests)
     for now in range(30, int(2 * TOKEN_TIMEOUT_S), 30):
         harness.advance_time(30)
-        harness.engine.requests.canary_sent_at = now - 5
+        if has_canaries:
+            harness.engine.requests.canary_sent_at = now - 5
         detector.record_load(ServerLoad(running_count, 0, now * running_count), now)
     assert list(harness.open_requests) == [0, 1]
 

@@ -44,15 +44,19 @@ def test_unstreamed_prefill_can_exceed_its_prediction():
         assert requests.is_stalled(prefill_s, ratio * prefill_s) == expected
 
 
-@pytest.mark.parametrize(
-    ("cause", "expected_s"), [(ConnectionRefusedError, 140), (TimeoutError, 20)]
-)
-def test_unstreamed_request_outlasts_a_graceful_stop_of_its_server(cause, expected_s):
+def build_connection_error(cause):
+    error = ServerError("no connection")
+    error.__cause__ = ConnectError()
+    error.__cause__.__cause__ = cause()
+    return error
+
+
+def measure_time_to_fault(canary_error):
+    """Return the seconds for which an unstreamed request stays open while every canary fails."""
+
     async def fail_canary():
         harness.now += 20
-        error = ConnectError()
-        error.__cause__ = cause()
-        raise ServerError("no connection") from error
+        raise canary_error
 
     async def wait_for_fault():
         host = Mock(clock=Mock(get_time=lambda: harness.now, time_scale=1.0))
@@ -64,4 +68,20 @@ def test_unstreamed_request_outlasts_a_graceful_stop_of_its_server(cause, expect
     harness = Harness()
     harness.dispatch_call(0, is_streaming=False)
     asyncio.run(wait_for_fault())
-    assert harness.now == expected_s
+    return harness.now
+
+
+@pytest.mark.parametrize(
+    ("cause", "expected_s"), [(ConnectionRefusedError, 140), (TimeoutError, 20)]
+)
+def test_unstreamed_request_outlasts_a_graceful_stop_of_its_server(cause, expected_s):
+    assert measure_time_to_fault(build_connection_error(cause)) == expected_s
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a stop resembles a hung server")
+@pytest.mark.parametrize(
+    ("canary_error", "request_s"),
+    [(build_connection_error(ConnectionRefusedError), 200), (ServerError("draining", 503), 30)],
+)
+def test_unstreamed_request_outlasts_a_long_stop_or_one_with_errors(canary_error, request_s):
+    assert measure_time_to_fault(canary_error) > request_s

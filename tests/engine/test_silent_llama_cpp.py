@@ -14,8 +14,9 @@ from tests.engine.helpers import TIMEOUT_S
 from tests.engine.server_harness import Harness
 
 
-@pytest.mark.parametrize("state", ["decoding", "prefilling", "idle", "disabled"])
-def test_silent_server_gets_a_canary_only_if_no_slot_is_busy(monkeypatch, state):
+def check_silent_server(monkeypatch, state):
+    """Return the mocks of `send_canary` and `_record_step_time`. `state` is that of `/slots`."""
+
     async def fetch_slots(_path):
         if state == "disabled":
             raise ServerError("not supported", 501)
@@ -37,5 +38,17 @@ def test_silent_server_gets_a_canary_only_if_no_slot_is_busy(monkeypatch, state)
         await asyncio.wait_for(breaker.wait_for_fault(), TIMEOUT_S)
 
     asyncio.run(wait_for_fault())
+    return canary, record_step_time
+
+
+@pytest.mark.parametrize("state", ["decoding", "prefilling", "idle", "disabled"])
+def test_silent_server_gets_a_canary_only_if_no_slot_is_busy(monkeypatch, state):
+    canary, record_step_time = check_silent_server(monkeypatch, state)
     assert canary.called == (state in ("idle", "disabled"))
     assert record_step_time.called == (state == "decoding")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="--no-slots hides the busy slot")
+def test_server_without_the_slots_endpoint_gets_no_canary_beside_a_request(monkeypatch):
+    canary, _ = check_silent_server(monkeypatch, "disabled")
+    assert not canary.called

@@ -5,6 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from plas.engine.host.group import EngineGroup
 from plas.engine.host.moved_engine import SUSPENSION_TIMEOUT_S
 from plas.engine.host.server import EngineHost
 from tests.fault_simulation import test_stale_stores
@@ -142,3 +143,45 @@ def test_empty_shard_gets_an_engine_that_is_still_in_an_earlier_move(scenario, m
     scenario.run_for(12)
     assert scenario.host._groups[0].list_movable_engines() == [scenario.engine.spec.engine]
     scenario.check_completion()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an engine is suspended as a whole")
+@pytest.mark.parametrize("scenario", [Fleet], indirect=True)
+@pytest.mark.parametrize(("shard", "duration_s"), [(0, 3.9), (1, SUSPENSION_TIMEOUT_S + 5)])
+def test_attempts_outlast_a_lost_lease_during_the_move(scenario, shard, duration_s):
+    [moved] = scenario.host._moves.by_index.values()
+    scenario.drop_messages(shard, duration_s)
+    if scenario.attempt_ids.isdisjoint(scenario.list_running_ids()):
+        pytest.fail("the attempts on the donor's other engine must still run")
+    assert moved.attempt_ids <= scenario.list_running_ids()
+
+
+@pytest.mark.parametrize("failed_engine_count", [1, 2])
+def test_engine_failures_in_one_shard_end_no_attempt_of_another(
+    start_fleet, monkeypatch, failed_engine_count
+):
+    all_groups, groups_by_engine, add_engine = [], {}, EngineGroup.add_engine
+
+    def record_group(group, engine, now):
+        all_groups.append(group)
+        groups_by_engine[engine] = group
+        add_engine(group, engine, now)
+
+    def list_attempts(shard):
+        groups = (group for group in all_groups if group.shard == shard)
+        return {attempt_id for group in groups for attempt_id in group.dispatches}
+
+    monkeypatch.setattr(EngineGroup, "add_engine", record_group)
+    fleet = start_fleet()
+    fleet.start_resize(1, 2, 4)
+    fleet.simulation.run_for(60)
+    fleet.send_requests("PUT", "/calls/c0?wait_s=0", tokens=30_000)
+    fleet.simulation.run_for(5)
+    attempt_ids = list_attempts(0)
+    engines = [engine for engine, group in groups_by_engine.items() if group.shard == 1]
+    if len(engines) != 2 or not attempt_ids:
+        pytest.fail("shard 0 must have attempts, and shard 1 must have 2 engines")
+    for engine in engines[:failed_engine_count]:
+        groups_by_engine[engine].fail_engine(engine.spec.engine, "crashed")
+    fleet.simulation.run_for(10)
+    assert attempt_ids <= list_attempts(0)

@@ -9,7 +9,7 @@ import pytest
 from plas.cli.status import iterate_problems
 from plas.runtime.config import CellSettings
 from plas.scheduler.server import host_registry
-from plas.scheduler.server.departures import DepartureTracker
+from plas.scheduler.server.departures import RESTART_TIMEOUT_S, DepartureTracker
 from tests.fault_simulation import test_stale_stores
 from tests.fault_simulation.fleet.deployment import COMMANDS
 from tests.fault_simulation.fleet.event_loop import Process
@@ -19,10 +19,13 @@ from tests.fault_simulation.fleet.http_client import HttpClient
 start_fleet = test_stale_stores.start_fleet
 
 
-def list_problems(fleet):
+def fetch_status(fleet):
     client = HttpClient(fleet, "t", random.Random(0))
-    reply = fleet.run_command(client.fetch(Request("GET", "/v1/cluster", {}, None)))
-    return [problem.partition(" should")[0] for problem in iterate_problems(reply.body)]
+    return fleet.run_command(client.fetch(Request("GET", "/v1/cluster", {}, None))).body
+
+
+def list_problems(fleet):
+    return [problem.partition(" should")[0] for problem in iterate_problems(fetch_status(fleet))]
 
 
 @pytest.mark.parametrize("index", [0, 1])
@@ -86,10 +89,27 @@ def test_lost_host_is_missing_until_a_replacement_or_reload(start_fleet, monkeyp
         fleet.start()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its failure resembles its removal")
+@pytest.mark.parametrize("role", ["scheduler", "gateway"])
+def test_status_reports_a_dead_node_that_the_configuration_does_not_list(start_fleet, role):
+    fleet = start_fleet()
+    options = ["--name", "unlisted"] if role == "scheduler" else []
+    start_node(fleet, role, "unlisted", "--listen", "127.0.0.1:19999", *options).kill()
+    fleet.simulation.run_for(10)
+    if not fetch_status(fleet)["departed_nodes"]:
+        pytest.fail("the node must be awaited for RESTART_TIMEOUT_S")
+    fleet.simulation.run_for(RESTART_TIMEOUT_S)
+    assert list_problems(fleet)
+
+
 def start_engine_host(fleet, name):
-    [spec], (run, parser) = fleet.list_specs(0, ["engine"]), COMMANDS["engine"]
+    return start_node(fleet, "engine", name, "--name", name)
+
+
+def start_node(fleet, role, name, *options):
+    spec, (run, parser) = fleet.list_specs(0, [role])[0], COMMANDS[role]
     process = Process(fleet.simulation, name)
     with patch("uvloop.run", process.start):
-        run(parser.parse_args([*spec.arguments, "--name", name]))
+        run(parser.parse_args([*spec.arguments, *options]))
     fleet.simulation.run_for(5)
     return process

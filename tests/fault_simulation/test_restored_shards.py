@@ -114,9 +114,8 @@ def test_restore_from_before_the_retirement_of_a_listed_cell(start_fleet, is_ret
     assert {type(text) for text in fleet.run_calls("new").values()} == {str}
 
 
-@pytest.mark.parametrize("stopped_roles", [ROLES, ["store", "scheduler"]])
-def test_cell_that_a_restore_gave_up_is_added_again(start_fleet, stopped_roles):
-    fleet = start_fleet(1, SeparateRolesFleet)
+def restore_from_before_a_growth(fleet, stopped_roles=ROLES):
+    """Add cell 1 and give it up by a restore of cell 0. Return the results of the backup."""
     results, backup_path, old_sizes = fleet.run_calls(), fleet.back_up(0), fleet.identity.cell_sizes
     fleet.resize(2)
     grown_plan = fleet.plan
@@ -131,6 +130,13 @@ def test_cell_that_a_restore_gave_up_is_added_again(start_fleet, stopped_roles):
     fleet.clear_stop(0)
     fleet.simulation.run_for(5)
     fleet.plan = grown_plan  # The added cell gets its former addresses.
+    return results
+
+
+@pytest.mark.parametrize("stopped_roles", [ROLES, ["store", "scheduler"]])
+def test_cell_that_a_restore_gave_up_is_added_again(start_fleet, stopped_roles):
+    fleet = start_fleet(1, SeparateRolesFleet)
+    results = restore_from_before_a_growth(fleet, stopped_roles)
     fleet.resize(2)
     assert fleet.run_calls() == results
     fleet.stop()

@@ -1,5 +1,8 @@
 """A lower `limits.body_bytes` rejects new calls, but not the repeats of admitted ones."""
 
+import json
+from contextlib import suppress
+
 import httpx
 import pytest
 
@@ -68,3 +71,22 @@ def test_body_that_is_no_repeat_is_rejected_unread(start_scripted, path, headers
     scripted = start_scripted(limits=Limits(body_bytes=4000))
     request = scripted.send("POST", path, None, headers | {"Content-Length": str(body_bytes)})
     assert request.read_error() == (413, "body_too_large")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the former limit is not stored")
+def test_repeat_above_the_default_limit_passes_after_a_restart(tmp_path):
+    def send_call():
+        with LocalCluster(tmp_path / "data", "--engines", 1, "--config", config_path) as cluster:
+            url = f"{cluster.url}/v1/programs/p/calls/c?wait_s={TIMEOUT_S}"
+            with suppress(httpx.NetworkError):  # A rejection can close the connection.
+                return httpx.put(
+                    url, content=content, timeout=TIMEOUT_S, trust_env=False
+                ).status_code
+
+    content = json.dumps(BODIES["/v1/chat/completions"]) + " " * Limits().body_bytes
+    config_path = tmp_path / "config.toml"
+    config_path.write_text(f"[limits]\nbody_bytes = {2 * Limits().body_bytes}\n")
+    if (status := send_call()) != 200:
+        pytest.fail(f"the first request got status {status}")
+    config_path.write_text(f"[limits]\nbody_bytes = {Limits().body_bytes}\n")
+    assert send_call() == 200

@@ -6,6 +6,12 @@ from tests.models.fleet import ALIASES, build_messages
 from tests.models.test_rollouts import get_error_code, submit_call
 
 
+def submit_unnamed_call(fleet, call_id):
+    body = {"messages": build_messages(call_id), "max_tokens": 5}
+    response = fleet.http.put(f"/v1/programs/p/calls/{call_id}?wait_s=60", json=body)
+    return response.raise_for_status().json()
+
+
 @pytest.mark.parametrize(
     "is_other_part_deleted",
     [
@@ -16,22 +22,17 @@ from tests.models.test_rollouts import get_error_code, submit_call
 def test_resubmission_without_a_model_prefers_the_part_with_such_calls(
     fleet, is_other_part_deleted
 ):
-    def submit_unnamed_call(call_id):
-        body = {"messages": build_messages(call_id), "max_tokens": 5}
-        response = fleet.http.put(f"/v1/programs/p/calls/{call_id}?wait_s=60", json=body)
-        return response.raise_for_status().json()
-
     fleet.start(ALIASES)
     submit_call(fleet, "p", "first", "large").raise_for_status()
-    result = submit_unnamed_call("shared")
+    result = submit_unnamed_call(fleet, "shared")
     submit_call(fleet, "p", "shared", "small").raise_for_status()
     if is_other_part_deleted:
         fleet.http.delete("/v1/programs/p?model=small").raise_for_status()
-        assert submit_unnamed_call("shared") == result
+        assert submit_unnamed_call(fleet, "shared") == result
         return
-    assert submit_unnamed_call("shared") == result
+    assert submit_unnamed_call(fleet, "shared") == result
     result = submit_call(fleet, "p", "unique", "small").raise_for_status().json()
-    assert submit_unnamed_call("unique") == result
+    assert submit_unnamed_call(fleet, "unique") == result
     assert fleet.count_calls_by_model() == {"large": 2, "small": 2}
 
 
@@ -45,3 +46,19 @@ def test_tombstone_answers_only_for_the_model_names_of_its_part(fleet):
     assert submit_call(fleet, "p", "c0", "small").json() == result
     submit_call(fleet, "p", "c1", "small").raise_for_status()
     assert get_error_code(submit_call(fleet, "p", "c0", "large")) == "program_deleted"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that part answers in the first pass")
+@pytest.mark.parametrize("other_part", ["retired", "has_unnamed_call"])
+def test_resubmission_without_a_model_skips_another_part(fleet, other_part):
+    fleet.start(ALIASES)
+    submit_call(fleet, "p", "first", "large").raise_for_status()
+    if submit_unnamed_call(fleet, "shared")["model"] != "large":
+        pytest.fail("the call must join the program's only part")
+    submit_call(fleet, "p", "shared", "small").raise_for_status()
+    if other_part == "retired":
+        fleet.reload("[models.large]\n[models.small]\nretired = true").check_returncode()
+    else:
+        submit_call(fleet, "p", "parent", "small").raise_for_status()
+        submit_call(fleet, "p", "child", None, parent="parent").raise_for_status()
+    assert submit_unnamed_call(fleet, "shared")["model"] == "large"

@@ -134,6 +134,14 @@ def test_call_with_an_id_does_not_need_the_former_model_of_its_alias(fleet):
         assert fleet.send_chat("agent", headers={"X-Call-Id": "new"}).status_code == 200
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any model can have a part")
+def test_read_without_a_model_needs_only_the_cell_of_its_program(fleet):
+    fleet.start(ALIASES + "[gateway]\noutcome_timeout_s = 5\n")
+    fleet.client.run_call("p", "c0", build_call("large"))
+    with pause_cells(fleet, "small"):
+        assert fleet.http.get("/v1/programs/p").status_code == 200
+
+
 def test_finished_program_stays_finished_after_its_model_retires(fleet):
     fleet.start(ALIASES)
     result = submit_call(fleet, "p", "c0").raise_for_status().json()

@@ -1,9 +1,13 @@
 """Gives the harness a shard that has a slot map."""
 
+from functools import partial
+from unittest.mock import Mock
+
 from plas.deploy.policies import create_policy
-from plas.protocol.slots import SlotMapCache
+from plas.protocol.slots import CellEntry, SlotMapCache, build_initial_map
 from plas.scheduler.core.shard import Shard
 from plas.scheduler.resize.slot_guard import SlotGuard
+from tests.scheduler import shard_harness
 
 
 def fail_over_with_map(harness, slot_map):
@@ -13,3 +17,10 @@ def fail_over_with_map(harness, slot_map):
         create_policy=create_policy,
         guard=SlotGuard((0, 0), SlotMapCache(slot_map)),
     )
+
+
+def patch_slot_guard(monkeypatch):
+    """Give the shards of later harnesses a guard that redirects no request."""
+    slot_maps = SlotMapCache(build_initial_map([CellEntry(1)]))
+    guard = Mock(address=(0, 0), slot_maps=slot_maps, **{"find_redirect.return_value": None})
+    monkeypatch.setattr(shard_harness, "Shard", partial(shard_harness.Shard, guard=guard))

@@ -5,7 +5,9 @@ import pytest
 from plas.protocol import calls
 from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.settings import Limits
+from plas.scheduler.core.abandoned import RETRY_WINDOW_S
 from plas.scheduler.core.retries import MAX_SERVER_ERRORS
+from tests.scheduler.test_volatile_prompts import submit
 
 
 def mark_open_bug(reason):
@@ -20,6 +22,17 @@ def test_next_call_of_an_admitted_program_is_queued_at_the_active_limit(build_ha
         harness.host.complete_next()
     replies = [harness.submit("c1")[0] for harness.program_id in "abc"]
     assert [type(reply) for reply in replies] == [calls.CallState] * 3
+
+
+@mark_open_bug("only gateways have the prompt of a call without an ID")
+def test_call_survives_an_absence_of_its_gateway_beyond_the_retry_window(build_harness):
+    harness = build_harness(spec_fields={"is_server": True})
+    submit(harness, "c0")
+    harness.restart()
+    harness.send(calls.GetCall, "c0", calls.Wait.FINAL)
+    harness.send(calls.GetPrompt, "c0")
+    harness.advance(RETRY_WINDOW_S + 2, harness.host)
+    assert harness.get_call("c0").status != "cancelled"
 
 
 @mark_open_bug("retiring a model cancels its open calls")

@@ -62,6 +62,15 @@ def test_deletions_purge_the_log_once_per_interval(harness, is_completed, is_tak
     assert harness.send(calls.GetPrompt, "c0")[0].parts[0].content == b"text of kept"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a purge runs at most once a minute")
+def test_every_deletion_purges_the_log_at_once(harness):
+    for program_id in ("first", "second"):
+        run_program(harness, program_id)
+        harness.send(calls.DeleteProgram)
+        harness.advance(1, harness.host)
+    assert not harness.is_stored(b"text of second")
+
+
 def test_deletion_archives_no_prompt_that_is_much_later_than_its_text(harness):
     run_program(harness, "old")
     harness.advance(70, harness.host)

@@ -5,8 +5,11 @@ import pytest
 from plas.gateway.errors import convert_error
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch
+from plas.protocol.moves import ExportProgram, Move, ProgramPage
+from plas.protocol.routing import build_program_key
 from plas.store.interface import ReadProgram, ReadPrompts, ReadResult, ReadResults
-from tests.scheduler.shard_harness import Harness
+from tests.scheduler.guarded_shard import patch_slot_guard
+from tests.scheduler.shard_harness import GATEWAY_PEER, Harness
 
 
 @pytest.fixture
@@ -65,3 +68,23 @@ def test_running_call_with_a_lost_prompt_is_cancelled(harness):
 def test_lost_program_can_be_deleted(harness):
     lose_program(harness)
     assert isinstance(harness.send(calls.DeleteProgram)[0], calls.ProgramState)
+
+
+BLOCKS_RESIZE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a program's copy cannot record a loss"
+)
+
+
+@pytest.mark.parametrize("failing_reads", [[], pytest.param([ReadResults], marks=BLOCKS_RESIZE)])
+def test_resize_exports_a_program_with_or_without_its_result(monkeypatch, failing_reads):
+    patch_slot_guard(monkeypatch)
+    harness = Harness()
+    harness.submit("first")
+    harness.host.complete_next()
+    fail_reads(harness, *failing_reads)
+    move = Move(build_program_key("t", harness.program_id), 1, 1, (0, 0), (1, 0))
+    replies = harness.replies[-1] = []
+    request = ExportProgram(-1, 0, move, 0, defers_calls=False)
+    harness.shard.handle_resize_request(GATEWAY_PEER, request, harness.now)
+    harness.commit()
+    assert [type(reply) for reply in replies] == [ProgramPage], replies

@@ -1,17 +1,13 @@
 """Retries of calls without an ID whose result has not reached the client."""
 
-from functools import partial
-from unittest.mock import Mock
-
 import pytest
 
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch
 from plas.protocol.moves import ExportProgram, Move, PurgeProgram, Redirect
 from plas.protocol.routing import build_program_key
-from plas.protocol.slots import CellEntry, SlotMapCache, build_initial_map
 from plas.scheduler.core.abandoned import RETRY_WINDOW_S
-from tests.scheduler import shard_harness
+from tests.scheduler.guarded_shard import patch_slot_guard
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 from tests.scheduler.test_retries import submit
 
@@ -141,18 +137,27 @@ def test_claim_of_an_uncommitted_result_excludes_the_first_gateway(harness):
     assert resend(harness, "first")[0].code == "call_claimed"
 
 
-def test_retry_does_not_join_a_result_that_a_resize_has_purged(build_harness, monkeypatch):
-    slot_maps = SlotMapCache(build_initial_map([CellEntry(1)]))
-    guard = Mock(address=(0, 0), slot_maps=slot_maps, **{"find_redirect.return_value": None})
-    monkeypatch.setattr(shard_harness, "Shard", partial(shard_harness.Shard, guard=guard))
+@pytest.mark.parametrize("has_takeover", [False, True])
+@pytest.mark.parametrize("unsubscribes_first", [False, True])
+def test_retry_does_not_join_a_result_that_a_resize_has_purged(
+    build_harness, monkeypatch, unsubscribes_first, has_takeover
+):
+    patch_slot_guard(monkeypatch)
     harness = build_harness()
     replies = submit(harness, "first", ends_program=True)
     harness.host.complete_next()
-    harness.unsubscribe(replies)
+    if unsubscribes_first:
+        harness.unsubscribe(replies)
     move = Move(build_program_key("t", "program-first"), 1, 1, (0, 0), (1, 0))
-    for request in (ExportProgram(-1, 0, move, 0, defers_calls=False), PurgeProgram(-2, 0, move)):
-        harness.shard.handle_resize_request(GATEWAY_PEER, request, harness.now)
-        harness.commit()
+    export = ExportProgram(-1, 0, move, 0, defers_calls=False)
+    harness.shard.handle_resize_request(GATEWAY_PEER, export, harness.now)
+    harness.commit()
+    if not unsubscribes_first:
+        harness.unsubscribe(replies)
+    if has_takeover:
+        harness.restart()
+    harness.shard.handle_resize_request(GATEWAY_PEER, PurgeProgram(-2, 0, move), harness.now)
+    harness.commit()
     assert isinstance(submit(harness, "retry", is_retry=True)[0], calls.Admitted)
 
 

@@ -163,6 +163,19 @@ async def test_log_is_not_trimmed_without_its_archive_position(postgres, store):
         await execute_statement(store, "CALL trim_log(0, 0, 0)")
 
 
+def overwrite_toast_chunk(postgres, table):
+    [(toast_table,)] = postgres.execute(
+        f"SELECT reltoastrelid::regclass FROM pg_class WHERE oid = 'plas_cell_0.{table}'::regclass"
+    )
+    postgres.execute(
+        "SET allow_system_table_mods = on",
+        f"UPDATE pg_class SET relkind = 'r' WHERE oid = '{toast_table}'::regclass",
+        f"""UPDATE {toast_table} SET chunk_data = overlay(chunk_data PLACING 'other' FROM 1)
+            WHERE chunk_seq = 30""",
+        f"UPDATE pg_class SET relkind = 't' WHERE oid = '{toast_table}'::regclass",
+    )
+
+
 def set_toast_index_flag(postgres, table, assignment):
     postgres.execute(
         f"""UPDATE pg_index SET {assignment} FROM pg_class
@@ -192,17 +205,18 @@ async def test_value_with_a_foreign_toast_chunk_is_rejected(postgres, store, tab
     )
     [result] = await commit_and_archive(store, 2, reads=[read])
     assert result.values + [program.state for program in result.programs] == [value]
-    [(toast_table,)] = postgres.execute(
-        f"SELECT reltoastrelid::regclass FROM pg_class WHERE oid = 'plas_cell_0.{table}'::regclass"
-    )
-    postgres.execute(
-        "SET allow_system_table_mods = on",
-        f"UPDATE pg_class SET relkind = 'r' WHERE oid = '{toast_table}'::regclass",
-        f"""UPDATE {toast_table} SET chunk_data = overlay(chunk_data PLACING 'other' FROM 1)
-            WHERE chunk_seq = 30""",
-        f"UPDATE pg_class SET relkind = 't' WHERE oid = '{toast_table}'::regclass",
-    )
+    overwrite_toast_chunk(postgres, table)
     await assert_read_fails(store, 3, read, "does not match its checksum")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one damaged state fails the read")
+async def test_damaged_program_does_not_block_the_expiry_of_others(postgres, store):
+    states = {"damaged": random.Random(0).randbytes(100_000), "intact": b"state"}
+    rows = [(key, ProgramStatus.DORMANT, state) for key, state in states.items()]
+    await commit_and_archive(store, 1, programs=rows)
+    overwrite_toast_chunk(postgres, "programs")
+    [result] = await commit_and_archive(store, 2, reads=[ReadExpired(1 << 40, 10)])
+    assert "intact" in [program.key for program in result.programs], result.error
 
 
 async def test_loss_on_a_second_member_causes_no_further_handover(postgres, store):

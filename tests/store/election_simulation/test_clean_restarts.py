@@ -7,6 +7,7 @@ import pytest
 
 from tests.store.election_simulation.cluster import (
     FAULT_PHASE_S,
+    RECOVERY_TIMEOUT_S,
     SimulatedCluster,
     find_violation,
     run_in_virtual_time,
@@ -17,7 +18,10 @@ from tests.store.election_simulation.test_sole_standby import isolate_members_an
 
 @pytest.mark.parametrize("has_old_disk", [False, True])
 @pytest.mark.parametrize("names", ["aab", "bba"])
-def test_commits_continue_after_clean_restarts_while_a_member_is_down(names, has_old_disk):
+@pytest.mark.parametrize(("lag_record_count", "timeout_s"), [(100, 10), (3000, RECOVERY_TIMEOUT_S)])
+def test_commits_continue_after_clean_restarts_while_a_member_is_down(
+    names, has_old_disk, lag_record_count, timeout_s
+):
     cluster = SimulatedCluster(0)
 
     async def restart_members():
@@ -30,9 +34,9 @@ def test_commits_continue_after_clean_restarts_while_a_member_is_down(names, has
                 member.database.files = old_files
             member.start()
             await assert_commits_continue(cluster, after_s=10)
-        cluster.max_lag_record_count = 100
+        cluster.max_lag_record_count = lag_record_count
         cluster.members["c"].start()
-        await cluster.wait_for_recovery(timeout_s=10)
+        await cluster.wait_for_recovery(timeout_s)
 
     run_in_virtual_time(cluster.run(restart_members))
 

@@ -142,6 +142,26 @@ def test_commits_continue_after_a_full_disk_on_the_standby_while_another_member_
     run_in_virtual_time(cluster.run(crash_etcd_and_postgres))
 
 
+@pytest.mark.xfail(strict=True, reason="etcd resumes on its data only under the same supervisor")
+def test_commits_continue_after_a_restart_with_a_full_disk_while_another_member_is_down():
+    cluster = SimulatedCluster(0)
+    _, standby, stopped = cluster.members.values()
+
+    async def restart_full_standby():
+        stopped.kill()
+        await asyncio.sleep(5)
+        standby._context.is_disk_full = lambda: True  # `start` replaces the context.
+        standby.etcd.crash()
+        standby.database.stop_server()
+        await asyncio.sleep(10)
+        await standby.stop()
+        standby.start()
+        await assert_commits_continue(cluster, after_s=60)
+        stopped.start()
+
+    run_in_virtual_time(cluster.run(restart_full_standby))
+
+
 @pytest.mark.xfail(strict=True, reason="That member can hold commits that an old disk lacks")
 def test_commits_continue_after_a_power_loss_if_an_undamaged_member_cannot_start():
     cluster = SimulatedCluster(0)
