@@ -27,3 +27,14 @@ A second series, with the same command, compared 71cd3cd:
 | Chat | 71cd3cd | 1,176, 964, 943 | 20.6, 13.7, 13.0 |
 
 A native call takes 11% more CPU time and 1.5 ms longer. The ranges of chat calls overlap.
+
+A third series compared 55c4fb9:
+
+| API | Release | CPU per call, µs | Median latency, ms |
+|---|---|---|---|
+| Native | 0.3.0 | 855, 776, 894 | 12.4, 11.3, 13.4 |
+| Native | 55c4fb9 | 954, 842, 872 | 14.3, 12.3, 12.8 |
+| Chat | 0.3.0 | 1,034, 1,011, 1,089 | 15.0, 14.5, 16.3 |
+| Chat | 55c4fb9 | 1,132, 1,006, 1,054 | 18.2, 14.5, 15.5 |
+
+Both medians of the CPU time rose by 2%, and the ranges overlap. The cluster's peak memory rose by 13%.
