@@ -74,7 +74,7 @@ def build_finished(
 
 class Harness:
     def __init__(self, limits=None, log_limits=None, spec_fields=None, **settings):
-        self.now = 1000.0
+        self.now, self.time_scale = 1000.0, 1.0
         self.program_id = "p"
         self.log_limits = log_limits
         self.settings, self.limits = PolicySettings(**settings), limits or Limits()
@@ -92,7 +92,7 @@ class Harness:
             0,
             self.settings,
             self.limits,
-            1.0,
+            self.time_scale,
             self.now,
             acquisition,
             self.log_limits,

@@ -94,6 +94,21 @@ def test_retention_continues_after_takeovers_without_their_outages(harness, cloc
     assert isinstance(harness.send(calls.GetCall, "c0")[0], calls.Error)
 
 
+def test_used_retention_survives_a_lower_time_scale(harness):
+    harness.time_scale = 4.0
+    harness.restart()
+    harness.advance(4, harness.host)
+    harness.submit("c0")
+    harness.host.complete_next()
+    harness.advance(4 * int(SAVE_INTERVAL_S), harness.host)
+    harness.time_scale = 1.0
+    harness.restart()
+    advance_with_retention(harness, RETENTION_S - int(SAVE_INTERVAL_S) - 1)
+    assert isinstance(harness.send(calls.GetCall, "c0")[0], calls.CallState)
+    advance_with_retention(harness, 4)
+    assert isinstance(harness.send(calls.GetCall, "c0")[0], calls.Error)
+
+
 def test_takeover_keeps_the_eviction_order(build_harness):
     harness = build_harness(idle_timeout_s=15)
     for harness.program_id, call_id, delay_s in (("a", "c0", 0), ("b", "c0", 10), ("a", "c1", 0)):

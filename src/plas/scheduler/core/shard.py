@@ -272,7 +272,7 @@ class Shard:
             if not (replay.shard and replay.shard.has_call_index):
                 id_hashes = map(hash_id, (*program.history, *program.open_calls))
                 commits.add_call_keys(key, build_migrated_keys(key, id_hashes))
-        programs.restore_idle_times(replay.get_idle_s, now)
+        programs.restore_idle_times(lambda key: replay.get_idle_s(key) * time_scale, now)
         self._stale: StalePrograms | None = None
         if guard is not None:
             self._stale = StalePrograms(guard, commits, programs, lifecycle, self._exporter)
@@ -474,6 +474,7 @@ class Shard:
             context_tokens=self._capacity.context_tokens.get_maximum(),
             context_lost_at=self._capacity.context_tokens.get_superseded_time(),
             commit_stalled_at=self._commit_stalled_at,
+            time_scale=self._time_scale,
         )
         return log.build_batch(transaction, self.programs.live, shard_record, wall_time)
 

@@ -220,6 +220,8 @@ class ShardRecord(Record):
     """The `Compaction.purge_number`, so that the next owner completes a purge."""
     peak_node_counts: dict[str, int] = {}
     """By role, the most schedulers and gateways that have run in the cell at once."""
+    time_scale: float = 1.0
+    """That of the writer, whose model times the log holds."""
 
 
 class CommitRecord(Record, Generic[State]):

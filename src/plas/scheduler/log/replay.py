@@ -54,11 +54,12 @@ class Replay:
         self.snapshots = {key: _build_snapshot(key, program) for key, program in programs.items()}
 
     def get_idle_s(self, key: str) -> float:
-        """Return the model seconds of retention that program `key` had used at the last commit."""
+        """Return the wall seconds of retention that program `key` had used at the last commit."""
         last_active_at = self.snapshots[key].record.last_active_at
         if last_active_at is None or self.written_at is None or self.shard is None:
             return 0.0
-        return max(0.0, self.written_at - max(last_active_at, self.shard.commit_stalled_at))
+        idle_s = self.written_at - max(last_active_at, self.shard.commit_stalled_at)
+        return max(0.0, idle_s) / self.shard.time_scale
 
 
 def _apply_entry(programs: dict[str, _LoggedProgram], entry: Entry[msgspec.Raw]) -> None:
