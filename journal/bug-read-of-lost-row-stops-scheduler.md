@@ -12,8 +12,7 @@ fails, with 500 `data_lost`; a running call without its prompt is cancelled. Ask
 the database for each row of a lost page. A failed read never reaches the code that would take an empty result for an absent program.
 
 **Open.** A resize cannot move a program that has lost data, since the copy could not record the loss. A lost row of `programs` also
-blocks deleting the program: only that row names its results. A damaged program state blocks
-its shard's retention. None of these stops the scheduler now.
+blocks deleting the program: only that row names its results. Neither stops the scheduler now.
 
 **Cost.** One subtransaction per read, without a transaction ID. One table scan per lost row and 10 minutes, which delays the shard.
 

@@ -193,7 +193,7 @@ def set_toast_index_flag(postgres, table, assignment):
         ("log_0", ReadPrompts([("other", 0, 1, 40_000, 100_000)])),
     ],
 )
-async def test_value_with_a_foreign_toast_chunk_is_rejected(postgres, store, table, read):
+async def test_value_with_a_foreign_toast_chunk_is_rejected(postgres, store, caplog, table, read):
     value = random.Random(0).randbytes(100_000)
     await commit_and_archive(
         store,
@@ -206,10 +206,13 @@ async def test_value_with_a_foreign_toast_chunk_is_rejected(postgres, store, tab
     [result] = await commit_and_archive(store, 2, reads=[read])
     assert result.values + [program.state for program in result.programs] == [value]
     overwrite_toast_chunk(postgres, table)
-    await assert_read_fails(store, 3, read, "does not match its checksum")
+    if isinstance(read, ReadExpired):
+        assert await commit_and_archive(store, 3, reads=[read]) == [ReadResult()]
+        assert "does not match its checksum" in caplog.text
+    else:
+        await assert_read_fails(store, 3, read, "does not match its checksum")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one damaged state fails the read")
 async def test_damaged_program_does_not_block_the_expiry_of_others(postgres, store):
     states = {"damaged": random.Random(0).randbytes(100_000), "intact": b"state"}
     rows = [(key, ProgramStatus.DORMANT, state) for key, state in states.items()]

@@ -26,6 +26,7 @@ from plas.store.interface import (
     Outcome,
     PendingMigration,
     ProgramStatus,
+    ReadExpired,
     ReadResult,
     ReadResults,
     SchedulerRow,
@@ -168,14 +169,18 @@ class PostgresStore:
             for read, result in zip(batch.reads, outcomes[batch.shard].reads, strict=False):
                 if result.error:
                     await self._losses.confirm_loss(batch.shard, read, result.error)
+                    if isinstance(read, ReadExpired):  # `result` has the intact programs.
+                        result.error = ""
                 elif isinstance(read, ReadResults):
                     result.values = list(map(decompress_value, result.values))
         return [outcomes[batch.shard] for batch in batches]
 
     async def are_keys_absent(self, lookup: Lookup) -> bool:
-        async with self._use_schema() as connection:
-            arguments = *msgspec.structs.astuple(lookup), self._acquisition_ids.get(lookup.shard)
-            return bool(await connection.fetchval(_ABSENT_KEYS_QUERY, *arguments))
+        arguments = *msgspec.structs.astuple(lookup), self._acquisition_ids.get(lookup.shard)
+        with suppress(StorePermanentError):  # A commit then reads the keys, and diagnoses a loss.
+            async with self._use_schema() as connection:
+                return bool(await connection.fetchval(_ABSENT_KEYS_QUERY, *arguments))
+        return False
 
     async def send_heartbeat(self, scheduler: SchedulerRow) -> Membership:
         async with self._use_schema() as connection:

@@ -44,6 +44,11 @@ RETURNS TABLE (key text, status smallint, state bytea, checksums bytea) STABLE L
     WHERE shard = row_shard AND key = row_key COLLATE "C"
     AND get_row_id(shard, key) = get_row_id(row_shard, row_key) LIMIT 1
 $$;
+CREATE FUNCTION list_expired(row_shard integer, updated_before double precision)
+RETURNS SETOF programs STABLE LANGUAGE sql AS $$
+    SELECT * FROM programs WHERE shard = row_shard AND status = 1 AND updated_at < updated_before
+    AND shard + 0 = row_shard AND status + 0 = 1 AND updated_at + 0 < updated_before
+$$;
 CREATE FUNCTION find_call(row_shard integer, row_key bytea)
 RETURNS TABLE (call_key bytea, key text) STABLE LANGUAGE sql AS $$
     SELECT call_key, key FROM call_index WHERE shard = row_shard AND call_key = row_key

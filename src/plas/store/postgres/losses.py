@@ -24,7 +24,10 @@ class LossDiagnosis:
         """By the message of each confirmed loss, the time until which it needs no diagnosis."""
 
     async def confirm_loss(self, shard: int, read: Read, message: str) -> None:
-        """Return if no repair can help. Otherwise start one, and raise `StoreUnavailableError`."""
+        """Return if no repair can help. Otherwise start one, and raise `StoreUnavailableError`.
+
+        An external store raises `StorePermanentError` instead, since its operator must fail over.
+        """
         if time.monotonic() < self._deadlines.get(message, 0.0):
             return
         arguments = shard, msgspec.json.encode(read).decode(), MAX_READ_BYTES
@@ -35,10 +38,19 @@ class LossDiagnosis:
 
     async def _is_loss_replicated(self, arguments: tuple[int, str, int], message: str) -> bool:
         """A handover for each row of a lost page would copy the database as many times."""
-        if self._pool.report_damage is None:
+        host_count = len(self._pool.host_urls)
+        if host_count == 1:
             return False
         answers = await self._pool.probe_hosts(_READ_QUERY, *arguments)
-        return len(answers) > 1 and set(answers) == {message}
+        min_answer_count = 2 if self._pool.report_damage else host_count
+        return len(answers) >= min_answer_count and set(answers) == {message}
+
+    async def _has_external_standby(self) -> bool:
+        if self._pool.report_damage is not None:
+            return False
+        async with self._pool.use_connection() as connection:
+            standby_names = await connection.fetchval("SHOW synchronous_standby_names")
+        return bool(standby_names) or len(self._pool.host_urls) > 1
 
     async def _start_repair(self, arguments: tuple[int, str, int]) -> None:
         """Repeat the read outside a commit, so that the pool reports its error."""
@@ -48,5 +60,10 @@ class LossDiagnosis:
         except StorePermanentError as error:
             if not isinstance(error.__cause__, asyncpg.DataCorruptedError):
                 raise
+            if await self._has_external_standby():
+                raise StorePermanentError(
+                    f"{error}; promote a standby that has the data, or, if none has it, list all "
+                    "hosts in the store's URL and start them"
+                ) from error
         else:
             raise StoreUnavailableError("a read of damaged data has succeeded at its repetition")

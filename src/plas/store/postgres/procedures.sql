@@ -436,10 +436,7 @@ BEGIN
         END LOOP;
     ELSIF read ->> 0 = 'expired' THEN
         FOR expired IN SELECT DISTINCT ON (updated_at, key) * FROM (
-            SELECT * FROM programs
-            WHERE shard = read_shard AND status = 1 AND updated_at < read[1]::double precision
-            AND shard + 0 = read_shard AND status + 0 = 1
-            AND updated_at + 0 < read[1]::double precision
+            SELECT * FROM list_expired(read_shard, read[1]::double precision)
             ORDER BY updated_at LIMIT read[2]::bigint) AS page ORDER BY updated_at, key
         LOOP
             RETURN QUERY SELECT expired.key, expired.status,
@@ -470,12 +467,37 @@ BEGIN
 END $$;
 
 -- A read of damaged data returns one row, with status -1 and the error message as its key.
+-- The intact programs of a `ReadExpired` follow that row.
 CREATE FUNCTION try_read(read_shard integer, read jsonb, max_read_bytes bigint)
 RETURNS TABLE (key text, status smallint, value bytea) LANGUAGE plpgsql AS $$
 BEGIN
     RETURN QUERY SELECT * FROM perform_read(read_shard, read, max_read_bytes);
 EXCEPTION WHEN data_corrupted THEN
     RETURN QUERY SELECT SQLERRM, -1::smallint, ''::bytea;
+    IF read ->> 0 = 'expired' THEN
+        RETURN QUERY SELECT * FROM read_intact_expired(read_shard, read, max_read_bytes);
+    END IF;
+END $$;
+
+-- Performs a `ReadExpired` without the programs whose state is damaged.
+CREATE FUNCTION read_intact_expired(read_shard integer, read jsonb, max_read_bytes bigint)
+RETURNS TABLE (key text, status smallint, value bytea) LANGUAGE plpgsql AS $$
+DECLARE
+    returned_keys text[] := '{}';
+BEGIN
+    FOR key IN
+        SELECT expired.key FROM list_expired(read_shard, read[1]::double precision) AS expired
+        ORDER BY updated_at
+    LOOP
+        SELECT program.status, program.value INTO status, value
+        FROM try_read(read_shard, jsonb_build_array('program', key, '[]'::jsonb), 0) AS program;
+        CONTINUE WHEN status IS DISTINCT FROM 1 OR key = ANY (returned_keys);
+        RETURN NEXT;
+        returned_keys := returned_keys || key;
+        max_read_bytes := max_read_bytes - length(value);
+        EXIT WHEN max_read_bytes <= 0 OR cardinality(returned_keys) >= read[2]::bigint;
+    END LOOP;
+EXCEPTION WHEN data_corrupted THEN  -- No scan can pass a page that fails PostgreSQL's checksum.
 END $$;
 
 -- It names the partition, because a query on `log` would lock those of other groups too.

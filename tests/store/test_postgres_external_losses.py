@@ -1,0 +1,106 @@
+"""An external PostgreSQL has lost data only if none of its hosts can have a copy."""
+
+import pytest
+
+from plas.runtime.ports import PortReservations
+from plas.store.interface import (
+    Lookup,
+    ProgramStatus,
+    ReadExpired,
+    ReadResult,
+    ReadResults,
+    StoredProgram,
+    StorePermanentError,
+)
+from plas.store.postgres.client import PostgresStore
+from tests.store.servers import HOST
+from tests.store.test_postgres_lost_rows import ROWS, assert_read_fails
+from tests.store.test_postgres_proofs import connect_store
+from tests.store.writer import build_batch, open_and_acquire, retry_until_available
+
+pytestmark = pytest.mark.anyio
+
+LOST_READ = ReadResults([7])
+
+
+@pytest.fixture
+async def store(postgres):
+    async with connect_store(postgres) as store:
+        await open_and_acquire(store)
+        await store.commit([build_batch(1, results=ROWS["results"])])
+        postgres.execute("DELETE FROM plas_cell_0.results")
+        yield store
+
+
+@pytest.fixture
+async def standby_url(postgres):
+    """A second database with the result that `store` has lost."""
+    postgres.execute("CREATE DATABASE standby")
+    url = postgres.url.removesuffix("postgres") + "standby"
+    standby = PostgresStore(url, 0)
+    await open_and_acquire(standby)
+    await standby.commit([build_batch(1, results=ROWS["results"])])
+    await standby.close()
+    yield url
+    postgres.execute("DROP DATABASE standby (FORCE)")
+
+
+async def test_row_that_a_standby_has_is_not_lost(store, standby_url):
+    store._pool.host_urls.append(standby_url)
+    with pytest.raises(StorePermanentError, match="promote"):
+        await store.commit([build_batch(2, reads=[LOST_READ])])
+
+
+async def test_row_is_not_lost_while_a_standby_is_unreachable(store):
+    with PortReservations() as ports:
+        store._pool.host_urls.append(f"postgresql://{HOST}:{ports.allocate_port(HOST)}/postgres")
+        with pytest.raises(StorePermanentError, match="promote"):
+            await store.commit([build_batch(2, reads=[LOST_READ])])
+
+
+@pytest.mark.usefixtures("store")
+async def test_row_is_not_lost_if_the_url_omits_the_standby(postgres):
+    postgres.change_setting("synchronous_standby_names", "standby")
+    async with connect_store(postgres) as store:
+        with pytest.raises(StorePermanentError, match="promote"):
+            await retry_until_available(lambda: store._losses.confirm_loss(0, LOST_READ, "lost"))
+
+
+async def test_row_that_every_host_lacks_is_lost(postgres, store):
+    store._pool.host_urls.append(postgres.url)
+    await assert_read_fails(store, 2, LOST_READ, "has lost a row")
+
+
+async def test_lookup_in_a_damaged_table_proves_no_absence(postgres, store):
+    postgres.execute(
+        "SET search_path = plas_cell_0",
+        "ALTER TABLE programs RENAME TO damaged_programs",
+        """CREATE FUNCTION read_invalid_page() RETURNS SETOF damaged_programs LANGUAGE plpgsql
+           AS 'BEGIN RAISE data_corrupted; END'""",
+        "CREATE VIEW programs AS SELECT * FROM read_invalid_page()",
+    )
+    assert not await store.are_keys_absent(Lookup(0, 1, ["a"]))
+
+
+async def write_damaged_programs(postgres, store):
+    """Store five programs, of which the oldest two are damaged. Return the others, oldest first."""
+    rows = [(key, ProgramStatus.DORMANT, key.encode() * 3000) for key in "abcde"]
+    await store.commit([build_batch(2, programs=rows)])
+    postgres.execute(
+        "UPDATE plas_cell_0.programs SET updated_at = ascii(key)",
+        "UPDATE plas_cell_0.programs SET state = 'damaged' WHERE key < 'c'",
+    )
+    return [StoredProgram(*row) for row in rows[2:]]
+
+
+async def test_lost_programs_do_not_hide_other_expired_programs(postgres, store):
+    intact = await write_damaged_programs(postgres, store)
+    [outcome] = await store.commit([build_batch(3, reads=[ReadExpired(1 << 40, 2)])])
+    assert outcome.reads == [ReadResult(intact[:2])]
+
+
+async def test_expiry_does_not_skip_a_program_that_a_standby_can_read(postgres, store, standby_url):
+    await write_damaged_programs(postgres, store)
+    store._pool.host_urls.append(standby_url)
+    with pytest.raises(StorePermanentError, match="promote"):
+        await store.commit([build_batch(3, reads=[ReadExpired(1 << 40, 2)])])
