@@ -44,7 +44,7 @@ from plas.store.postgres.migration import (
     migrate_schema,
     read_pending_migration,
 )
-from plas.store.postgres.pool import PrimaryPool
+from plas.store.postgres.pool import OPERATION_TIMEOUT_S, PrimaryPool
 from plas.store.postgres.removed_shards import purge_removed_shard
 from plas.store.postgres.replication import check_postgres_version
 
@@ -106,6 +106,7 @@ class PostgresStore:
         self._maintenance: asyncio.Task[None] | None = None
         self._next_trim_at = time.monotonic() + TRIM_INTERVAL_S
         self._archive_deadline = math.inf
+        self._transfer_timeouts_s: dict[str, float] = {}
 
     async def read_pending_migration(self) -> PendingMigration | None:
         async with self._pool.use_connection() as connection:
@@ -143,7 +144,7 @@ class PostgresStore:
 
     async def commit(self, batches: list[Batch]) -> list[Outcome]:
         ordered = sorted(batches, key=lambda batch: batch.shard)
-        async with self._use_schema() as connection:
+        async with self._use_schema_for_transfer("commit") as connection:
             if time.monotonic() >= self._archive_deadline:
                 for batch in ordered:
                     if count := len(batch.archived_prompts):
@@ -215,7 +216,7 @@ class PostgresStore:
 
     async def acquire_shard(self, shard: int, epoch: int, incarnation: int) -> Acquisition | None:
         acquisition_id = secrets.randbits(62) + 1
-        async with self._use_schema() as connection:
+        async with self._use_schema_for_transfer(f"log {shard}") as connection:
             reply = await connection.fetchval(
                 "CALL raise_epoch($1, $2, $3, $4, NULL)", shard, epoch, incarnation, acquisition_id
             )
@@ -284,8 +285,24 @@ class PostgresStore:
             self._archive_deadline = math.inf
 
     @asynccontextmanager
-    async def _use_schema(self) -> AsyncIterator[asyncpg.Connection]:
-        async with self._pool.use_connection() as connection:
+    async def _use_schema_for_transfer(self, name: str) -> AsyncIterator[asyncpg.Connection]:
+        """A repetition is as large, so each timeout doubles the next one, until a success."""
+        timeout_s = self._transfer_timeouts_s.get(name, OPERATION_TIMEOUT_S)
+        started_at = time.monotonic()
+        try:
+            async with self._use_schema(timeout_s) as connection:
+                yield connection
+        except StoreUnavailableError:
+            if time.monotonic() - started_at > 0.9 * timeout_s:  # A timer can fire slightly early.
+                self._transfer_timeouts_s[name] = 2 * timeout_s
+            raise
+        self._transfer_timeouts_s.pop(name, None)
+
+    @asynccontextmanager
+    async def _use_schema(
+        self, timeout_s: float = OPERATION_TIMEOUT_S
+    ) -> AsyncIterator[asyncpg.Connection]:
+        async with self._pool.use_connection(timeout_s) as connection:
             try:
                 yield connection
             except (asyncpg.UndefinedFunctionError, asyncpg.UndefinedTableError) as error:

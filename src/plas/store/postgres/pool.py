@@ -54,6 +54,7 @@ _SESSION_SETTINGS = {
     "plas.schema_version": str(SCHEMA_VERSION),
     "client_min_messages": "warning",
     "default_transaction_isolation": "read committed",
+    "statement_timeout": "0",  # A longer migration or commit would be repeated without end.
     # A session keeps its plans, and the first ones are made while the tables are empty. Only index
     # lookups in nested loops stay fast as the tables grow.
     "plan_cache_mode": "force_generic_plan",

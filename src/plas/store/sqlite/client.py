@@ -44,18 +44,16 @@ from plas.store.sqlite.messages import (
 
 MAX_MISSED_PINGS = 8
 """The server echoes pings on its event loop, so a slow disk causes no timeout."""
+_LEASE_OPERATIONS = (SendHeartbeat, ExchangeSlotMap, RemoveScheduler, AcceptRestore)
+"""A scheduler's next heartbeat waits for each of these."""
 
 
 class SqliteClient:
-    """Connects on demand. Operations fail as soon as the connection closes or times out."""
+    """The lease has its own connection, so that it does not expire behind a large transfer."""
 
     def __init__(self, address: str, credentials: rpc.Credentials) -> None:
-        self._address = address
-        self._credentials = credentials
-        self._connection: rpc.Connection | None = None
-        self._connection_lock = asyncio.Lock()
-        self._request_ids = itertools.count()
-        self._replies: dict[int, asyncio.Future[Success | Failure]] = {}
+        self._data_channel = _Channel(address, credentials)
+        self._lease_channel = _Channel(address, credentials)
 
     async def read_pending_migration(self) -> PendingMigration | None:
         return (await self._call_at_start(ReadPendingMigration())).pending_migration
@@ -110,9 +108,9 @@ class SqliteClient:
         return status
 
     async def close(self) -> None:
-        if self._connection is not None:
-            self._connection.close()
-            await asyncio.sleep(0)  # The transport closes its socket in the next iteration.
+        self._data_channel.close()
+        self._lease_channel.close()
+        await asyncio.sleep(0)  # The transports close their sockets in the next iteration.
 
     async def _call_at_start(self, operation: Operation) -> Success:
         """A failed handshake is a mistake in the configuration only before the first success."""
@@ -124,6 +122,27 @@ class SqliteClient:
             raise
 
     async def _call(self, operation: Operation) -> Success:
+        if isinstance(operation, _LEASE_OPERATIONS):
+            return await self._lease_channel.run_operation(operation)
+        return await self._data_channel.run_operation(operation)
+
+
+class _Channel:
+    """Connects on demand. Operations fail as soon as the connection closes or times out."""
+
+    def __init__(self, address: str, credentials: rpc.Credentials) -> None:
+        self._address = address
+        self._credentials = credentials
+        self._connection: rpc.Connection | None = None
+        self._connection_lock = asyncio.Lock()
+        self._request_ids = itertools.count()
+        self._replies: dict[int, asyncio.Future[Success | Failure]] = {}
+
+    def close(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+
+    async def run_operation(self, operation: Operation) -> Success:
         connection = await self._get_connection()
         request_id = next(self._request_ids)
         future = self._replies[request_id] = asyncio.Future[Success | Failure]()

@@ -10,6 +10,7 @@ from pathlib import Path
 from queue import SimpleQueue
 
 from plas.protocol import rpc
+from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.wire import Ping
 from plas.store.interface import (
     SCHEMA_VERSION,
@@ -93,6 +94,15 @@ class SqliteServer:
             else:
                 self._waiting.append((connection, message))
                 self._has_requests.set()
+
+    async def report_progress(self) -> None:
+        """Ping each client whose bytes arrive, since its own pings queue behind a large request."""
+        while True:
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            for connection in self.connections:
+                if not connection.silent_ticks:
+                    connection.send(Ping())
+                connection.silent_ticks += 1
 
     async def run_group_commits(self) -> None:
         while True:
@@ -230,10 +240,12 @@ async def serve_sqlite(
         )
         async with tasks:
             group_commits = tasks.create_task(server.run_group_commits())
+            progress_reports = tasks.create_task(server.report_progress())
             try:
                 yield listener
             finally:
                 listener.close()
                 group_commits.cancel()
+                progress_reports.cancel()
                 for connection in list(server.connections):
                     connection.close()
