@@ -1,17 +1,15 @@
 """A request whose client has left is dropped only if a stall of the server has delayed it."""
 
-import socket
 import ssl
-import subprocess
 import time
 from contextlib import ExitStack, suppress
 
 import pytest
 
 from plas.gateway.http import stalls
-from tests.gateway.test_security import CERTIFICATE_COMMAND
-from tests.http.background import TIMEOUT_S, wait_until
+from tests.http.background import wait_until
 from tests.http.test_server import EchoServer, build_request
+from tests.http.test_tls_output import listen_with_tls
 
 
 @pytest.mark.parametrize(
@@ -59,18 +57,13 @@ def test_connection_from_after_a_stall_keeps_its_request(monkeypatch):
 
 def test_tls_close_notify_counts_as_a_close(monkeypatch, tmp_path):
     monkeypatch.setattr(stalls, "RECOVERY_S", 600)
-    subprocess.run(CERTIFICATE_COMMAND.split(), cwd=tmp_path, check=True, capture_output=True)
-    server_tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    server_tls.load_cert_chain(tmp_path / "certificate.pem", tmp_path / "key.pem")
-    client_tls = ssl.create_default_context(cafile=tmp_path / "certificate.pem")
     with ExitStack() as stack:
         server, paths = EchoServer(stack), []
-        address = ("127.0.0.1", server.loop.run(server.server.listen("127.0.0.1:0", server_tls)))
+        connect_with_tls = listen_with_tls(server, tmp_path)
         server.server.stall_detector = server.loop.call(stalls.StallDetector)
 
         def connect_client():
-            plain_socket = socket.create_connection(address, TIMEOUT_S)
-            client = client_tls.wrap_socket(plain_socket, server_hostname=address[0])
+            client = connect_with_tls()
             stack.enter_context(client).sendall(build_request(b"/echo", headers=b""))
             assert client.recv(1000).endswith(b"\r\n\r\n")
             return client

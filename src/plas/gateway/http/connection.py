@@ -20,6 +20,8 @@ so this bounds the number of queued requests, and a request with a JSON body tak
 LINGER_S = 5
 """How long a client can go on sending after an error, before a reset may discard that error."""
 TLS_CLOSE_INTERVAL_S = 1.0
+TLS_WRITE_BYTES = 128 * 1024
+"""A TLS transport passes whole writes to its TCP transport, whose buffer it does not count."""
 
 _TCP_INFO = struct.Struct("24xI92xQ16xI")
 """`tcpi_unacked`, `tcpi_bytes_acked` and `tcpi_notsent_bytes` of Linux's `struct tcp_info`."""
@@ -48,6 +50,8 @@ class HttpConnection(asyncio.Protocol):
         self._is_reading = True
         self._has_received_eof = False
         self._is_blocked = False
+        self._tls_output = bytearray()
+        """Not yet passed to the transport. It is empty unless `_is_blocked`."""
         self._deadline_tick = server.tick + server.limits.idle_timeout_s
         self._write_deadline_tick = 0
         self._acknowledged_bytes = -1
@@ -65,6 +69,7 @@ class HttpConnection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self.server.connections.discard(self)
         self.server.release_unsent_bytes(self)
+        self._tls_output.clear()
         self._stop_parsing()
         exchange, self._exchange = self._exchange, None
         if exchange is not None:
@@ -78,11 +83,12 @@ class HttpConnection(asyncio.Protocol):
         self._is_blocked = True
         self._write_deadline_tick = self.server.tick + self.server.limits.transfer_timeout_s
         self._update_reading()
-        self.server.record_unsent_bytes(self, self._transport.get_write_buffer_size())
+        self._record_unsent_bytes()
 
     def resume_writing(self) -> None:
         self._is_blocked = False
         self.server.release_unsent_bytes(self)
+        self._write_tls_output()
         asyncio.get_running_loop().call_soon(self._process_input)
 
     def data_received(self, data: bytes) -> None:
@@ -106,9 +112,14 @@ class HttpConnection(asyncio.Protocol):
 
     def write(self, data: bytes) -> None:
         if not self._transport.is_closing():
-            self._transport.write(data)
+            is_large = len(data) > TLS_WRITE_BYTES and self._upgraded_protocol is None
+            if self._tls_output or (is_large and self._transport.get_extra_info("sslcontext")):
+                self._tls_output += data
+                self._write_tls_output()
+            else:
+                self._transport.write(data)
             if self._is_blocked:
-                self.server.record_unsent_bytes(self, self._transport.get_write_buffer_size())
+                self._record_unsent_bytes()
 
     def send_continue(self) -> None:
         if self._exchange is None and not self.queued_exchanges:
@@ -184,6 +195,16 @@ class HttpConnection(asyncio.Protocol):
             client_socket = self._transport.get_extra_info("socket")
             client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, no_linger)
         self.abort()
+
+    def _write_tls_output(self) -> None:
+        while self._tls_output and not (self._is_blocked or self._transport.is_closing()):
+            data = self._tls_output[:TLS_WRITE_BYTES]
+            del self._tls_output[:TLS_WRITE_BYTES]
+            self._transport.write(data)
+
+    def _record_unsent_bytes(self) -> None:
+        unsent_bytes = self._transport.get_write_buffer_size() + len(self._tls_output)
+        self.server.record_unsent_bytes(self, unsent_bytes)
 
     def _has_waited_through_stall(self) -> bool:
         (age_ms,) = self._read_tcp_info(_LAST_DATA_SENT)
