@@ -18,3 +18,4 @@ In the second, a further cell that is lost must be started from a backup or an e
 
 **Test.** In `tests/fault_simulation/test_restored_shards.py`, the tests from
 `test_cleared_cell_with_other_shards_lacks_position_files` on.
+The test for one clear in `tests/fault_simulation/test_repeated_clears.py` is expected to fail.

@@ -15,3 +15,4 @@ that starts later no longer needs the segment. Waiting for every snapshot would 
 **Cost.** The log also grows during a dump of only other schemas of the database.
 
 **Test.** `test_segment_stays_until_a_dump_has_locked_it` in tests/store/test_postgres.py.
+Its case with another `application_name` is expected to fail.

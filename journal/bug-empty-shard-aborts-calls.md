@@ -21,3 +21,4 @@ and the empty shard waited for long calls. Such an engine is no longer drained. 
 shard's attempts are aborted, so that it can move.
 
 **Tests.** tests/fault_simulation/test_empty_shards.py, on simulated engines and on servers.
+`test_attempts_outlast_a_lost_lease_during_the_move` is expected to fail.

@@ -12,3 +12,4 @@
 8 s, because they do not tell a drain from a dead engine.
 
 **Test.** tests/engine/test_silence.py.
+`test_unstreamed_request_outlasts_a_long_stop_or_one_with_errors` is expected to fail.

@@ -19,3 +19,4 @@ which a restore of all cells avoids.
 
 **Test.** `test_unmarked_store_from_before_a_shrink_needs_one_clear` and
 `test_unmarked_stores_of_all_cells_return_to_before_a_shrink` in `tests/fault_simulation/test_restored_shards.py`.
+The limit's test in `tests/fault_simulation/test_repeated_clears.py` is expected to fail.

@@ -18,3 +18,4 @@ one `--clear-rollback` if no other cell serves in that time, or if a scheduler w
 
 **Test.** `test_cell_that_a_restore_gave_up_is_added_again` and `test_added_cell_that_has_lost_its_store_stops` in
 `tests/fault_simulation/test_restored_shards.py`.
+The case without a serving cell, in `tests/fault_simulation/test_repeated_clears.py`, is expected to fail.

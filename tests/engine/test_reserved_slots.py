@@ -32,6 +32,13 @@ def test_promoted_call_gets_a_slot_beside_any_number_of_long_streams(slot_count,
         harness.complete_request(attempt_id)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small server has no reserved slot")
+def test_short_call_gets_a_slot_beside_long_streams_on_a_small_server():
+    harness = start_streams(7)
+    harness.dispatch_call(100, sampling=Sampling(1024), priority=PROMOTED, tenant="other")
+    assert 100 in harness.open_requests
+
+
 @pytest.mark.parametrize(("slot_count", "expected"), [(1, 1), (7, 7), (8, 7), (32, 31), (128, 124)])
 def test_long_streams_use_all_slots_but_the_reserve(slot_count, expected):
     assert len(start_streams(slot_count).open_requests) == expected

@@ -54,7 +54,7 @@ def test_pause_during_a_takeover_does_not_delay_the_next_failover(start_fleet, m
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second resembles a slow replay")
 def test_pauses_during_two_takeovers_do_not_delay_the_next_failover(start_fleet, monkeypatch):
     fleet = start_fleet()
-    owners = record_owners(fleet, monkeypatch, lambda count: {2: 20, 3: 60}.get(count))
+    owners = record_owners(fleet, monkeypatch, lambda count: {2: 20, 3: 200}.get(count))
     owners[0].pause(LEASE_S * 1.5)
     fleet.simulation.run_for(30 + 2 * LEASE_S)
     if len(owners) < 3:

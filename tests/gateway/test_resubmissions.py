@@ -5,11 +5,13 @@ import select
 import msgspec
 import pytest
 
+from plas.gateway.compatible import responses
 from plas.gateway.compatible.earlier_translations import restrict_body_mac
 from plas.gateway.compatible.requests import TRANSLATION_VERSION
 from plas.gateway.compatible.responses_chain import ResponseId
 from plas.gateway.hashing import KeyedHash
 from plas.protocol import calls
+from plas.protocol.call_keys import get_root
 from plas.scheduler.core.state import Program
 from plas.scheduler.core.submission import RequestError, find_submitted_call
 from plas.scheduler.log.records import CallSummary
@@ -164,11 +166,18 @@ def test_earlier_follow_up_outlives_the_secret_and_the_text_of_its_parent(script
     assert repeat_under_new_secret(scripted, build_follow_up(scripted)[0], {}, version=3) == 200
 
 
-def test_follow_ups_differ_by_the_model_of_their_parent(scripted):
-    def build_body(model_index):
-        parent_id = ResponseId("p", "parent", is_stored=True, model_index=model_index)
-        return {"input": "a", "previous_response_id": parent_id.encode()}
+def build_body(model_index):
+    """Return a follow-up of a response of the model `model_index`."""
+    parent_id = ResponseId("p", "parent", is_stored=True, model_index=model_index)
+    return {"input": "a", "previous_response_id": parent_id.encode()}
 
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 did not hash that model")
+def test_follow_ups_of_an_earlier_release_differ_by_the_model_of_their_parent(scripted):
+    assert repeat_under_new_secret(scripted, build_body(0), build_body(1), version=3) == 422
+
+
+def test_follow_ups_differ_by_the_model_of_their_parent(scripted):
     assert repeat_under_new_secret(scripted, build_body(0), build_body(1)) == 422
     # The secret does not change again.
     assert repeat_under_new_secret(scripted, build_body(0), build_body(1)) == 422
@@ -192,6 +201,31 @@ def test_repeat_outlives_a_reference_in_its_opening(http, turn_count):
     http.delete(f"/v1/programs/{source.headers['X-Program-Id']}").raise_for_status()
     assert create_response(http, f"{name}-2", items).json() == first.json()
     assert create_response(http, f"{name}-3", items).status_code == 400
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 hashed the referenced text")
+def test_repeat_of_an_earlier_release_outlives_a_reference_in_its_opening(scripted, monkeypatch):
+    owner, source = scripted.owner, scripted.send("POST", "/v1/responses", {"input": "a"})
+    owner.send_call(owner.receive(calls.Submit), text="answer")
+    body = {"input": [{"id": source.read_json()[1]["output"][0]["id"]}, USER]}
+    with monkeypatch.context() as patch:  # Selects the root as 0.3.0 did.
+        patch.setattr(responses, "translate_unresolved_opening", lambda *_: ())
+        first = scripted.send("POST", "/v1/responses", body, {"X-Call-Id": "c"})
+        owner.send_call(owner.receive(calls.GetCall), text="answer")
+        while (stored := owner.receive(calls.Submit)).is_lookup:
+            owner.send_error(stored, "call_not_found")
+        owner.send_call(stored)
+        first.read_json()
+    repeat = scripted.send("POST", "/v1/responses", body, {"X-Call-Id": "c"})
+    owner.send_error(owner.receive(calls.GetCall), "program_deleted")
+    while not select.select([repeat.sock], [], [], 0.01)[0]:
+        while owner.has_request():
+            lookup = owner.receive(calls.Request)
+            if get_root(lookup.program_id) == get_root(stored.program_id):
+                owner.send_call(lookup)
+            else:
+                owner.send_error(lookup, "call_not_found")
+    assert repeat.read_json()[0] == 200
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 has only a keyed hash of them")

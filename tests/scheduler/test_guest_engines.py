@@ -94,7 +94,7 @@ def test_call_of_a_new_program_is_a_foreground_call_on_a_guest(guest_host):
     assert dispatch.priority.get_class() is FOREGROUND
 
 
-def test_only_a_short_call_gets_the_reserved_slot_of_a_guest(guest_host):
+def submit_excluded_stream(guest_host):
     harness = guest_host.harness
     guest_host.take_commands(Dispatch)
     guest_host.report(EngineStatus(0, 0, 7, 1, excluded_tenants=("t",), excluded_count=1))
@@ -107,10 +107,25 @@ def test_only_a_short_call_gets_the_reserved_slot_of_a_guest(guest_host):
         Sampling(50_000),
         wait=calls.Wait.STREAM,
     )
+
+
+def test_only_a_short_call_gets_the_reserved_slot_of_a_guest(guest_host):
+    harness = guest_host.harness
+    submit_excluded_stream(guest_host)
     harness.submit("short")
     harness.complete_all(**OVERFLOW)
     harness.advance(1, harness.host, guest_host)
     assert [dispatch.call_id for dispatch in guest_host.take_commands(Dispatch)] == ["short"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a guest's status waits for a tick")
+def test_long_stream_gets_a_slot_of_a_guest_as_soon_as_its_exclusion_ends(guest_host):
+    """Otherwise the server's own shard takes the slot first."""
+    guest_host.complete_next()
+    submit_excluded_stream(guest_host)
+    guest_host.harness.complete_all(**OVERFLOW)
+    guest_host.report(EngineStatus(0, 0, 0, 0))
+    assert [dispatch.call_id for dispatch in guest_host.take_commands(Dispatch)] == ["long"]
 
 
 def test_progress_bound_includes_the_outputs_that_block_a_guest(guest_host):
