@@ -8,6 +8,6 @@ Found by a model, testing the operator's tools.
 
 **Fix.** Migration 14 turns statistics off for the five columns with text, and removes their samples. No query filters on them.
 
-**Cost.** None.
+**Open.** The earlier samples of a column [with a view](bug-view-blocks-migration.md) stay.
 
 **Test.** tests/store/test_postgres_statistics.py.

@@ -29,3 +29,15 @@ async def test_statistics_hold_no_text_after_the_migration(postgres, monkeypatch
         f"""SELECT DISTINCT attstorage FROM pg_attribute JOIN pg_class ON oid = attrelid
             WHERE relnamespace = 'plas_cell_0'::regnamespace AND {IS_TEXT_COLUMN}"""
     ) == [("e",)]
+
+
+async def test_view_on_a_text_column_does_not_prevent_the_migration(postgres, monkeypatch):
+    async with connect_store(postgres) as store:
+        await create_earlier_schema(store, monkeypatch)
+        postgres.execute(
+            "SET search_path = plas_cell_0",
+            "CREATE VIEW result_sizes AS SELECT length(body) FROM results",
+            "INSERT INTO results VALUES (1, 0, 0, 'text')",
+        )
+        await store.open(LAYOUT)
+    assert postgres.execute("ANALYZE", f"SELECT attname FROM pg_stats WHERE {IS_TEXT_COLUMN}") == []

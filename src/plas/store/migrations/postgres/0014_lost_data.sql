@@ -43,9 +43,12 @@ BEGIN
     FOREACH names SLICE 1 IN ARRAY '{{log, record}, {log, prompts}, {results, body},
         {programs, state}, {archived_prompts, content}}'::text[]
     LOOP
+        BEGIN
+            EXECUTE format('ALTER TABLE %I ALTER %I TYPE bytea', VARIADIC names);
+        EXCEPTION WHEN feature_not_supported THEN  -- An operator's view uses the column.
+        END;
         EXECUTE format(
-            'ALTER TABLE %1$I ALTER %2$I TYPE bytea;
-             ALTER TABLE %1$I ALTER %2$I SET STORAGE EXTERNAL, ALTER %2$I SET STATISTICS 0',
+            'ALTER TABLE %1$I ALTER %2$I SET STORAGE EXTERNAL, ALTER %2$I SET STATISTICS 0',
             VARIADIC names);
     END LOOP;
 END $$;
