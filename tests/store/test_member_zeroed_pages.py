@@ -1,15 +1,16 @@
 """A member finds the pages that its disk has zeroed before PostgreSQL can reuse them."""
 
 import random
+from contextlib import suppress
 
 import pytest
 
-from plas.deploy.member.zeroed_pages import PAGE_BYTES
+from plas.deploy.member.zeroed_pages import _INVALID_HEADER, PAGE_BYTES
 from plas.store.connect import create_store
 from plas.store.interface import ProgramStatus, ReadProgram, ReadResult, StoredProgram
 from plas.store.postgres.replication import DATABASE
 from tests.store.members import connect_to, wait_for_redundancy
-from tests.store.servers import StoreServers
+from tests.store.servers import StoreServers, wait_until
 from tests.store.test_member_disks import get_postgres_directory
 from tests.store.writer import build_batch, open_and_acquire, retry_until_available
 
@@ -58,3 +59,21 @@ async def test_write_after_a_restart_erases_no_row_on_standbys(servers, store, c
     reads = await commit_batch(3, reads=[ReadProgram(key) for key in "ab"])
     assert reads == [ReadResult([StoredProgram(*row)]) for row in rows]
     assert not any("zeroed page at" in standby.log_path.read_text() for standby in standbys)
+
+
+async def test_standby_replaces_a_page_that_it_invalidated_before_a_restart(servers, store):
+    await open_and_acquire(store)
+    primary, standby, _ = await wait_for_redundancy(servers)
+    with connect_to(servers, primary, dbname=DATABASE) as connection:
+        [(path,)] = connection.execute("SELECT pg_relation_filepath('plas_cell_0.programs')")
+    table_path = get_postgres_directory(standby) / path
+    await wait_until(table_path.exists)
+    standby.stop()
+    table_path.write_bytes(_INVALID_HEADER.ljust(PAGE_BYTES, b"\0"))
+    standby.start()
+
+    def is_replaced():
+        with suppress(FileNotFoundError):
+            return table_path.read_bytes() == b""
+
+    await wait_until(is_replaced)

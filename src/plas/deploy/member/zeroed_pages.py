@@ -131,8 +131,11 @@ class ZeroedPageCheck:
         for path, size_bytes in await asyncio.to_thread(self._list_files, table_paths):
             for offset in range(0, size_bytes, CHUNK_BYTES):
                 started_at = time.monotonic()
-                offsets = await asyncio.to_thread(_scan_chunk, self._directory / path, offset)
-                pages += (Page(path, page_offset) for page_offset in offsets)
+                chunk = await asyncio.to_thread(_read_chunk, self._directory / path, offset)
+                pages += (Page(path, offset + start) for start in _find_pages(chunk, _ZERO_HEADER))
+                if _find_pages(chunk, _INVALID_HEADER):
+                    logger.error("%s has a page that an earlier scan found zeroed", path)
+                    self._database.damaged_run = self._started_at
                 if started_at > self._step_deadline:
                     await asyncio.sleep(IDLE_RATIO * (time.monotonic() - started_at))
         return redo_lsn, pages
@@ -169,13 +172,15 @@ class ZeroedPageCheck:
                 os.pwrite(file.fileno(), _INVALID_HEADER, page.offset)
 
 
-def _scan_chunk(path: Path, offset: int) -> list[int]:
-    """Return the offsets of the pages that PostgreSQL takes for new ones."""
-    chunk = b""
+def _read_chunk(path: Path, offset: int) -> bytes:
     with suppress(FileNotFoundError), path.open("rb") as file:
-        chunk = os.pread(file.fileno(), CHUNK_BYTES, offset)
-    starts = range(0, len(chunk), PAGE_BYTES)
-    return [offset + start for start in starts if chunk.startswith(_ZERO_HEADER, start)]
+        return os.pread(file.fileno(), CHUNK_BYTES, offset)
+    return b""
+
+
+def _find_pages(chunk: bytes, header: bytes) -> list[int]:
+    """Return the offsets in `chunk` of the pages that start with `header`."""
+    return [start for start in range(0, len(chunk), PAGE_BYTES) if chunk.startswith(header, start)]
 
 
 def _decode_lsn(header: bytes) -> int:
