@@ -6,6 +6,7 @@ from copy import copy
 import pytest
 
 from tests.store.election_simulation.cluster import (
+    CHANNELS,
     FAULT_PHASE_S,
     RECOVERY_TIMEOUT_S,
     SimulatedCluster,
@@ -100,3 +101,19 @@ async def crash_etcd_among_other_faults(cluster):
 @pytest.mark.parametrize("seed", range(10))
 def test_commits_survive_crashes_of_etcd_among_random_faults(seed):
     assert find_violation(seed, crash_etcd_among_other_faults) is None
+
+
+@pytest.mark.parametrize("name", "ab")
+@pytest.mark.parametrize("delay_s", [0, 0.5])
+def test_commits_continue_if_etcd_crashes_just_after_a_member_is_cut_off(name, delay_s):
+    cluster = SimulatedCluster(0)
+
+    async def crash_etcd():
+        cluster.cut_links.update((peer, "c", channel) for peer in "ab" for channel in CHANNELS)
+        await asyncio.sleep(delay_s)
+        cluster.members[name].etcd.crash()
+        await assert_commits_continue(cluster, after_s=10)
+        assert cluster.members[name].etcd.status.has_quorum
+        cluster.cut_links.clear()
+
+    run_in_virtual_time(cluster.run(crash_etcd))

@@ -15,7 +15,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from plas.deploy.data_directory import sync_path
-from plas.deploy.member.context import LOOPBACK, TICK_S, MemberContext
+from plas.deploy.member.context import LOOPBACK, TICK_S, MemberContext, wait_until
 from plas.deploy.member.etcd_client import EtcdClient
 from plas.deploy.member.etcd_proxy import run_proxy
 from plas.deploy.member.peers import Peers
@@ -90,6 +90,8 @@ class EtcdMember:
     async def _wait_for_resumption(self) -> None:
         """Return if a crashed etcd must resume, because no quorum could admit a new one."""
         self.status.has_quorum = False
+        earlier_statuses = self._peers.get_statuses()  # A peer can have gone silent just now.
+        await wait_until(lambda: self._peers.are_superseded(earlier_statuses))
         while self._compute_bootstrap_token() is None:
             await asyncio.sleep(CHECK_INTERVAL_S)
             if not self._context.is_disk_full():

@@ -27,6 +27,10 @@ class PeerStatuses:
         """Return the statuses of the reachable peers, all read after the last `renew_nonce`."""
         return [status for status in self._statuses.values() if self.nonce in status.echoed_nonces]
 
+    def are_superseded(self, earlier_statuses: list[MemberStatus]) -> bool:
+        """Return whether each of these peers has since sent another status, or timed out."""
+        return all(self._statuses.get(status.name) is not status for status in earlier_statuses)
+
     def get_nonces(self) -> list[str]:
         return [status.nonce for status in self._statuses.values()]
 

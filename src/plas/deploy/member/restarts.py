@@ -57,7 +57,7 @@ async def wait_until_restartable(peers: Peers, failover: Failover) -> None:
 
     def can_stop() -> bool:
         statuses = peers.get_statuses()
-        if any(status is earlier for status in statuses for earlier in earlier_statuses):
+        if not peers.are_superseded(earlier_statuses):
             return False  # That peer can have gone silent just now.
         if len(statuses) != 1:
             return True
