@@ -5,7 +5,7 @@ import pytest
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch
 from plas.protocol.moves import ExportProgram, Move, PurgeProgram, Redirect
-from plas.protocol.routing import build_program_key
+from plas.protocol.routing import SUCCESSOR_SEPARATOR, build_program_key
 from plas.scheduler.core.abandoned import RETRY_WINDOW_S
 from tests.scheduler.guarded_shard import patch_slot_guard
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
@@ -253,3 +253,28 @@ def test_retry_joins_a_result_that_was_lost_with_its_gateway(harness):
     harness.host.complete_next()
     harness.shard.handle_disconnect(GATEWAY_PEER)
     assert get_call_id(submit(harness, "retry", is_retry=True)[0]) == "first"
+
+
+DISCARDED_AT_EXPORT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the source drops the retry key before the import"
+)
+
+
+@pytest.mark.parametrize("is_exported", [False, pytest.param(True, marks=DISCARDED_AT_EXPORT)])
+def test_retry_finds_its_program_until_the_import(build_harness, monkeypatch, is_exported):
+    def export_program(program_id, **fields):
+        move = Move(build_program_key("t", program_id), 1, 1, (0, 0), (1, 0), **fields)
+        request = ExportProgram(-1, 0, move, 0, defers_calls=False)
+        harness.shard.handle_resize_request(GATEWAY_PEER, request, harness.now)
+        harness.commit()
+        return harness.replies[-1][-1].status
+
+    patch_slot_guard(monkeypatch)
+    harness = build_harness()
+    harness.unsubscribe(submit(harness, "first"))
+    harness.host.complete_next()
+    if is_exported:
+        export_program("program-first")
+    retry_id = f"program-first{SUCCESSOR_SEPARATOR}retry"
+    fields = {"call_keys": (bytes(16),), "retry_key": b"body", "is_retry": True}
+    assert export_program(retry_id, **fields) == "other_program"
