@@ -37,7 +37,7 @@ class HandshakeError(Exception):
         """Empty if the peer has stated none. It is not authenticated."""
 
 
-class Credentials(msgspec.Struct, frozen=True):
+class Credentials(msgspec.Struct, eq=False, weakref=True):
     secret: str
     layout: str
     """Both sides must state the same text."""

@@ -14,8 +14,8 @@ from plas.protocol.base import PROTOCOL_VERSION
 from plas.protocol.rpc import Credentials, split_address
 from plas.runtime.config import ClusterConfig, ConfigError, TlsSettings
 
-_credential_contexts: WeakSet[ssl.SSLContext] = WeakSet()
-"""Those of this process's `Credentials`, which its listeners and links keep while they run."""
+_all_credentials: WeakSet[Credentials] = WeakSet()
+"""Those of this process, which its listeners and links keep while they run."""
 
 
 def is_loopback(host: str) -> bool:
@@ -109,18 +109,18 @@ def build_credentials(config: ClusterConfig, cell: int) -> Credentials:
         f"{config.shard_count} initial shards, fleet_id {config.fleet_id!r}"
     )
     contexts = build_tls_contexts(config.tls) if config.tls else ()
-    _credential_contexts.update(contexts)
-    return Credentials(config.secret, layout, *contexts)
+    credentials = Credentials(config.secret, layout, *contexts)
+    _all_credentials.add(credentials)
+    return credentials
 
 
 def renew_credentials(tls: TlsSettings) -> None:
-    """Give all `Credentials` of this process the certificate of `tls`, and add its authorities."""
-    build_tls_contexts(tls)  # Invalid files raise `ConfigError` before any change.
-    for context in list(_credential_contexts):
-        if context.protocol is ssl.PROTOCOL_TLS_SERVER:
-            context.load_cert_chain(tls.certificate_file, tls.key_file)
-        else:
-            context.load_verify_locations(tls.ca_file)
+    """Give all `Credentials` of this process the certificate and the authorities of `tls`."""
+    _, client_context = build_tls_contexts(tls)  # Invalid files raise before any change.
+    for credentials in list(_all_credentials):
+        if credentials.server_tls is not None:
+            credentials.server_tls.load_cert_chain(tls.certificate_file, tls.key_file)
+            credentials.client_tls = client_context  # A context cannot drop an authority.
 
 
 def parse_protocol_version(layout: bytes) -> int | None:
