@@ -10,7 +10,7 @@ import msgspec
 from prometheus_client.parser import text_string_to_metric_families
 
 from plas.engine.adapter.client import ServerClient, ServerError
-from plas.engine.adapter.open_requests import QUEUE_TIMEOUT_S, OpenRequests
+from plas.engine.adapter.open_requests import QUEUE_TIMEOUT_S, OpenRequests, SlotProgress
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.slots import QUEUED_DELAY_S
 
@@ -53,6 +53,7 @@ class _LlamaOutput(msgspec.Struct):
 class _LlamaSlot(msgspec.Struct):
     is_processing: bool
     id_task: int = 0
+    n_prompt_tokens_processed: int = 0
     next_token: list[_LlamaOutput] | _LlamaOutput = []
 
     def count_tokens(self) -> int:
@@ -66,19 +67,28 @@ async def _fetch_llama_slots(client: ServerClient) -> list[_LlamaSlot]:
     return []
 
 
-async def fetch_llama_outputs(client: ServerClient) -> dict[int, int]:
-    """Return the output tokens of each request that llama.cpp shows as running, by its task ID."""
-    slots = await _fetch_llama_slots(client)
-    return {slot.id_task: slot.count_tokens() for slot in slots if slot.is_processing}
+def _get_progress(slots: list[_LlamaSlot]) -> SlotProgress:
+    return {
+        slot.id_task: (slot.n_prompt_tokens_processed, slot.count_tokens())
+        for slot in slots
+        if slot.is_processing
+    }
+
+
+async def fetch_llama_progress(client: ServerClient) -> SlotProgress:
+    return _get_progress(await _fetch_llama_slots(client))
 
 
 async def poll_llama_slots(
     client: ServerClient, requests: OpenRequests, get_time: Callable[[], float]
 ) -> None:
-    """llama.cpp answers `/slots` between two steps, so an answer also shows that it runs."""
+    """Confirm the requests in busy slots, unless the slots show token counts that are constant."""
     if slots := await _fetch_llama_slots(client):
         requests.polled_at = get_time()
-        if any(slot.is_processing for slot in slots):
+        previous, requests.slot_progress = requests.slot_progress, _get_progress(slots)
+        if requests.slot_progress == previous and any(slot.next_token for slot in slots):
+            return
+        if requests.slot_progress:
             requests.busy_at = requests.polled_at
         if sum(slot.is_processing for slot in slots) >= min(len(requests.by_attempt), len(slots)):
             requests.confirm_requests(requests.polled_at)

@@ -23,7 +23,8 @@ from plas.engine.adapter.discovery import (
 )
 from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.fleet_model import FleetModel
-from plas.engine.adapter.gauges import ServerLoad, fetch_llama_outputs, fetch_load
+from plas.engine.adapter.gauges import ServerLoad, fetch_llama_progress, fetch_load
+from plas.engine.adapter.open_requests import SlotProgress
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.shared_probe import SharedProbe
 from plas.engine.host.server import EngineHost
@@ -66,6 +67,7 @@ class CircuitBreaker:
         self._stall_timeout_s = stall_timeout_s
         self._is_open = False
         self._healthy_until = 0.0
+        self._slot_progress: SlotProgress = {}
         self._fault: ServerError | None = None
         self._has_answered = False
         self._has_failure = asyncio.Event()
@@ -169,19 +171,30 @@ class CircuitBreaker:
                     return
 
     async def _test_busy_slots(self) -> bool:
-        """Return whether llama.cpp runs a request, which a canary could push out of its cache."""
+        """Return whether llama.cpp runs a request, which a canary could push out of its cache.
+
+        A server that hangs in a step can still answer `/slots`, so only a change shows work.
+        """
         if self._info.kind != "llama.cpp" or not (
-            earlier := await fetch_llama_outputs(self._client)
+            earlier := await fetch_llama_progress(self._client)
         ):
             return False
         started_at = self._host.clock.get_time()
         await asyncio.sleep(PROBE_INTERVAL_S)
-        outputs = await fetch_llama_outputs(self._client)
+        latest = await fetch_llama_progress(self._client)
+        previous, self._slot_progress = self._slot_progress, latest
+        if previous == earlier == latest:
+            return False
         self._engine.requests.record_work(started_at)
-        step_counts = (outputs.get(key, 0) - tokens for key, tokens in earlier.items() if tokens)
+        step_counts = (
+            latest[key][1] - output_tokens
+            for key, (_, output_tokens) in earlier.items()
+            if output_tokens and key in latest
+        )
         if (step_count := max(step_counts, default=0)) > 0:
             self._record_step_time((self._host.clock.get_time() - started_at) / step_count)
-        self._healthy_until = asyncio.get_running_loop().time() + CANARY_TIMEOUT_S
+        interval_s = SILENCE_TIMEOUT_S if latest == earlier else CANARY_TIMEOUT_S
+        self._healthy_until = asyncio.get_running_loop().time() + interval_s
         return True
 
     async def _test_server(self) -> bool:

@@ -25,6 +25,9 @@ TIMEOUT_GROWTH_RATIO = 4
 PREFILL_MARGIN = 4.0
 """A prefill can take this many times its predicted duration before it counts as a wait."""
 
+SlotProgress = dict[int, tuple[int, int]]
+"""The processed prompt tokens and the output tokens of llama.cpp's busy slots, by task ID."""
+
 
 class OpenRequest(msgspec.Struct):
     attempt: Attempt
@@ -75,6 +78,8 @@ class OpenRequests:
         """When the server's metrics last showed a running request, or omitted a canary."""
         self.polled_at = -math.inf
         """The latest time at which the server has reported its load."""
+        self.slot_progress: SlotProgress = {}
+        """As of `polled_at`."""
         self.prompt_tokens = 0
         self.total_prefill_s = 0.0
         """The predicted time of all prefills that the server has completed."""
