@@ -8,14 +8,10 @@ acknowledged commit".
 **Cause.** The schedulers of the cell that was given up have left their position files, which look like evidence of a
 lost store.
 
-**Fix.** An added cell with an empty store defers the stop until a serving cell has answered. If that cell's map is not
-older than the file's and gives the cell no slot, the fleet needs nothing from the former store. The scheduler then
-records a restore, which makes the earlier positions obsolete, also those of running gateways. The wait is safe: a resize
-assigns no slot before the cell serves.
+**Fix.** Open. Only another cell's map tells this case from a lost store. Deferring the stop until that map arrives
+was [unsafe](bug-deferred-stop-serves-empty-store.md), and is undone.
 
-**Cost.** An added cell that has really lost its store stops up to 10 s later while no other cell answers. It still needs
-one `--clear-rollback` if no other cell serves in that time, or if a scheduler without a file has used the new store first.
+**Cost.** One `--clear-rollback`, which loses nothing.
 
-**Test.** `test_cell_that_a_restore_gave_up_is_added_again` and `test_added_cell_that_has_lost_its_store_stops` in
-`tests/fault_simulation/test_restored_shards.py`.
-The case without a serving cell, in `tests/fault_simulation/test_repeated_clears.py`, is expected to fail.
+**Test.** `test_cell_that_a_restore_gave_up_is_added_again` in `tests/fault_simulation/test_restored_shards.py`.
+Its cases without a clear are expected failures.

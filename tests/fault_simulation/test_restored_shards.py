@@ -4,6 +4,7 @@ import pytest
 
 from plas.deploy.data_directory import CellSize
 from plas.deploy.resize_connection import resize_fleet
+from plas.scheduler.server.store_check import OPTIONAL_ANSWER_TIMEOUT_S
 from plas.store.interface import StorePermanentError
 from tests.fault_simulation import test_stale_stores
 from tests.fault_simulation.test_stale_stores import ROLES, SeparateRolesFleet
@@ -56,7 +57,13 @@ def test_cell_from_before_a_change_of_its_shard_count_keeps_its_programs(
     assert (fleet.run_calls(), fleet.run_calls("c1")) == (results, later_results)
 
 
-def test_unmarked_store_from_before_a_shrink_needs_one_clear(start_fleet):
+def mark_extra_stop(value, reason):
+    mark = pytest.mark.xfail(strict=True, raises=StorePermanentError, reason=reason)
+    return pytest.param(value, marks=mark)
+
+
+@pytest.mark.parametrize("clear_count", [2, mark_extra_stop(1, "each loss has its own stop")])
+def test_unmarked_store_from_before_a_shrink_is_cleared(start_fleet, clear_count):
     fleet = start_fleet(3, SeparateRolesFleet)
     old_copy = fleet.back_up(1)
     fleet.run_calls()
@@ -64,8 +71,10 @@ def test_unmarked_store_from_before_a_shrink_needs_one_clear(start_fleet):
     fleet.stop(1, ["store", "scheduler"])
     fleet.replace_store(1, old_copy)
     fleet.start()
-    fleet.expect_stop(1, "older than a resize")
+    fleet.expect_stop(1, "lost acknowledged commit")
     fleet.clear_stop(1)
+    if clear_count == 2:
+        clear_next_stop(fleet, 1)
     assert {type(text) for text in fleet.run_calls("new").values()} == {str}
 
 
@@ -134,27 +143,39 @@ def restore_from_before_a_growth(fleet, stopped_roles=ROLES):
 
 
 @pytest.mark.parametrize("stopped_roles", [ROLES, ["store", "scheduler"]])
-def test_cell_that_a_restore_gave_up_is_added_again(start_fleet, stopped_roles):
+@pytest.mark.parametrize("is_cleared", [True, mark_extra_stop(False, "its position files remain")])
+def test_cell_that_a_restore_gave_up_is_added_again(start_fleet, stopped_roles, is_cleared):
     fleet = start_fleet(1, SeparateRolesFleet)
     results = restore_from_before_a_growth(fleet, stopped_roles)
-    fleet.resize(2)
+    fleet.start_resize(2, 1, 2)
+    if is_cleared:
+        clear_next_stop(fleet, 1, "lost acknowledged commit")
+    fleet.simulation.run_until(fleet.resize_process.main_task.done, 200, "no resize")
     assert fleet.run_calls() == results
     fleet.stop()
     fleet.start()
     assert fleet.run_calls() == results
 
 
-@pytest.mark.parametrize(
-    ("stopped_cell", "message"), [(1, "older than a resize"), (None, "lost acknowledged commit")]
-)
-def test_added_cell_that_has_lost_its_store_stops(start_fleet, stopped_cell, message):
+def expect_immediate_stop(fleet, cell):
+    """During any delay, a scheduler without a position file could serve the store."""
+    fleet.start(cell)
+    with pytest.raises(StorePermanentError, match="lost acknowledged commit"):
+        fleet.simulation.run_for(OPTIONAL_ANSWER_TIMEOUT_S / 2)
+    fleet.stop(cell, ["scheduler"])
+    fleet.simulation._errors.clear()
+    fleet.start(cell)
+    fleet.expect_stop(cell, "lost acknowledged commit")
+
+
+@pytest.mark.parametrize("stopped_cell", [1, None])
+def test_added_cell_that_has_lost_its_store_stops(start_fleet, stopped_cell):
     fleet = start_fleet(1, SeparateRolesFleet)
     fleet.resize(2)
     fleet.run_calls()
     fleet.stop(stopped_cell)
     fleet.replace_store(1, None)
-    fleet.start(1)
-    fleet.expect_stop(1, message)
+    expect_immediate_stop(fleet, 1)
 
 
 def test_unmarked_stores_of_all_cells_return_to_before_a_shrink(start_fleet):
@@ -163,8 +184,7 @@ def test_unmarked_stores_of_all_cells_return_to_before_a_shrink(start_fleet):
     retire_cell(fleet, 1)
     for cell, old_copy in enumerate(old_copies):
         fleet.replace_store(cell, old_copy)
-    fleet.start(0)
-    fleet.expect_stop(0, "lost acknowledged commit")
+    expect_immediate_stop(fleet, 0)
     fleet.start(1, ["store"])
     fleet.clear_stop(0)
     fleet.clear_stop(1)
@@ -235,8 +255,8 @@ def test_cleared_cell_with_other_shards_lacks_position_files(start_fleet, file_c
     assert fleet.send_requests("GET", "/calls/c0") == results
 
 
-def clear_next_stop(fleet, cell):
-    with pytest.raises(StorePermanentError, match=f"cell {cell} is older than"):
+def clear_next_stop(fleet, cell, message=None):
+    with pytest.raises(StorePermanentError, match=message or f"cell {cell} is older than"):
         fleet.simulation.run_for(30)
     fleet.stop(cell, ["scheduler"])
     fleet.simulation._errors.clear()

@@ -121,12 +121,6 @@ class SlotMap(Message):
             del counts[shard]
         return counts
 
-    def has_slots(self, cell: int) -> bool:
-        """Return whether `cell` has a slot, also as the source or target of an open resize."""
-        resize = self.resize
-        assignments = (resize.source, resize.target) if resize else (self.assignment,)
-        return any(shard[0] == cell for item in assignments if item for shard in item.shards)
-
 
 class SlotMapCache:
     """The latest map that one process knows."""

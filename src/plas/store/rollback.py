@@ -37,14 +37,12 @@ class RollbackDetector:
     def __init__(self, store: Store) -> None:
         self.restored_at_ms = 0
         """That of the last `Membership`."""
-        self.lost_position: ShardPosition | None = None
-        self.defers_stop = False
-        """While true, a heartbeat only sets `lost_position`. The scheduler must hold no shard."""
         self._store = store
         self._positions: dict[int, Position] = {}
         self._reported_positions: dict[tuple[int, int], Position] = {}
         """The highest that other nodes have reported, by shard and `restored_at_ms`."""
         self._acquisitions: dict[int, Position] = {}
+        self._lost: ShardPosition | None = None
         self._last_commit_end = asyncio.Event()
         self._last_commit_end.set()
         self.read_pending_migration = store.read_pending_migration
@@ -77,7 +75,7 @@ class RollbackDetector:
             is_own_epoch = reported.epoch == acquired[0]
             last = self._positions[reported.shard] if is_own_epoch else acquired
             if reported.commit_number > last[1]:
-                self.lost_position = reported
+                self._lost = reported
 
     async def commit(self, batches: list[Batch]) -> list[Outcome]:
         previous_commit_end = self._last_commit_end
@@ -94,11 +92,9 @@ class RollbackDetector:
             commit_end.set()
 
     async def send_heartbeat(self, scheduler: SchedulerRow) -> Membership:
-        await self.stop_if_lost()
+        await self._stop_if_lost()
         confirmed, reported = self._positions.copy(), self._reported_positions.copy()
         membership = await self._store.send_heartbeat(scheduler)
-        if self.defers_stop and membership.restored_at_ms > self.restored_at_ms:
-            self.lost_position = None
         self.restored_at_ms = membership.restored_at_ms
         stored = {row.shard: (row.epoch, row.commit_number) for row in membership.shards}
         min_epoch = 0
@@ -140,15 +136,15 @@ class RollbackDetector:
                 raise StorePermanentError(reason)
             await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def stop_if_lost(self) -> None:
-        if self.lost_position is not None and not self.defers_stop:
-            await self._stop_cell(self.lost_position.shard, _get_position(self.lost_position))
+    async def _stop_if_lost(self) -> None:
+        if self._lost is not None:
+            await self._stop_cell(self._lost.shard, _get_position(self._lost))
 
     async def _try_commit(self, batches: list[Batch]) -> list[Outcome] | None:
         """Return None if a pipelined batch has overtaken its predecessor."""
         confirmed = self._positions.copy()
         outcomes = await self._store.commit(batches)
-        await self.stop_if_lost()
+        await self._stop_if_lost()
         is_in_order = True
         for batch, outcome in zip(batches, outcomes, strict=True):
             if outcome.status is CommitStatus.COMMITTED:
@@ -168,12 +164,9 @@ class RollbackDetector:
     ) -> None:
         """`confirmed` must precede the request, because replies can arrive out of order."""
         position = confirmed.get(shard, (0, 0))
-        if stored[0] >= position[0] and stored[1] >= position[1]:
-            self._confirm_position(shard, *stored)
-        elif not self.defers_stop:
+        if stored[0] < position[0] or stored[1] < position[1]:
             await self._stop_cell(shard, position)
-        elif self.lost_position is None:
-            self.lost_position = ShardPosition(shard, self.restored_at_ms, *position)
+        self._confirm_position(shard, *stored)
 
     async def _stop_cell(self, shard: int, lost: Position) -> NoReturn:
         problem = (

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from plas.protocol.slots import SlotMap, SlotMapCache, remove_cells
 from plas.runtime.config import ClusterConfig
 from plas.runtime.directory import Directory, MapRequest
-from plas.scheduler.server.slot_maps import StoredSlotMap, lacks_moved_programs, plan_reverted_map
+from plas.scheduler.server.slot_maps import StoredSlotMap, plan_reverted_map
 from plas.store.interface import Membership
 from plas.store.rollback import RollbackDetector
 
@@ -57,7 +57,6 @@ class StoreCheck:
         self._config = config
         self._cell = cell
         self._store = store
-        store.defers_stop = True
         self._slot_maps = slot_maps
         self._answered_maps = SlotMapCache(slot_maps.current)
         """The latest map in the store of any cell that has answered, including this one."""
@@ -73,15 +72,12 @@ class StoreCheck:
         self._started_at = self._started_at or time.monotonic()
         self._answered_maps.update(self._slot_maps.current)
         self._open_links()
-        is_empty = not (membership.restored_at_ms or any(row.epoch for row in membership.shards))
-        if self._store.lost_position is not None:
-            await self._poll_outdated_store(is_empty)
-            return False
         if membership.is_restore_pending:
             self._send_offer_to_peers()
             return await self._poll_restored_store(
                 membership.restored_at_ms, membership.is_restore_forced
             )
+        is_empty = not (membership.restored_at_ms or any(row.epoch for row in membership.shards))
         await self._adopt_answered_map(is_empty, is_restored=membership.restored_at_ms > 0)
         if is_empty and self._slot_maps.get_shard_count():
             if not self._config.get_shard_count(self._cell):
@@ -91,7 +87,6 @@ class StoreCheck:
         return self._has_optional_answers()
 
     def close(self) -> None:
-        self._store.defers_stop = False
         for task in self._tasks:
             task.cancel()
 
@@ -106,29 +101,6 @@ class StoreCheck:
         elif latest.version > stored.version:
             change = f"version {latest.version} of the slot map, whose predecessors it has decided"
             await slot_maps.stop_cell(latest, f"{change}; bring back its newest data")
-
-    async def _poll_outdated_store(self, is_empty: bool) -> None:
-        """Stop the cell once for all that its store has lost, unless a restore has given that up.
-
-        A resize gives no slot to a cell that does not serve, so an added cell can wait safely.
-        """
-        stored, offered = self._slot_maps.current, self._slot_maps.offered
-        latest = self._answered_maps.current
-        if lacks_moved_programs(stored, latest, self._cell):
-            await self._slot_maps.adopt_map(latest)
-        if is_empty and not stored.has_slots(self._cell):
-            is_current = self._has_serving_cell() and latest.version >= offered.version
-            if is_current and not latest.has_slots(self._cell):
-                logger.info("cell %d has no slots, so its former store is obsolete", self._cell)
-                await self._store.set_stop_reason(None)  # Earlier positions then cause no stop.
-                return
-            is_due = not self._list_required_cells() or self._has_waited(LATER_CELL_TIMEOUT_S)
-        else:
-            needs_answer = lacks_moved_programs(stored, offered, self._cell)
-            is_due = not needs_answer or self._has_optional_answers()
-        if is_due:
-            self._store.defers_stop = False
-            await self._store.stop_if_lost()
 
     async def _poll_restored_store(self, restored_at_ms: int, is_forced: bool) -> bool:
         """Take the map of a serving cell. Without one, the whole fleet can have been restored.
