@@ -6,9 +6,12 @@ import asyncpg
 import pytest
 
 from plas.store.connect import clear_rollback
+from plas.store.interface import StoreUnavailableError
 from plas.store.migrations.catalog import list_migrations
 from plas.store.postgres import migration as postgres_migration
+from plas.store.postgres.client import PostgresStore
 from plas.store.sqlite import migration as sqlite_migration
+from plas.store.sqlite.client import SqliteClient
 from plas.store.sqlite.database import SqliteDatabase
 from tests.store.test_migration_guard import Cell
 from tests.store.test_migrations import FIXTURE_LAYOUT, SCHEDULER
@@ -48,3 +51,29 @@ async def migrate_store(cell):
     else:
         with closing(SqliteDatabase(cell.directory / "store-0" / "store.sqlite")) as database:
             database.open(FIXTURE_LAYOUT)
+
+
+@pytest.mark.parametrize("has_postgres", [False, True])
+@pytest.mark.parametrize("is_applied", [False, True])
+async def test_retry_after_a_lost_reply_does_not_force_the_restore(
+    request, tmp_path, monkeypatch, has_postgres, is_applied
+):
+    store_type = PostgresStore if has_postgres else SqliteClient
+
+    async def lose_reply(store, reason):
+        monkeypatch.undo()
+        if is_applied:
+            await store.set_stop_reason(reason)
+        raise StoreUnavailableError("the connection closed")
+
+    postgres = request.getfixturevalue("postgres") if has_postgres else None
+    async with AsyncExitStack() as stack:
+        await (cell := Cell()).start(stack, tmp_path, postgres)
+        await retry_until_available(lambda: cell.store.open(FIXTURE_LAYOUT))
+        await cell.store.set_stop_reason("rollback")
+        monkeypatch.setattr(store_type, "set_stop_reason", lose_reply)
+        for is_forced in (False, True):
+            await clear_rollback(cell.config, 0)
+            membership = await cell.store.send_heartbeat(SCHEDULER)
+            assert membership.is_restore_pending
+            assert membership.is_restore_forced == is_forced

@@ -104,3 +104,16 @@ async def test_expiry_does_not_skip_a_program_that_a_standby_can_read(postgres, 
     store._pool.host_urls.append(standby_url)
     with pytest.raises(StorePermanentError, match="promote"):
         await store.commit([build_batch(3, reads=[ReadExpired(1 << 40, 2)])])
+
+
+@pytest.mark.xfail(strict=True, raises=StorePermanentError, reason="only a superuser can zero it")
+async def test_deletion_on_an_invalid_page_does_not_fail_its_commit(postgres, store):
+    await store.commit([build_batch(2, results=[(8, b"body")])])
+    postgres.execute(
+        "SET search_path = plas_cell_0",
+        """CREATE FUNCTION read_invalid_page() RETURNS trigger LANGUAGE plpgsql
+           AS 'BEGIN RAISE data_corrupted; END'""",
+        """CREATE TRIGGER damage BEFORE DELETE ON results
+           FOR EACH ROW EXECUTE FUNCTION read_invalid_page()""",
+    )
+    await store.commit([build_batch(3, dropped_results=[8])])

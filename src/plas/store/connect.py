@@ -57,7 +57,15 @@ async def clear_rollback(config: ClusterConfig, cell: int) -> None:
     """End the stop that `RollbackDetector` has recorded. The cell's store can still be starting."""
     store = create_back_end(config, cell)
     layout = Layout(cell, config.get_initial_cell_count(), config.shard_count)
-    await _run_operation(store, cell, lambda: store.clear_stop(layout))
+    clear_times_ms: set[int] = set()
+
+    async def clear_stop_once() -> None:
+        """A second clear, after a lost reply, would force the restore."""
+        clear_times_ms.add(await store.read_clear_time())
+        if len(clear_times_ms) == 1:
+            await store.clear_stop(layout)
+
+    await _run_operation(store, cell, clear_stop_once)
 
 
 async def adopt_store(config: ClusterConfig, cell: int) -> None:

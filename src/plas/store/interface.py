@@ -299,6 +299,9 @@ class Store(Protocol):
     async def clear_stop(self, layout: Layout) -> None:
         """Like `set_stop_reason(None)`, but also for a missing or an earlier schema."""
 
+    async def read_clear_time(self) -> int:
+        """Return a time in milliseconds that each `clear_stop` changes. It needs no schema."""
+
     async def accept_restore(self, min_epoch: int = 0) -> None:
         """Clear `Membership.is_restore_pending`, and raise the epochs below `min_epoch` to it."""
 

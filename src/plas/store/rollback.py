@@ -53,6 +53,7 @@ class RollbackDetector:
         self.exchange_slot_map = store.exchange_slot_map
         self.set_stop_reason = store.set_stop_reason
         self.clear_stop = store.clear_stop
+        self.read_clear_time = store.read_clear_time
         self.accept_restore = store.accept_restore
         self.read_status = store.read_status
         self.close = store.close

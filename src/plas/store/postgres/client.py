@@ -250,6 +250,15 @@ class PostgresStore:
             async with self._pool.use_connection() as connection:
                 await clear_earlier_schema(connection, pending.stored_version)
 
+    async def read_clear_time(self) -> int:
+        """The row lock waits for a running clear, and its commit for the standbys."""
+        async with self._pool.use_connection() as connection:
+            for table_name in ("layout", "early_clears"):
+                with suppress(asyncpg.UndefinedTableError, asyncpg.UndefinedColumnError):
+                    query = f"SELECT cleared_at_ms FROM {table_name} ORDER BY 1 DESC FOR UPDATE"
+                    return int(await connection.fetchval(query) or 0)
+        return 0
+
     async def accept_restore(self, min_epoch: int = 0) -> None:
         async with self._use_schema() as connection:
             await connection.execute("CALL accept_restore($1)", min_epoch)

@@ -32,6 +32,7 @@ from plas.store.sqlite.messages import (
     Operation,
     PurgeLog,
     RaiseEpoch,
+    ReadClearTime,
     ReadLog,
     ReadPendingMigration,
     ReadStatus,
@@ -98,6 +99,9 @@ class SqliteClient:
     async def clear_stop(self, layout: Layout) -> None:
         """The server has created the schema, with its own `layout`."""
         await self.set_stop_reason(None)
+
+    async def read_clear_time(self) -> int:
+        return (await self._call(ReadClearTime())).cleared_at_ms
 
     async def accept_restore(self, min_epoch: int = 0) -> None:
         await self._call(AcceptRestore(min_epoch))

@@ -41,7 +41,7 @@ from plas.store.sqlite.checksums import (
 )
 from plas.store.sqlite.migration import migrate_database, read_schema_version
 from plas.store.sqlite.reads import CHUNK_BYTES, RECORD_CHUNK, SqliteReader
-from plas.store.sqlite.restores import clear_stop, read_restore
+from plas.store.sqlite.restores import clear_stop, read_clear_time, read_restore
 
 # A checkpoint delays the commit that triggers it, so checkpoints are small.
 _PRAGMAS = """
@@ -135,6 +135,10 @@ class SqliteDatabase:
                 self._execute("UPDATE layout SET stop_reason = ?", (reason,))
                 self._store_slot_map(slot_map or SlotMapRow())
                 self._execute("UPDATE shards SET epoch = max(epoch + 1, ?)", (min_epoch,))
+
+    def read_clear_time(self) -> int:
+        with self.transaction():
+            return read_clear_time(self._connection)
 
     def accept_restore(self, min_epoch: int = 0) -> None:
         with self.transaction():

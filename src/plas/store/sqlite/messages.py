@@ -71,6 +71,10 @@ class SetStopReason(Message):
     slot_map: SlotMapRow | None = None
 
 
+class ReadClearTime(Message):
+    pass
+
+
 class AcceptRestore(Message):
     min_epoch: int
 
@@ -93,6 +97,7 @@ Operation = (
     | LookUpKeys
     | AcceptRestore
     | PurgeLog
+    | ReadClearTime
 )
 
 
@@ -115,6 +120,7 @@ class Success(Message):
     pending_migration: PendingMigration | None = None
     are_keys_absent: bool = False
     first_number: int = 0
+    cleared_at_ms: int = 0
 
 
 class Failure(Message):

@@ -12,8 +12,7 @@ def record_restore(
     connection: sqlite3.Connection, restored_at_ms: int, is_forced: bool = False
 ) -> None:
     """The recorded time exceeds the previous one, whatever the clock says."""
-    connection.execute(_CREATE_TABLE)
-    restored_at_ms = max(restored_at_ms, read_restore(connection)[0] + 1)
+    restored_at_ms = max(restored_at_ms, read_clear_time(connection) + 1)
     connection.execute("INSERT INTO restores VALUES (?, TRUE, ?)", (restored_at_ms, is_forced))
 
 
@@ -24,6 +23,12 @@ def clear_stop(connection: sqlite3.Connection, now_ms: int) -> None:
     update = "UPDATE layout SET stop_reason = NULL WHERE stop_reason IS NOT NULL"
     had_stopped = version >= FIRST_STOP_REASON_VERSION and connection.execute(update).rowcount
     record_restore(connection, now_ms, is_forced=not had_stopped and read_restore(connection)[1])
+
+
+def read_clear_time(connection: sqlite3.Connection) -> int:
+    """Return the `restored_at_ms` of the last clear or restore, at any schema version."""
+    connection.execute(_CREATE_TABLE)
+    return read_restore(connection)[0]
 
 
 def read_restore(connection: sqlite3.Connection) -> tuple[int, bool, bool]:

@@ -30,6 +30,7 @@ from plas.store.sqlite.messages import (
     Open,
     PurgeLog,
     RaiseEpoch,
+    ReadClearTime,
     ReadLog,
     ReadPendingMigration,
     ReadStatus,
@@ -172,6 +173,8 @@ class SqliteServer:
                 return Success(request_id, slot_map=slot_map)
             case SetStopReason(reason, min_epoch, stop_map):
                 writer.set_stop_reason(reason, min_epoch, stop_map)
+            case ReadClearTime():
+                return Success(request_id, cleared_at_ms=writer.read_clear_time())
             case AcceptRestore(min_epoch):
                 writer.accept_restore(min_epoch)
             case ReadStatus():
@@ -203,7 +206,7 @@ def _look_up_keys(request_id: int, lookup: Lookup, reader: SqliteDatabase) -> Su
 
 def _needs_current_schema(request: Request) -> bool:
     return request.schema_version == SCHEMA_VERSION and not isinstance(
-        request.operation, ReadPendingMigration | SetStopReason
+        request.operation, ReadPendingMigration | SetStopReason | ReadClearTime
     )
 
 
