@@ -12,7 +12,11 @@ Patch = tuple[str, str, str]
 # With the default limits, the log is first truncated after more than ten minutes.
 SMALL_LOG_PATCHES: tuple[Patch, ...] = (
     ("scheduler/log/compaction.py", "retained_s: float = 600.0", "retained_s: float = 4.0"),
-    ("scheduler/log/compaction.py", "interval_s: float = 60.0", "interval_s: float = 1.0"),
+    (
+        "scheduler/log/compaction.py",
+        "compaction_interval_s: float = 60.0",
+        "compaction_interval_s: float = 1.0",
+    ),
     ("scheduler/log/compaction.py", "MIN_BYTES_PER_S = 256 << 10", "MIN_BYTES_PER_S = 32 << 10"),
     ("store/postgres/client.py", "MAX_SEGMENT_S = 240.0", "MAX_SEGMENT_S = 2.0"),
     ("store/postgres/client.py", "TRIM_INTERVAL_S = 5.0", "TRIM_INTERVAL_S = 0.1"),
