@@ -511,14 +511,14 @@ BEGIN
 END $$;
 
 -- pg_dump takes its snapshot before its locks, and TRUNCATE ignores snapshots. These columns are
--- visible without privileges.
+-- visible without privileges, but a server can restrict the view `pg_stat_activity`.
 CREATE FUNCTION is_dump_running() RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM pg_stat_clear_snapshot();
     RETURN EXISTS (
-        SELECT FROM pg_stat_activity
-        WHERE datname = current_database() AND application_name = 'pg_dump'
-        AND backend_xmin IS NOT NULL);
+        SELECT FROM pg_stat_get_activity(NULL)
+        WHERE datid = (SELECT datid FROM pg_stat_get_activity(pg_backend_pid()))
+        AND application_name = 'pg_dump' AND backend_xmin IS NOT NULL);
 END $$;
 
 -- Truncates at most one segment of the shard's ring, and advances the ring's head. After that
