@@ -334,3 +334,35 @@ def test_cleared_cell_waits_for_a_cell_that_can_have_the_retired_cells_programs(
     fleet.start(2)
     assert fleet.send_requests("GET", "/calls/c0", list(expected)) == expected
     assert {type(text) for text in fleet.run_calls("new").values()} == {str}
+
+
+@pytest.mark.parametrize("engine_counts", [(3, 2), (2, 3)])
+@pytest.mark.parametrize("is_cleared_alone", [True, False])
+def test_clear_keeps_the_programs_that_a_resize_left_in_their_cell(
+    start_fleet, engine_counts, is_cleared_alone
+):
+    fleet = start_fleet(2)
+    results, backup_path = fleet.run_calls(), fleet.back_up(0)
+    fleet.apply_sizes([CellSize("sqlite", 2, count, count) for count in engine_counts])
+    fleet.run_command(resize_fleet(fleet.config))
+    fleet.simulation.run_for(5)
+    expected = {}
+    for cell in (0, 1):
+        own_results = select_results(results, fleet.config.build_initial_map(), cell)
+        expected |= select_results(own_results, fleet.read_slot_map(cell), cell)
+    fleet.stop(None if is_cleared_alone else 0)
+    fleet.restore(0, backup_path)
+    fleet.start(0)
+    if is_cleared_alone:
+        fleet.clear_stop(0)
+        fleet.simulation.run_for(15)
+        fleet.start()
+        clear_next_stop(fleet, 1)
+    elif engine_counts[0] > engine_counts[1]:
+        clear_next_stop(fleet, 0)
+    assert fleet.send_requests("GET", "/calls/c0", list(expected)) == expected
+    later_results = fleet.run_calls("new")
+    assert {type(text) for text in later_results.values()} == {str}
+    fleet.run_command(resize_fleet(fleet.config))
+    assert fleet.send_requests("GET", "/calls/c0", list(expected)) == expected
+    assert fleet.send_requests("GET", "/calls/new") == later_results

@@ -103,6 +103,20 @@ def lacks_moved_programs(restored: SlotMap, latest: SlotMap, cell: int) -> bool:
     return is_outdated and revert_shards(latest, restored, cell) is None
 
 
+def _plan_stopped_map(stored: SlotMap, latest: SlotMap, cell: int) -> SlotMap:
+    """Return `latest`, unless that gives a slot of `cell` to another of its shards.
+
+    The result then has the shards of `stored` and precedes `latest`, so a clear leads to a revert.
+    It includes the slots that `cell` has gained, since the clear accepts that they are empty.
+    """
+    if plan_reverted_map(stored, latest, cell):
+        return stored
+    reverted = plan_reverted_map(stored, latest, cell, lost_cells=stored.cells.keys() - {cell})
+    if reverted is None or stored.version + 1 == latest.version:
+        return latest
+    return replace(reverted, version=latest.version - 1)
+
+
 class StoredSlotMap(SlotMapCache):
     """A map is used only once it is stored, so no later owner of a shard has an earlier one."""
 
@@ -151,15 +165,14 @@ class StoredSlotMap(SlotMapCache):
         await self._exchange_map(slot_map)
 
     async def stop_cell(self, later_map: SlotMap, missed_change: str) -> NoReturn:
-        """The store takes the latest map, unless a revert of that map can keep its programs."""
+        """The store takes a map with which its clear causes no second stop."""
         self.offer(later_map)
+        kept = max(self.current, self.offered, key=lambda item: item.version)
+        if any(position.commit_number for position in self._store.list_positions()):
+            kept = _plan_stopped_map(self.current, kept, self._cell)
         problem = f"the store of cell {self._cell} is older than {missed_change}"
-        latest = max(self.current, self.offered, key=lambda item: item.version)
-        has_commits = any(position.commit_number for position in self._store.list_positions())
-        if has_commits and plan_reverted_map(self.current, latest, self._cell):
-            await self._store.stop_cell(problem)
-        body, shard_count = msgspec.msgpack.encode(latest), latest.get_shard_count(self._cell)
-        missed_map = SlotMapRow(latest.version, body, shard_count)
+        body, shard_count = msgspec.msgpack.encode(kept), kept.get_shard_count(self._cell)
+        missed_map = None if kept is self.current else SlotMapRow(kept.version, body, shard_count)
         await self._store.stop_cell(problem, missed_map=missed_map)
 
     async def _exchange_map(self, offered: SlotMap) -> None:
