@@ -1,14 +1,19 @@
-# A retry between its program's export and import runs again
+# A retry ran its call again between the program's export and import
 
-**Found by** a model, reviewing 0.4.0 before its release. 0.3.0 has it too. **Open.**
+**Found by** a model, reviewing 0.4.0 before its release.
 
-**Symptom.** During a resize, the repeats of 3 and 9 of 80 abandoned calls without an ID, each with a 2 MB image, ran a
-second time.
+**How it showed.** Clients left calls without an ID, and repeated them during a resize. With prompts of 2 MB, 3 and 9
+of 80 calls ran twice.
 
-**Cause.** The source drops the call's retry key at the export, and the target learns it only with the last page. A repeat
-in between finds the call in neither shard.
+**Cause.** The source forgot a program's abandoned calls at the export, and the target learned of them only with the
+last page. A retry in between began a new program.
 
-**State.** No fix has been tried. The source could keep the key until it purges the program, as it does for aliases.
+**Fix.** The source keeps the retry keys of an exported program until its purge. It answers a matching move with
+`retried`, and the gateway completes that program's move before the request's own.
 
-**Test.** `test_retry_finds_its_program_until_the_import` in tests/scheduler/test_undelivered_results.py, whose case after
-the export is expected to fail.
+**Cost.** Until the purge, each equal request reads one more page.
+
+**Limit.** Those keys are only in memory. The call still runs again if the source changes its owner in that interval.
+
+**Test.** The `export` cases of `test_retry_joins_its_call` in `tests/fault_simulation/test_retried_calls.py`. Those
+with a takeover after the export are expected failures.

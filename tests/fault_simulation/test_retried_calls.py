@@ -5,6 +5,7 @@ import random
 
 import pytest
 
+from plas.protocol.moves import ImportProgram
 from tests.fault_simulation.fleet.event_loop import Process
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.fleet.http_client import HttpClient
@@ -45,7 +46,20 @@ def check_single_runs(fleet, clients):
 @pytest.mark.parametrize("output_tokens", [100, 4000], ids=["ended", "running"])
 @pytest.mark.parametrize(
     ("event", "has_program_id"),
-    [("takeover", False), ("resize", False), ("resize", True), ("unfinished resize", False)],
+    [
+        ("takeover", False),
+        ("resize", False),
+        ("resize", True),
+        ("unfinished resize", False),
+        ("export", False),
+        pytest.param(
+            "export and takeover",
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="exported retry keys are not logged"
+            ),
+        ),
+    ],
 )
 def test_retry_joins_its_call(start_fleet, monkeypatch, event, has_program_id, output_tokens):
     fleet = start_fleet()
@@ -55,12 +69,16 @@ def test_retry_joins_its_call(start_fleet, monkeypatch, event, has_program_id, o
     clients.kill()
     fleet.start(0, ["gateway"])
     fleet.simulation.run_for(5)
-    if event == "takeover":
+    if event == "export and takeover":
+        interrupt_resize_at_its_sweep(fleet, monkeypatch, ImportProgram)
+    if event.endswith("takeover"):
         fleet.stop(0, ["scheduler"])
         fleet.start(0, ["scheduler"])
     elif event == "resize":
         fleet.start_resize(2, 1, 2)
         fleet.simulation.run_for(40)
+    elif event == "export":
+        interrupt_resize_at_its_sweep(fleet, monkeypatch, ImportProgram)
     else:
         interrupt_resize_at_its_sweep(fleet, monkeypatch)
     check_single_runs(fleet, start_clients(fleet, 1, output_tokens, has_program_id))

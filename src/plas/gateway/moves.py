@@ -23,12 +23,13 @@ async def move_program(
     """Copy the program page by page. `fetch(cell, request)` returns a shard's reply."""
     (source_cell, source_shard), (target_cell, target_shard) = move.source, move.target
     outcome = MoveOutcome(0, "incomplete")
-    while outcome.status in ("incomplete", "other_program", "aliased"):
-        if outcome.status == "aliased":
-            move, aliased_key = replace(move, alias=b""), outcome.key
-            outcome = await move_program(fetch, replace(move, key=aliased_key, call_keys=()))
-            if outcome.status != "done":
-                return replace(outcome, key=aliased_key)
+    while outcome.status in ("incomplete", "other_program", "aliased", "retried"):
+        if outcome.status in ("aliased", "retried"):
+            is_aliased, first_key = outcome.status == "aliased", outcome.key
+            move = replace(move, alias=b"") if is_aliased else replace(move, retry_key=b"")
+            first_move = replace(move, key=first_key, call_keys=(), alias=b"")
+            if (outcome := await move_program(fetch, first_move)).status != "done":
+                return replace(outcome, key=first_key)
             outcome = MoveOutcome(0, "incomplete")
         elif outcome.key:
             move = replace(move, key=outcome.key, call_keys=(), alias=b"")

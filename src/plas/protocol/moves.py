@@ -49,12 +49,14 @@ class MoveNeeded(Message):
 
 class MoveOutcome(Message):
     request_id: int
-    status: Literal["done", "incomplete", "running", "not_ready", "other_program", "aliased"]
+    status: Literal[
+        "done", "incomplete", "running", "not_ready", "other_program", "aliased", "retried"
+    ]
     """`running`: the program has an attempt. `not_ready`: the maps differ, or a commit is full."""
     offset: int = 0
     """For `incomplete`, the number of calls that the target has stored."""
     key: str = ""
-    """The program that moves instead of `Move.key`, or for `aliased`, before it."""
+    """The program that moves instead of `Move.key`, or for `aliased` and `retried`, before it."""
 
 
 class ProgramPage(Message):

@@ -68,6 +68,8 @@ class Exporter:
         self._log_purge = log_purge
         self._continuable_keys: set[str] = set()
         """The inferred programs that were live until their export, and have not been purged."""
+        self._exported_retries: dict[tuple[str, bytes], str] = {}
+        """By root and retry key, the programs with an abandoned call, from export to purge."""
 
     def list_programs(self, peer: int, request: ListPrograms) -> None:
         prefix = "" if request.tenant is None else build_program_key(request.tenant, "")
@@ -109,6 +111,9 @@ class Exporter:
             if key := key or self._find_retried_program(move):
                 outcome = MoveOutcome(request.request_id, "other_program", key=key)
                 self._commits.add_reply(peer, outcome)
+            elif key := self._exported_retries.get((get_root(move.key), move.retry_key), ""):
+                # Only the target knows whether that call is still unclaimed.
+                self._commits.add_reply(peer, MoveOutcome(request.request_id, "retried", key=key))
             else:
                 self._hand_over_program(peer, request, now)
 
@@ -152,6 +157,8 @@ class Exporter:
             if not self._lifecycle.hand_over_program(program, self._guard.build_redirect, now):
                 self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
                 return
+            for abandonment in program.abandonments.values():
+                self._exported_retries[get_root(key), abandonment.retry_key] = key
         self._read(peer, request, ReadProgram(key), partial(self._read_page, peer, request))
 
     def purge_program(self, peer: int, request: PurgeProgram) -> None:
@@ -172,7 +179,10 @@ class Exporter:
         for stored in row.programs:
             rows.dropped_keys.append(key)
             if stored.status == ProgramStatus.DORMANT:
-                for summary in map(decode_summary, decode_snapshot(stored.state).summaries):
+                snapshot = decode_snapshot(stored.state)
+                for abandonment in snapshot.record.abandonments:
+                    self._exported_retries.pop((get_root(key), abandonment.retry_key), None)
+                for summary in map(decode_summary, snapshot.summaries):
                     rows.dropped_results.append(summary.result_id)
 
     def _read(
