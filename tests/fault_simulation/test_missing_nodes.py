@@ -2,11 +2,12 @@
 
 import random
 import signal
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 
 from plas.cli.status import iterate_problems
+from plas.protocol.wire import Ping
 from plas.runtime.config import CellSettings
 from plas.scheduler.server import host_registry
 from plas.scheduler.server.departures import RESTART_TIMEOUT_S, DepartureTracker
@@ -64,6 +65,14 @@ def test_node_is_missing_only_if_it_is_listed_and_has_run():
     tracker.update({}, ["a:1"], 2.0)
     assert tracker.count_missing_nodes(listed) == {"scheduler": 1}
     assert tracker.count_missing_nodes(CellSettings(schedulers=["a:1"])) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it resembles a second gateway")
+def test_overlapping_replacement_of_a_gateway_with_two_listed_addresses():
+    tracker, listed = DepartureTracker(), CellSettings(gateways=["http://a", "http://b"])
+    for now, node_ids in enumerate([[1], [1, 2], [2]]):
+        tracker.update({Mock(): Ping(node_id=node_id) for node_id in node_ids}, [], now)
+    assert tracker.count_missing_nodes(listed) == {}
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])
