@@ -137,6 +137,19 @@ def test_active_programs_part_in_a_retired_model_is_retained(build_harness, idle
     assert isinstance(submit_call("after-rollback", is_retired=False), calls.CallState)
 
 
+@pytest.mark.parametrize("idle_timeout_s", [1000, 10])
+def test_result_is_retained_from_the_end_of_a_scheduler_pause(build_harness, idle_timeout_s):
+    harness = build_harness(idle_timeout_s=idle_timeout_s)
+    harness.submit("c0")
+    harness.host.complete_next()
+    harness.now += 2 * RETENTION_S
+    advance_with_retention(harness, RETENTION_S - 1)
+    [reply] = harness.send(calls.GetCall, "c0")
+    assert isinstance(reply, calls.CallState)
+    advance_with_retention(harness, 3)
+    assert harness.send(calls.GetCall, "c0")[0].code == "program_deleted"
+
+
 def test_cancelled_attempt_on_the_last_host_does_not_keep_its_program(harness):
     harness.submit("c0")
     harness.fail_over()

@@ -73,6 +73,8 @@ ATTACH_GRACE_S = 0.5
 EXPIRY_BATCH_SIZE = 200
 # In wall seconds: a longer commit restarts the retention period of the programs in memory.
 STALLED_COMMIT_S = 1.0
+# So does a longer interval between two ticks, in which no client could read a result.
+STALLED_TICK_S = 3.0
 
 
 class Shard:
@@ -348,6 +350,8 @@ class Shard:
     def tick(self, now: float) -> None:
         elapsed_wall_s = (now - self._ticked_at) / self._time_scale
         self._ticked_at = now
+        if elapsed_wall_s > STALLED_TICK_S:
+            self._commit_stalled_at = now
         self._detect_stalled_commit(now)
         self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)
         self._capacity.record_engines(now)
