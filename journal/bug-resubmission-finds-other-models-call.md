@@ -7,10 +7,12 @@
 
 **Cause.** A request without `model` matched every part, and a tombstone matched every name.
 
-**Fix.** A part whose calls all had a name declines such a request in the route's first pass, forbids later steps to admit
-it, and answers in the second pass. A tombstone also holds the hashes of its part's names.
+**Fix.** Each call records whether its request named a model. A part declines a request without `model` for such a call in
+the route's first pass, forbids later steps to admit it, and answers in the second pass, which includes retired models. A
+first version decided per part, so one follow-up without `model` disabled the check. A tombstone also holds the hashes of
+its part's names and, if only some calls named a model, of those calls.
 
-**Cost.** 8 bytes per name in a tombstone. A retired or deleted part has no second pass, so it still answers a request without
-`model` for its own call IDs, as does a tombstone of an earlier release for every name.
+**Cost.** A byte per summary, and 8 bytes per such hash. Calls of earlier releases are still decided per part, their
+tombstones answer for every name, and a call from when the fleet accepted any name counts as one without `model`.
 
 **Test.** tests/models/test_equal_call_ids.py.

@@ -12,13 +12,7 @@ def submit_unnamed_call(fleet, call_id):
     return response.raise_for_status().json()
 
 
-@pytest.mark.parametrize(
-    "is_other_part_deleted",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="its tombstone answers")),
-    ],
-)
+@pytest.mark.parametrize("is_other_part_deleted", [False, True])
 def test_resubmission_without_a_model_prefers_the_part_with_such_calls(
     fleet, is_other_part_deleted
 ):
@@ -48,17 +42,23 @@ def test_tombstone_answers_only_for_the_model_names_of_its_part(fleet):
     assert get_error_code(submit_call(fleet, "p", "c0", "large")) == "program_deleted"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that part answers in the first pass")
-@pytest.mark.parametrize("other_part", ["retired", "has_unnamed_call"])
+@pytest.mark.parametrize("other_part", ["retired", "has_unnamed_call", "deleted_with_unnamed_call"])
 def test_resubmission_without_a_model_skips_another_part(fleet, other_part):
     fleet.start(ALIASES)
     submit_call(fleet, "p", "first", "large").raise_for_status()
     if submit_unnamed_call(fleet, "shared")["model"] != "large":
         pytest.fail("the call must join the program's only part")
     submit_call(fleet, "p", "shared", "small").raise_for_status()
+    named_result = submit_call(fleet, "p", "unique", "small").raise_for_status().json()
     if other_part == "retired":
         fleet.reload("[models.large]\n[models.small]\nretired = true").check_returncode()
     else:
         submit_call(fleet, "p", "parent", "small").raise_for_status()
         submit_call(fleet, "p", "child", None, parent="parent").raise_for_status()
+    assert submit_unnamed_call(fleet, "unique") == named_result
+    if other_part == "deleted_with_unnamed_call":
+        submit_call(fleet, "p", "child", "large").raise_for_status()
+        fleet.http.delete("/v1/programs/p?model=small").raise_for_status()
+        for call_id in ("child", "unique"):
+            assert get_error_code(submit_call(fleet, "p", call_id, None)) == "program_deleted"
     assert submit_unnamed_call(fleet, "shared")["model"] == "large"

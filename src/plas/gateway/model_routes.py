@@ -67,6 +67,9 @@ class ModelRoutes:
         if code == "other_model_table" or step is None or step.table_version != self.table.version:
             return self.select_first_step(requested_name)
         route, obstacle = self._get_route(requested_name), max(obstacle, step.obstacle)
+        if obstacle == RouteObstacle.CALL_POSSIBLY_DELETED and not requested_name:
+            retired = [item for item in route if self.table.models[item.model_index].is_retired]
+            route = [*route, *(replace(item, is_second_pass=True) for item in retired)]
         if remaining_steps := route[route.index(replace(step, obstacle=RouteObstacle.NONE)) + 1 :]:
             return replace(remaining_steps[0], obstacle=obstacle)
         if obstacle:

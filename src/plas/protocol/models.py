@@ -53,6 +53,8 @@ class RouteStep(msgspec.Struct, array_like=True, frozen=True, gc=False):
     different versions cannot run one call in two models."""
     obstacle: RouteObstacle = RouteObstacle.NONE
     """The highest one of the earlier steps."""
+    is_second_pass: bool = False
+    """A request without a name returns to a retired model, because no other has its call ID."""
 
 
 class ModelTable(msgspec.Struct, array_like=True, frozen=True):

@@ -455,6 +455,7 @@ class Lifecycle:
             digest=record.digest,
             is_volatile=record.is_volatile,
             text_bytes=record.text_bytes,
+            has_model_name=record.has_model_name,
         )
         call.phase = CallPhase.FINAL
         del program.open_calls[record.call_id]

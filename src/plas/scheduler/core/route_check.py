@@ -3,7 +3,7 @@
 from plas.protocol.call_keys import DIGEST_BYTES, hash_id, split_bytes
 from plas.protocol.calls import GetCall, NameFilteredRequest, ProgramRequest, SearchRequest, Submit
 from plas.protocol.models import ModelTable, RouteMode, RouteObstacle, find_model
-from plas.scheduler.core.state import Program
+from plas.scheduler.core.state import OpenCall, Program
 from plas.scheduler.core.submission import (
     UNRECORDED_MODEL_NAME,
     RequestError,
@@ -15,6 +15,7 @@ MAX_MODEL_NAME_COUNT = 64
 # In a tombstone. No call ID has a control character.
 _HAS_NAMES_ID = "\x00"
 _NAME_ID_PREFIX = "\x01"
+_NAMED_CALL_PREFIX = "\x02"
 
 
 def check_search(
@@ -41,19 +42,21 @@ def check_search(
 
 
 def check_unnamed_call(table: ModelTable | None, program: Program, request: Submit) -> None:
-    """Raise `other_model` if `program` has the ID of a call without a model, but no such call.
+    """Raise `other_model` if `request` names no model, but this part's call of that ID did.
 
     Another model can have the call itself. If none does, the route returns to this one.
     """
     step = request.route_step
     if table is None or step is None or step.requested_name or step.mode != RouteMode.JOIN:
         return
-    is_named = _has_recorded_names(program) and "" not in program.model_names
-    if is_named and not program.is_inferred and find_call(program, request.call_id):
+    if (
+        not step.is_second_pass
+        and not program.is_inferred
+        and _has_named_call(program, request.call_id)
+    ):
         if step.table_version != table.version:
             raise _build_table_error()
-        if not table.models[step.model_index].is_retired:
-            raise _build_model_error(RouteObstacle.CALL_POSSIBLY_DELETED)  # No step may admit it.
+        raise _build_model_error(RouteObstacle.CALL_POSSIBLY_DELETED)  # No step may admit it.
 
 
 def build_tombstone(program: Program) -> bytes:
@@ -61,6 +64,9 @@ def build_tombstone(program: Program) -> bytes:
     ids = [*program.history, *program.open_calls]
     if _has_recorded_names(program):
         ids += (_HAS_NAMES_ID, *(_NAME_ID_PREFIX + name for name in program.model_names))
+    if any(program.model_names) and not _has_only_named_calls(program):
+        call_ids = (*program.history, *program.open_calls)
+        ids += (_NAMED_CALL_PREFIX + item for item in call_ids if _has_named_call(program, item))
     return b"".join(map(hash_id, ids))
 
 
@@ -74,6 +80,7 @@ def check_deleted_program(table: ModelTable | None, program: Program, request: S
     step = request.route_step
     if step is None or step.mode == RouteMode.CREATE:
         return
+    check_unnamed_call(table, program, request)
     if has_deleted_call(program, request.call_id, step.requested_name):
         return
     if table is not None and step.table_version != table.version:
@@ -152,6 +159,21 @@ def _has_tombstone_name(hashes: set[bytes], name: str) -> bool:
 
 def _has_recorded_names(program: Program) -> bool:
     return bool(program.model_names) and program.model_names[0] != UNRECORDED_MODEL_NAME
+
+
+def _has_only_named_calls(program: Program) -> bool:
+    return _has_recorded_names(program) and "" not in program.model_names
+
+
+def _has_named_call(program: Program, call_id: str) -> bool:
+    """Return whether the request of this part's call `call_id` is known to have named a model."""
+    if (call := find_call(program, call_id)) is not None:
+        record = call.record if isinstance(call, OpenCall) else call
+        return record.has_model_name or _has_only_named_calls(program)
+    hashes = set(split_bytes(program.deleted_id_hashes, DIGEST_BYTES))
+    if hash_id(_HAS_NAMES_ID) in hashes and hash_id(_NAME_ID_PREFIX) not in hashes:
+        return hash_id(call_id) in hashes
+    return hash_id(_NAMED_CALL_PREFIX + call_id) in hashes
 
 
 def _lacks_dependency(program: Program, request: Submit) -> bool:

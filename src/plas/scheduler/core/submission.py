@@ -185,6 +185,7 @@ def build_call_record(program: Program, request: Submit, limits: Limits, now: fl
         is_volatile=request.is_volatile,
         created_unix_s=request.created_unix_s,
         text_bytes=0 if request.is_volatile else measure_content(request.content),
+        has_model_name=bool(request.route_step and request.route_step.requested_name),
     )
     if program.open_calls:
         pending_bytes = program.pending_bytes + record.measure_parameters()

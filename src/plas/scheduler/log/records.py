@@ -60,6 +60,8 @@ class CallRecord(Record):
     created_unix_s: int = 0
     text_bytes: int = 0
     """The uncompressed size of the text at `prompt_location`. It is 0 before store schema 12."""
+    has_model_name: bool = False
+    """Whether its request named a model. False without a route, and before store schema 13."""
 
     def measure_parameters(self) -> int:
         """Return the size in bytes of the fields whose size the client chooses."""
@@ -167,6 +169,7 @@ class CallSummary(Record):
     digest: bytes | None = None
     is_volatile: bool = False
     text_bytes: int = 0
+    has_model_name: bool = False
 
 
 class Entry(Record, Generic[State]):
