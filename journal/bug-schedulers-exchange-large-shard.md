@@ -12,6 +12,9 @@ was silent in turn.
 the second acquisition is the last. A refused connection still ends a lease at once. A replay in a
 thread would save the second acquisition, but its contention for the GIL looks like a slow link.
 
+The commit that ends this grace also renews its owner's lease, because it can precede the owner's
+next heartbeat. Schedulers with about 5% of a core can still exchange a shard without any pause.
+
 **Cost:** Until the shard's next commit, the pause or partition of a peer is noticed that much later.
 
-**Test:** `tests/fault_simulation/test_slow_takeover.py`.
+**Test:** `tests/fault_simulation/test_slow_takeover.py`, `tests/scheduler/test_leases.py`.

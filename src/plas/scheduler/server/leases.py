@@ -65,6 +65,16 @@ class LeaseTable:
             else 0.0
             for row in membership.schedulers
         }
+        for shard, commit_number in self._replay_graces_s:
+            for row in membership.shards:
+                # The owner's first commit after its replay can precede its next heartbeat.
+                has_committed = row.shard == shard and row.commit_number > commit_number
+                owner = row.owner_incarnation
+                if (
+                    has_committed
+                    and owner in self._heartbeat_ages_s.keys() - self._dead_incarnations
+                ):
+                    self._heartbeat_ages_s[owner] = 0.0
         self._replay_graces_s = {
             key: grace_s - elapsed_s
             for row in membership.shards
