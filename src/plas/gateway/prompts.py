@@ -94,6 +94,7 @@ class PromptEncoder:
         """With `is_private`, no two tenants' prompts have a common prefix."""
         self.hash = KeyedHash(secret)
         self._default_max_tokens = limits.default_max_tokens or limits.context_tokens
+        self._context_tokens = limits.context_tokens
         self._is_private = is_private
         self._min_compressed_bytes = min_compressed_bytes
         self._compressor = zstandard.ZstdCompressor(COMPRESSION_LEVEL)
@@ -168,6 +169,7 @@ class PromptEncoder:
         if parameters.max_tokens and not (call.can_lower_max_tokens or call.truncates_prompt):
             sampling.has_exact_max_tokens = True
         sampling.has_default_max_tokens = not parameters.max_tokens
+        sampling.context_tokens = self._context_tokens
         body = _msgpack_encoder.encode((keys.prompt_key, parent, sampling.options, definition))
         body_hash = xxh3_64_intdigest(definition, seed)
         submit = Submit(0, 0, tenant, program_id, call_id, body_hash, b"", b"", sampling)

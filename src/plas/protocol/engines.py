@@ -44,6 +44,12 @@ class Sampling(msgspec.Struct, array_like=True, gc=False):
     """A real server gets `max_tokens` even beyond its context, and its rejection is the result."""
     has_default_max_tokens: bool = False
     """The client has set no `max_tokens`."""
+    context_tokens: int = 0
+    """The `Limits.context_tokens` at the call's admission, or 0 if it was not recorded."""
+
+    def get_context_limit(self, current_tokens: int) -> int:
+        """Return the call's limit, which a reload to `current_tokens` does not change."""
+        return self.context_tokens or current_tokens
 
 
 class EngineSpec(msgspec.Struct, array_like=True, gc=False):

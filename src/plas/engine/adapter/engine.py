@@ -134,7 +134,8 @@ class ServerEngine:
     def accept_conversation(self, attempt_id: int, conversation: Conversation, now: float) -> None:
         attempt = self._attempts[attempt_id]
         attempt.conversation, max_tokens = conversation, attempt.dispatch.sampling.max_tokens
-        attempt.has_requested_limit = max_tokens < self.limits.context_tokens
+        limit_tokens = attempt.dispatch.sampling.get_context_limit(self.limits.context_tokens)
+        attempt.has_requested_limit = max_tokens < limit_tokens
         is_sent = attempt.has_requested_limit or conversation.has_exact_max_tokens
         requested_tokens = max_tokens if is_sent else None
         attempt.max_tokens = select_max_tokens(requested_tokens, conversation, self._info)
@@ -291,7 +292,8 @@ class ServerEngine:
             guest.add_report(report)
 
     def _add_attempt(self, dispatch: Dispatch, now: float) -> None:
-        context_tokens = self._info.context_tokens or self.limits.context_tokens
+        limit_tokens = dispatch.sampling.get_context_limit(self.limits.context_tokens)
+        context_tokens = self._info.context_tokens or limit_tokens
         attempt = Attempt(dispatch, self.requests.calibration.timing_model, context_tokens, now)
         self._attempts[dispatch.attempt_id] = self._waiting[dispatch.attempt_id] = attempt
         self._next_review_at = min(self._next_review_at, now + REVIEW_INTERVAL_S * self._time_scale)

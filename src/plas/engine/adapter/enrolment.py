@@ -266,7 +266,8 @@ class Enrolment:
             return True
         if conversation.has_exact_max_tokens:
             return False
-        is_own_limit = sampling.max_tokens >= self._config.limits.context_tokens
+        limit_tokens = sampling.get_context_limit(self._config.limits.context_tokens)
+        is_own_limit = sampling.max_tokens >= limit_tokens
         # The wording of a generic server is unknown.
         can_be_limit_error = self._info.kind == "generic" or "max_tokens" in str(error)
         if request.max_tokens is not None and is_own_limit and can_be_limit_error:

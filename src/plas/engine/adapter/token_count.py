@@ -11,7 +11,7 @@ from plas.engine.adapter.conversation import Conversation, InvalidPromptError, a
 from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.server_info import ServerInfo
 from plas.protocol.calls import PromptPart
-from plas.protocol.engines import CountPrompt, Dispatch, PromptCounted
+from plas.protocol.engines import UNKNOWN_CONTEXT_TOKENS, CountPrompt, Dispatch, PromptCounted
 from plas.protocol.segments import BYTES_PER_TOKEN, find_context_overflow
 from plas.protocol.settings import Limits
 
@@ -66,7 +66,8 @@ class TokenCounter:
         a count, the estimate decides only if the operator has lowered the limit.
         """
         sampling, server_tokens = dispatch.sampling, self._info.context_tokens
-        limit_tokens = min(self._limit_tokens, server_tokens or self._limit_tokens)
+        limit_tokens = sampling.get_context_limit(self._limit_tokens)
+        limit_tokens = min(limit_tokens, server_tokens or limit_tokens)
         is_server_limit = limit_tokens == server_tokens
         max_prompt_tokens = conversation.max_prompt_tokens or limit_tokens
         if max_prompt_tokens + sampling.max_tokens <= limit_tokens:
@@ -111,7 +112,7 @@ class TokenCounter:
         Only its rejection of a larger `min_tokens` shows the model's `max_new_tokens`.
         """
         if self._default_output_tokens is None:
-            output_tokens = self._limit_tokens
+            output_tokens = UNKNOWN_CONTEXT_TOKENS
             body = {"model": self._info.model, "messages": [CANARY_MESSAGE], "min_tokens": 1 << 30}
             try:
                 await self._client.fetch(
@@ -128,8 +129,9 @@ class TokenCounter:
     async def _measure_prompt(
         self, dispatch: Dispatch, conversation: Conversation, tenant_salt: str | None
     ) -> int | None:
-        is_lowered = self._limit_tokens < DEFAULT_LIMIT_TOKENS
-        is_at_limit = dispatch.prompt_tokens >= self._limit_tokens - 1
+        limit_tokens = dispatch.sampling.get_context_limit(self._limit_tokens)
+        is_lowered = limit_tokens < DEFAULT_LIMIT_TOKENS
+        is_at_limit = dispatch.prompt_tokens >= limit_tokens - 1
         if not (is_lowered or is_at_limit or self._info.context_tokens):
             return None  # Nothing shows that the server's context exceeds the limit.
         try:
@@ -141,7 +143,7 @@ class TokenCounter:
         if not is_at_limit:
             return dispatch.prompt_tokens
         text_tokens = sum(map(len, conversation.messages)) // BYTES_PER_TOKEN
-        return max(text_tokens, self._limit_tokens)  # The dispatch's estimate is clipped.
+        return max(text_tokens, limit_tokens)  # The dispatch's estimate is clipped.
 
     async def _count_tokens(
         self, conversation: Conversation, tenant_salt: str | None

@@ -96,12 +96,13 @@ class Attempts:
         self._last_attempt_id = attempt_id = self._last_attempt_id + 1
         ceiling_us = self._grant_us + prefill_us
         sampling = record.sampling
+        limit_tokens = sampling.get_context_limit(self._limits.context_tokens)
         if engine.spec.is_server or not record.text:  # The output starts again.
             record.text, record.output_tokens = "", 0
         if engine.spec.is_server:
             ceiling_us = max(ceiling_us, self._estimate_max_service_us(call, engine.spec))
-        elif call.prompt_tokens + sampling.max_tokens > self._limits.context_tokens:
-            max_tokens = max(1, self._limits.context_tokens - call.prompt_tokens)
+        elif call.prompt_tokens + sampling.max_tokens > limit_tokens:
+            max_tokens = max(1, limit_tokens - call.prompt_tokens)
             sampling = msgspec.structs.replace(sampling, max_tokens=max_tokens)
         attempt_record = AttemptRecord(
             attempt_id,
@@ -215,7 +216,8 @@ class Attempts:
 
     def _estimate_max_service_us(self, call: OpenCall, spec: EngineSpec) -> int:
         """Return a ceiling for the whole call, because a real server cannot wait for a grant."""
-        context_tokens = spec.context_tokens or self._limits.context_tokens
+        limit_tokens = call.record.sampling.get_context_limit(self._limits.context_tokens)
+        context_tokens = spec.context_tokens or limit_tokens
         prompt_tokens = SERVER_PROMPT_RATIO * call.prompt_tokens + SERVER_TEMPLATE_TOKENS
         output_tokens = min(call.record.sampling.max_tokens, context_tokens)
         prompt_tokens = min(prompt_tokens, context_tokens)

@@ -133,7 +133,7 @@ class Lifecycle:
         context, call.parent_tokens, call.parent_text_bytes = parent_context
         call.prompt = context + call.record.segments
         call.prompt_tokens = call.parent_tokens + count_tokens(call.record.segments)
-        max_tokens = self._limits.context_tokens - 1
+        max_tokens = call.record.sampling.get_context_limit(self._limits.context_tokens) - 1
         if call.prompt_tokens > max_tokens and self.accepts_any_estimate(call):
             # The policy must see no prompt above the limit.
             call.prompt, call.prompt_tokens = clip_segments(call.prompt, max_tokens), max_tokens

@@ -126,7 +126,8 @@ def find_prompt_overflow(call: OpenCall, limits: Limits) -> str | None:
             f"the conversation that the call continues has {call.parent_text_bytes} bytes, "
             f"and the limit is {MAX_CONVERSATION_BYTES}"
         )
-    return find_context_overflow(call.prompt_tokens, limits.context_tokens)
+    limit_tokens = call.record.sampling.get_context_limit(limits.context_tokens)
+    return find_context_overflow(call.prompt_tokens, limit_tokens)
 
 
 def find_program_error(program: Program, request: Submit, limits: Limits) -> RequestError | None:
@@ -167,6 +168,8 @@ def build_call_record(program: Program, request: Submit, limits: Limits, now: fl
         parent = _find_base(program, request.base_key, request.is_volatile)
     elif parent is not None:
         _require_parent_text(program, parent)
+    # During a reload, the gateway can have a higher limit.
+    request.sampling.context_tokens = min(request.sampling.context_tokens, limits.context_tokens)
     record = CallRecord(
         request.call_id,
         program.call_count + 1,
