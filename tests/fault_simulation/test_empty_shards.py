@@ -1,9 +1,11 @@
 """A shard that has lost all of its engines takes one whose attempts go on."""
 
 import asyncio
+from unittest import mock
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from plas.engine.host.group import EngineGroup
 from plas.engine.host.moved_engine import SUSPENSION_TIMEOUT_S
@@ -53,6 +55,18 @@ class Scenario:
     def list_running_ids(self):
         groups = [host._groups[0] for host in self.hosts]
         return {item for group in groups for item in group.dispatches.keys() - group.results.keys()}
+
+    def list_moved_work(self):
+        work = self.engine.get_work(self.host.clock.get_time())
+        return [item for item in work if item.attempt_id in self.attempt_ids]
+
+    def withhold_lease(self, shard):
+        group = self.host._groups[shard]
+
+        def handle_frame(frame, now):
+            EngineGroup.handle_frame(group, replace(frame, echoed_sent_at=None), now)
+
+        return mock.patch.object(group, "handle_frame", handle_frame)
 
     def drop_messages(self, shard, duration_s):
         group = self.host._groups[shard]
@@ -105,6 +119,23 @@ def test_attempts_neither_run_nor_stall_without_a_lease(scenario, shard, duratio
     [moved] = scenario.host._moves.by_index.values()
     scenario.drop_messages(shard, duration_s)
     assert moved.attempt_ids.isdisjoint(scenario.list_running_ids())
+    scenario.check_completion()
+
+
+@pytest.mark.parametrize("duration_s", [5, SUSPENSION_TIMEOUT_S + 10])
+@pytest.mark.parametrize("first_shard", [0, 1])
+def test_attempts_outlast_an_outage_of_both_shards(scenario, first_shard, duration_s):
+    """The lease of `first_shard` ends earlier than the other one, and returns later."""
+    with scenario.withhold_lease(first_shard):
+        scenario.run_for(0.5)
+        with scenario.withhold_lease(1 - first_shard):
+            scenario.run_for(duration_s)
+        work = scenario.list_moved_work()
+        scenario.run_for(1)
+        assert not scenario.host._groups[1 - first_shard].is_suspended
+        assert scenario.engine.spec.is_server or work == scenario.list_moved_work() != []
+    scenario.run_for(2)
+    assert scenario.attempt_ids <= scenario.list_running_ids()
     scenario.check_completion()
 
 

@@ -33,6 +33,8 @@ from plas.protocol.settings import DISCONNECTED_HOST_LEASE_S, HOST_LEASE_S
 
 # In wall seconds: how stale the owner's count of a call's output tokens can be.
 PROGRESS_INTERVAL_S = 5.0
+LEASE_SKEW_S = 1.5
+"""Wall seconds by which one outage can end, or restore, the leases of two shards apart."""
 
 
 class EngineGroup:
@@ -78,7 +80,7 @@ class EngineGroup:
         self._sent_count = 0
         self._received_count = 0
         self._last_received_at = -math.inf
-        self._lease_expires_at = -math.inf
+        self._lease_started_at = self._lease_expires_at = -math.inf
         self._progress_reported_at = -math.inf
         self._events: list[tuple[float, int]] = []
         self._scheduled_at: dict[int, float] = {}
@@ -91,6 +93,11 @@ class EngineGroup:
     def measure_suspension_s(self, now: float) -> float:
         """Return the wall seconds since the lease ended, or 0 while the engines work."""
         return max(0.0, now - self._lease_expires_at) / self._time_scale
+
+    def has_stable_lease(self, now: float) -> bool:
+        """Return whether the lease covers `LEASE_SKEW_S` before and after `now`."""
+        skew_s = LEASE_SKEW_S * self._time_scale
+        return self._lease_started_at + skew_s <= now <= self._lease_expires_at - skew_s
 
     def add_engine(self, engine: Engine, now: float) -> None:
         """Add an engine that is not suspended."""
@@ -289,7 +296,7 @@ class EngineGroup:
         self._send_reports(now)
 
     def _resume_engines(self, now: float) -> None:
-        self.is_suspended = False
+        self.is_suspended, self._lease_started_at = False, now
         for engine in self.engines.values():
             engine.resume(now)
             self.collect_reports(engine)

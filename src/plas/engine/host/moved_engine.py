@@ -27,6 +27,7 @@ class MovedEngine:
         self.engine = engine
         self.source = source
         self.destination = destination
+        self._is_awaiting_lease = False
         self.attempt_ids = {
             attempt_id
             for attempt_id, dispatch in source.dispatches.items()
@@ -44,13 +45,28 @@ class MovedEngine:
     def enforce_leases(self, now: float) -> None:
         """Abort the attempts if necessary, because an engine can only be suspended as a whole.
 
-        The requests of a real server outlast a lease anyway, and their grants cover them.
+        An outage of both shards needs no abort. The requests of a real server outlast a lease
+        anyway, and their grants cover them.
         """
-        self.source.advance(now)
-        self.destination.advance(now)
-        is_stalled = self.destination.measure_suspension_s(now) > SUSPENSION_TIMEOUT_S
-        if is_stalled or (self.source.is_suspended and not self.spec.is_server):
-            self.source.abort_attempts(self.spec.engine, now)
+        source, destination = self.source, self.destination
+        source.advance(now)
+        destination.advance(now)
+        is_stalled = destination.measure_suspension_s(now) > SUSPENSION_TIMEOUT_S
+        needs_lease = source.is_suspended and not self.spec.is_server
+        if (is_stalled and source.has_stable_lease(now)) or (
+            needs_lease and destination.has_stable_lease(now)
+        ):
+            source.abort_attempts(self.spec.engine, now)
+        was_awaiting_lease = self._is_awaiting_lease
+        self._is_awaiting_lease = needs_lease and not self.attempt_ids.isdisjoint(
+            source.dispatches.keys() - source.results.keys()
+        )
+        can_run = not destination.is_suspended or self.engine in destination.drained
+        if self._is_awaiting_lease:
+            self.engine.suspend(now)  # Repeated, because a new lease of `destination` resumes it.
+        elif was_awaiting_lease and can_run:
+            self.engine.resume(now)
+        destination.collect_reports(self.engine)
 
     def handle_command(self, command: EngineCommand, now: float) -> None:
         self.destination.advance(now)
