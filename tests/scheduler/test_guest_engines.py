@@ -118,7 +118,6 @@ def test_only_a_short_call_gets_the_reserved_slot_of_a_guest(guest_host):
     assert [dispatch.call_id for dispatch in guest_host.take_commands(Dispatch)] == ["short"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a guest's status waits for a tick")
 def test_long_stream_gets_a_slot_of_a_guest_as_soon_as_its_exclusion_ends(guest_host):
     """Otherwise the server's own shard takes the slot first."""
     guest_host.complete_next()

@@ -66,6 +66,8 @@ class ReportHandler:
                     self._policy.update_engine(engine, report, now)
                 elif engine is not None and engine.spec.is_guest:
                     engine.status = report
+                    # By the next tick, the server's own shard has taken any free slot.
+                    self._lifecycle.resume_suspended_calls(now)
             elif type(report) is Finished:
                 self._handle_finished(link, report, now)
             elif type(report) is Progress:
