@@ -139,6 +139,20 @@ def test_attempts_outlast_an_outage_of_both_shards(scenario, first_shard, durati
     scenario.check_completion()
 
 
+def test_attempts_outlast_a_restart_of_the_schedulers(scenario):
+    """The drain of a second donor is pending, because it has the last engine of shard 0."""
+    for host in scenario.hosts:
+        for index in host._groups[0].list_movable_engines():
+            host._groups[0].drain_engine(index, is_rebalancing=True)
+    scenario.run_for(1)
+    scenario.fleet.stop(roles=["scheduler"])
+    scenario.run_for(2)
+    scenario.fleet.start(roles=["scheduler"])
+    scenario.run_for(20)
+    assert scenario.attempt_ids <= scenario.list_running_ids()
+    scenario.check_completion()
+
+
 def test_attempts_outlast_a_drain_of_the_new_shard(scenario):
     scenario.host._groups[1].drain_engine(index := scenario.engine.spec.engine)
     scenario.host._groups[1].abort_attempts(index, scenario.host.clock.get_time())

@@ -376,6 +376,8 @@ class Snapshot(Message):
     draining: list[int]
     attempts: list[Progress | Finished]
     """Every attempt that the host has received and the owner has not acknowledged."""
+    rebalancing: list[int] = []
+    """The part of `draining` with `EngineDraining.is_rebalancing` and no `DrainStarted` yet."""
 
 
 EngineCommand = (

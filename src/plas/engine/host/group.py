@@ -60,6 +60,8 @@ class EngineGroup:
         self.draining: set[int] = set()
         self.confirmed_drains: set[int] = set()
         """The part of `draining` for which the owner has sent `DrainStarted`."""
+        self._unconditional_drains: set[int] = set()
+        """The part of `draining` that leaves even if the shard has no other engine."""
         self.moved_engines: dict[int, MovedEngine] = {}
         """By index, the engines that have joined while they ran attempts of another shard."""
         self.drained: list[Engine] = []
@@ -133,6 +135,8 @@ class EngineGroup:
     def drain_engine(self, index: int, is_rebalancing: bool = False) -> None:
         """Move the engine to `drained` once the owner has settled its attempts."""
         self.draining.add(index)
+        if not is_rebalancing:
+            self._unconditional_drains.add(index)
         self._reports.append(EngineDraining(index, is_rebalancing))
 
     def abort_attempts(self, index: int, now: float) -> None:
@@ -292,7 +296,8 @@ class EngineGroup:
             self.collect_reports(engine)
         attempts += self.results.values()
         specs = [engine.spec for engine in self.engines.values()]
-        self._reports.insert(0, Snapshot(specs, sorted(self.draining), attempts))
+        rebalancing = sorted(self.draining - self._unconditional_drains - self.confirmed_drains)
+        self._reports.insert(0, Snapshot(specs, sorted(self.draining), attempts, rebalancing))
         self._send_reports(now)
 
     def _resume_engines(self, now: float) -> None:
@@ -345,6 +350,7 @@ class EngineGroup:
         del self.engines[index]
         self.draining.discard(index)
         self.confirmed_drains.discard(index)
+        self._unconditional_drains.discard(index)
         self._scheduled_at.pop(index, None)
 
     def _end_without_engine(self, dispatch: Dispatch, reason: str, was_started: bool) -> None:

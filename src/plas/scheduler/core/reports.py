@@ -170,7 +170,10 @@ class ReportHandler:
             if engine is None or (engine.is_draining and spec.engine not in snapshot.draining):
                 self._add_engine(link, spec, now)
         for index in snapshot.draining:
-            self._stop_using(link.engines[index], now)
+            if index in snapshot.rebalancing:
+                self._rebalanced_engines.append((link, link.engines[index]))
+            else:
+                self._stop_using(link.engines[index], now)
         received_ids = {report.attempt_id for report in snapshot.attempts}
         undelivered = []
         for attempt_id, attempt in link.attempts.items():
@@ -185,7 +188,8 @@ class ReportHandler:
                 attempt.call.record.attempt_count -= 1
             self._lifecycle.end_attempt(attempt, 0, None, now)
         for index in snapshot.draining:
-            self._drain_engine(link, index, now)
+            if index in link.engines and link.engines[index].is_draining:
+                self._drain_engine(link, index, now)
 
     def _adopt(self, link: HostLink, attempt: Attempt, now: float) -> None:
         record, call = attempt.record, attempt.call
