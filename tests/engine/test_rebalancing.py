@@ -116,3 +116,9 @@ def test_engines_follow_slots_during_a_resize() -> None:
             ShardLoad(1, 0, 0, 0, new_slot_count),
         ]
         assert rebalancer.plan_drains(loads, is_resizing=True) == expected
+
+
+def test_hosts_do_not_all_fill_the_same_empty_shard():
+    loads = [ShardLoad(1, 3, 0, 1), ShardLoad(1, 0, 0, 0), None, ShardLoad(1, 0, 0, 0)]
+    rebalancers = [Rebalancer(random.Random(seed)) for seed in range(10)]
+    assert {tuple(item.list_empty_shards(loads)) for item in rebalancers} == {(1, 3), (3, 1)}

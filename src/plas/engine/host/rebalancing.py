@@ -75,7 +75,7 @@ def choose_destinations(loads: Mapping[int, ShardLoad], engine_count: int) -> li
 
 
 class Rebalancer:
-    """Call both methods once per check interval, with None for a shard that has no owner."""
+    """Call `choose_donor` and `plan_drains` once per check. A shard without an owner is None."""
 
     def __init__(self, rng: random.Random) -> None:
         self._rng = rng
@@ -102,6 +102,12 @@ class Rebalancer:
         if has_empty_shard and self._draw(donors.values(), DONORS_PER_CHECK):
             return max(local_donors, key=lambda shard: donors[shard].engine_count)
         return None
+
+    def list_empty_shards(self, loads: Sequence[ShardLoad | None]) -> list[int]:
+        """The order is random, so that hosts that act together do not all fill the same shard."""
+        shards = [shard for shard, load in enumerate(loads) if load and load.lacks_engines()]
+        self._rng.shuffle(shards)
+        return shards
 
     def plan_drains(
         self, loads: Sequence[ShardLoad | None], is_resizing: bool = False

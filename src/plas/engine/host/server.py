@@ -305,8 +305,8 @@ class EngineHost:
         for engine, shard in zip(engines, choose_destinations(loads, len(engines)), strict=True):
             logger.info("adding %s to shard %d", engine.spec.name, shard)
             self.add_engine(engine, shard)
-        for shard, load in enumerate(self._get_shard_loads()):
-            if load is None or not load.lacks_engines() or self._groups[shard].is_suspended:
+        for shard in self._rebalancer.list_empty_shards(self._get_shard_loads()):
+            if self._groups[shard].is_suspended:
                 continue
             if (moved_engine := self._moves.start_move(self._groups[shard], now)) is not None:
                 logger.info("adding %s to shard %d during its drain", moved_engine.spec.name, shard)
