@@ -3,6 +3,7 @@
 import asyncio
 import json
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -44,3 +45,17 @@ def test_default_applies_only_without_a_limit_of_the_client_or_operator(
         assert asyncio.run(counter.enforce_limit(dispatch, conversation, None)) is None
         assert conversation.max_output_tokens == expected
     assert len(probes) <= 1
+
+
+@pytest.mark.parametrize("status", [None, 429, 500, 502])
+def test_probe_is_repeated_after_a_transient_error(status):
+    count = b'{"count": 10}'
+    responses = [count, ServerError("failed", status), count, ServerError(REJECTION, 400)]
+    info = ServerInfo(kind="vllm", model="m", context_tokens=1024)
+    counter = TokenCounter(SimpleNamespace(fetch=AsyncMock(side_effect=responses)), info, 1000)
+    sampling = Sampling(1000, has_default_max_tokens=True)
+    dispatch = SimpleNamespace(sampling=sampling, prompt_tokens=10)
+    for _ in range(2):
+        conversation = assemble_conversation(PROMPT_PARTS, b"")
+        asyncio.run(counter.enforce_limit(dispatch, conversation, None))
+    assert conversation.max_output_tokens == 20

@@ -121,7 +121,7 @@ class TokenCounter:
             except ServerError as error:
                 if match := MIN_TOKENS_ERROR_PATTERN.search(str(error)):
                     output_tokens = int(match[1])
-                elif error.is_overload():
+                elif not error.is_invalid_request():
                     return output_tokens
             self._default_output_tokens = output_tokens
         return self._default_output_tokens
