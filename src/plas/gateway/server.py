@@ -21,6 +21,7 @@ from plas.gateway.native import NativeApi
 from plas.gateway.openapi import build_openapi_document
 from plas.gateway.operations.routes import add_operations_routes
 from plas.gateway.owners import UNAVAILABLE_RETRY_AFTER_S
+from plas.gateway.retired_parts import renew_retired_parts
 from plas.protocol.multiplex import MULTIPLEX_PATH
 from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
@@ -99,7 +100,12 @@ async def serve(
             gateway.config.batch_pause_s,
         )
     )
-    services = (gateway.owners.cells.run(), _drain(gateway, drain_requested), *monitors)
+    services = (
+        gateway.owners.cells.run(),
+        _drain(gateway, drain_requested),
+        renew_retired_parts(gateway),
+        *monitors,
+    )
     tasks = list(map(asyncio.create_task, services))
     try:
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)

@@ -183,6 +183,8 @@ class GetProgram(Request):
     table_version: int | None = None
     connection_id: ConnectionId | None = None
     required_model_name: str = ""
+    renews_retention: bool = False
+    """A client waits for a call of this program in another model."""
 
 
 class FinishProgram(Request):
