@@ -42,7 +42,8 @@ class Credentials(msgspec.Struct, eq=False, weakref=True):
     layout: str
     """Both sides must state the same text."""
     server_tls: ssl.SSLContext | None = None
-    client_tls: ssl.SSLContext | None = None
+    client_contexts: dict[bytes, ssl.SSLContext] = {}
+    """By the content of each `ca_file` that the process has loaded, oldest first."""
 
 
 class Connection(asyncio.Protocol):
@@ -225,12 +226,20 @@ async def connect(
 ) -> Connection:
     """Return an authenticated connection. Raises `OSError` or `HandshakeError`."""
     decoder = msgspec.msgpack.Decoder(list[message_type])
-    async with asyncio.timeout(1.0):
-        _, connection = await asyncio.get_running_loop().create_connection(
-            lambda: Connection(credentials, decoder, False, on_messages, on_close, on_open),
-            *split_address(address),
-            ssl=credentials.client_tls,
-        )
+    # One context cannot trust two self-signed certificates that have the same key.
+    contexts = list(credentials.client_contexts.values())
+    while True:
+        try:
+            async with asyncio.timeout(1.0):
+                _, connection = await asyncio.get_running_loop().create_connection(
+                    lambda: Connection(credentials, decoder, False, on_messages, on_close, on_open),
+                    *split_address(address),
+                    ssl=contexts.pop() if contexts else None,
+                )
+            break
+        except ssl.SSLCertVerificationError:
+            if not contexts:
+                raise
     try:
         await connection.handshake_ended.wait()
     except asyncio.CancelledError:

@@ -15,7 +15,7 @@ from plas.protocol.rpc import Credentials, split_address
 from plas.runtime.config import ClusterConfig, ConfigError, TlsSettings
 
 _all_credentials: WeakSet[Credentials] = WeakSet()
-"""Those of this process, which its listeners and links keep while they run."""
+"""Those of this process that use TLS, which its listeners and links keep while they run."""
 
 
 def is_loopback(host: str) -> bool:
@@ -108,19 +108,28 @@ def build_credentials(config: ClusterConfig, cell: int) -> Credentials:
         f"protocol {PROTOCOL_VERSION}, cell {cell} of {config.get_initial_cell_count()}, "
         f"{config.shard_count} initial shards, fleet_id {config.fleet_id!r}"
     )
-    contexts = build_tls_contexts(config.tls) if config.tls else ()
-    credentials = Credentials(config.secret, layout, *contexts)
-    _all_credentials.add(credentials)
+    credentials = Credentials(config.secret, layout)
+    if config.tls:
+        _load_tls_files(config.tls, credentials)
+        _all_credentials.add(credentials)
     return credentials
 
 
 def renew_credentials(tls: TlsSettings) -> None:
-    """Give all `Credentials` of this process the certificate and the authorities of `tls`."""
-    _, client_context = build_tls_contexts(tls)  # Invalid files raise before any change.
+    """Give all `Credentials` of this process the certificate of `tls`, and add its authorities.
+
+    Earlier authorities remain, because a peer can have rejected its new certificate.
+    """
+    build_tls_contexts(tls)  # Invalid files raise `ConfigError` before any change.
     for credentials in list(_all_credentials):
-        if credentials.server_tls is not None:
-            credentials.server_tls.load_cert_chain(tls.certificate_file, tls.key_file)
-            credentials.client_tls = client_context  # A context cannot drop an authority.
+        _load_tls_files(tls, credentials)
+
+
+def _load_tls_files(tls: TlsSettings, credentials: Credentials) -> None:
+    _, client_context = build_tls_contexts(tls)
+    authorities = Path(tls.ca_file).read_bytes() if tls.ca_file else b""
+    credentials.server_tls = renew_server_context(tls, credentials.server_tls)
+    credentials.client_contexts[authorities] = client_context
 
 
 def parse_protocol_version(layout: bytes) -> int | None:
