@@ -83,7 +83,8 @@ class SqliteServer:
         self._tasks = tasks
         self._waiting: list[tuple[rpc.Connection, Request]] = []
         self._has_requests = asyncio.Event()
-        self.connections: set[rpc.Connection] = set()
+        self.connections: dict[rpc.Connection, None] = {}
+        """Ordered, so that a simulation of `report_progress` replays from its seed."""
 
     def receive_messages(self, connection: rpc.Connection, messages: list[ToStore]) -> None:
         for message in messages:
@@ -238,8 +239,8 @@ async def serve_sqlite(
             credentials,
             ToStore,
             server.receive_messages,
-            server.connections.discard,
-            server.connections.add,
+            lambda connection: server.connections.pop(connection, None),
+            server.connections.setdefault,
         )
         async with tasks:
             group_commits = tasks.create_task(server.run_group_commits())
