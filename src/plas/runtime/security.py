@@ -127,7 +127,7 @@ def renew_credentials(tls: TlsSettings) -> None:
 
 def _load_tls_files(tls: TlsSettings, credentials: Credentials) -> None:
     _, client_context = build_tls_contexts(tls)
-    authorities = Path(tls.ca_file).read_bytes() if tls.ca_file else b""
+    authorities = Path(tls.ca_file).read_bytes()
     credentials.server_tls = renew_server_context(tls, credentials.server_tls)
     credentials.client_contexts[authorities] = client_context
 
