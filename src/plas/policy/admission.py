@@ -14,7 +14,7 @@ import math
 
 from plas.policy.interface import Rejection
 from plas.policy.slots import RETRY_AFTER_S
-from plas.policy.tenants import RECENT_S, Tenant, Tenants
+from plas.policy.tenants import RECENT_S, LightestRejection, Tenant, Tenants
 
 MIN_QUEUE_LOAD = 0.05
 """The least limit for a first request. Such a backlog keeps engines busy and wastes little time."""
@@ -26,6 +26,11 @@ LIGHT_FOREGROUND_LOAD = 0.25
 """Below this share of the engines' time, and without a queue, estimates delay no retry for long."""
 USAGE_EXPONENT = 2
 """A tenant's load includes the heaviest tenant's, times this power of the ratio of their usage."""
+MIN_RESERVED_SHARE = 0.25
+MAX_RESERVED_SHARE = 0.75
+"""The share of the limit that is reserved for light tenants while several tenants are rejected."""
+RESERVE_DURATION_S = 2 * RECENT_S
+"""The reserve outlasts the intervals in which the heavy tenants yield and then refill the queue."""
 
 
 class Admission:
@@ -37,22 +42,34 @@ class Admission:
         self.peak_foreground_rate = 0.0
         """The most seconds of service per second that foreground calls have taken, over `RECENT_S`,
         since `queue_load` was last at most `MIN_QUEUE_LOAD`."""
-        self._heaviest_yields_until = -math.inf
+        self._contended_at = -math.inf
+        """When the limit last rejected a tenant other than the heaviest."""
+        self._lightest_rejection = LightestRejection(RETRY_AFTER_S)
         self._drain_time_s = drain_time_s
         self._tenants = tenants
 
     def check_new_program(self, tenant: Tenant, is_retry: bool, now: float) -> Rejection | None:
         tenants = self._tenants
         heaviest_share = tenants.compute_usage_ratio(tenant) ** USAGE_EXPONENT
-        must_yield = heaviest_share == 1 and now < self._heaviest_yields_until
-        if not must_yield and self._has_capacity(tenant, heaviest_share, is_retry):
+        ratio_to_mean = tenants.compute_ratio_to_mean(tenant)
+        if heaviest_share == 1:
+            must_yield = now < self._contended_at + RETRY_AFTER_S
+        else:
+            lighter_tenant = self._lightest_rejection.find_lighter_tenant(tenant, now)
+            must_yield = ratio_to_mean == 1 and lighter_tenant is not None
+        reserved_share = 0.0
+        if now < self._contended_at + RESERVE_DURATION_S:
+            reserved_share = ratio_to_mean**USAGE_EXPONENT * self._compute_reserved_share()
+        if not must_yield and self._has_capacity(tenant, heaviest_share, reserved_share, is_retry):
             tenants.record_admission(tenant, is_retry)
             return None
         if not is_retry:
             tenants.record_rejection(tenant)
-            if heaviest_share < 1:
-                self._heaviest_yields_until = now + RETRY_AFTER_S
-        if must_yield or (len(tenants.by_name) > 1 and self._has_capacity(tenant, 0.0, is_retry)):
+            if heaviest_share < 1 and not must_yield:
+                self._contended_at = now
+                self._lightest_rejection.record_rejection(tenant, now)
+        has_others = len(tenants.by_name) > 1
+        if must_yield or (has_others and self._has_capacity(tenant, 0.0, 0.0, is_retry)):
             return Rejection("tenant_share", RETRY_AFTER_S)
         return Rejection("backlog", RETRY_AFTER_S)
 
@@ -85,7 +102,14 @@ class Admission:
     def _compute_queue_load(self, backlog_us: float) -> float:
         return backlog_us / 1e6 / self._drain_time_s / self.total_speed
 
-    def _has_capacity(self, tenant: Tenant, heaviest_share: float, is_retry: bool) -> bool:
+    def _compute_reserved_share(self) -> float:
+        # The next measurement can count a new program twice: as backlog and as growth.
+        unmeasured_load = self._compute_queue_load(2 * self._tenants.unmeasured_us)
+        return min(MIN_RESERVED_SHARE + unmeasured_load / self.compute_limit(), MAX_RESERVED_SHARE)
+
+    def _has_capacity(
+        self, tenant: Tenant, heaviest_share: float, reserved_share: float, is_retry: bool
+    ) -> bool:
         load = self._tenants.total.add(self._tenants.heaviest_load, heaviest_share - 1)
         backlog_us = load.backlog_us + tenant.waiting_us - tenant.measured_waiting_us
         # A program takes minutes to reach the queue, so the last minute's growth counts twice.
@@ -98,4 +122,4 @@ class Admission:
                 return False
             rejected_load = self._compute_queue_load(BACKLOG_PER_SERVICE * load.rejected_us)
             limit = max(limit - rejected_load, MIN_RETRY_QUEUE_LOAD)
-        return self._compute_queue_load(backlog_us) <= limit
+        return self._compute_queue_load(backlog_us) <= (1 - reserved_share) * limit

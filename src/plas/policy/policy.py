@@ -100,7 +100,7 @@ class PlasPolicy:
 
     def check_admission(self, tenant: str, is_retry: bool, now: float) -> Rejection | None:
         state = self._tenants.ensure_tenant(tenant)
-        rejection = self._slots.check_new_program(tenant)
+        rejection = self._slots.check_new_program(state, now)
         rejection = rejection or self._admission.check_new_program(state, is_retry, now)
         if rejection is None:
             self._monitor.demand.admitted_count += 1

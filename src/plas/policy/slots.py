@@ -3,6 +3,7 @@
 import math
 
 from plas.policy.interface import Rejection
+from plas.policy.tenants import LightestRejection, Tenant
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.settings import Limits
 
@@ -13,6 +14,9 @@ SLOT_FRACTIONS = 64
 FREE_SLOT_RATIO = 18
 """A tenant may use this many slots for each one that is free, and gets new programs up to half of
 that. A tenant alone therefore gets new programs up to 90% of the limit, and calls up to 95%."""
+MIN_SLOT_RATIO = 0.25
+"""A tenant yields only while it has over this ratio of the rejected tenant's slots per weight. A
+burst that fills the slots before it has any usage therefore does not reject a small tenant."""
 RETRY_AFTER_S = 15.0
 
 _SLOT_PREFILL_PS = DEFAULT_COST_MODEL.compute_prefill_ps(0, SLOT_TOKENS)
@@ -39,6 +43,7 @@ class ActiveSlots:
         self._program_count = 0
         self._limits = limits
         self._used_by_tenant: dict[str, float] = {}
+        self._lightest_rejection = LightestRejection(RETRY_AFTER_S)
 
     def get_limit(self) -> int:
         """`plas reload` can change the result."""
@@ -62,14 +67,23 @@ class ActiveSlots:
         if used_count := self._used_by_tenant.pop(tenant, 0.0) + slot_count:
             self._used_by_tenant[tenant] = used_count
 
-    def check_new_program(self, tenant: str) -> Rejection | None:
-        if self._is_within_ratio(tenant, FREE_SLOT_RATIO / 2):
-            return None
-        return Rejection("active_programs", RETRY_AFTER_S)
+    def check_new_program(self, tenant: Tenant, now: float) -> Rejection | None:
+        """After a rejection for lack of slots, heavier tenants yield for `RETRY_AFTER_S`."""
+        if not self._is_within_ratio(tenant.name, FREE_SLOT_RATIO / 2):
+            self._lightest_rejection.record_rejection(tenant, now)
+            return Rejection("active_programs", RETRY_AFTER_S)
+        if lighter_tenant := self._lightest_rejection.find_lighter_tenant(tenant, now):
+            min_slot_count = MIN_SLOT_RATIO * self._count_weighted_slots(lighter_tenant)
+            if self._count_weighted_slots(tenant) > min_slot_count:
+                return Rejection("tenant_share", RETRY_AFTER_S)
+        return None
 
     def check_call(self, tenant: str) -> float | None:
         """Return None if an admitted program may take more slots, or else the retry delay."""
         return None if self._is_within_ratio(tenant, FREE_SLOT_RATIO) else RETRY_AFTER_S
+
+    def _count_weighted_slots(self, tenant: Tenant) -> float:
+        return self._used_by_tenant.get(tenant.name, 0.0) / tenant.settings.weight
 
     def _is_within_ratio(self, tenant: str, ratio: float) -> bool:
         return self._used_by_tenant.get(tenant, 0.0) < ratio * (self.get_limit() - self.used_count)

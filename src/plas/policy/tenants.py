@@ -55,6 +55,7 @@ class SavedTenant(msgspec.Struct, array_like=True):
 
 
 class Tenant(msgspec.Struct, gc=False, eq=False):
+    name: str
     settings: TenantSettings
     load: TenantLoad = msgspec.field(default_factory=TenantLoad)
     program_count: int = 0
@@ -83,6 +84,26 @@ class Tenant(msgspec.Struct, gc=False, eq=False):
         return max(self.usage_us, self.load.backlog_us) / self.settings.weight
 
 
+class LightestRejection:
+    """The tenant with the least weighted usage that a limit has recently rejected."""
+
+    def __init__(self, duration_s: float) -> None:
+        self._duration_s = duration_s
+        self._tenant: Tenant | None = None
+        self._expires_at = -math.inf
+
+    def record_rejection(self, tenant: Tenant, now: float) -> None:
+        if self.find_lighter_tenant(tenant, now) is None:
+            self._tenant, self._expires_at = tenant, now + self._duration_s
+
+    def find_lighter_tenant(self, tenant: Tenant, now: float) -> Tenant | None:
+        """Return the rejected tenant if its weighted usage is below that of `tenant`."""
+        if self._tenant is None or now >= self._expires_at:
+            return None
+        is_lighter = self._tenant.compute_weighted_usage() < tenant.compute_weighted_usage()
+        return self._tenant if is_lighter else None
+
+
 class Tenants:
     def __init__(self) -> None:
         self.by_name: dict[str, Tenant] = {}
@@ -92,6 +113,11 @@ class Tenants:
         """The part of `total` that belongs to the tenant with the highest weighted usage."""
         self.admitted_count = 0.0
         """The sum of the tenants' `admitted_count` at the last `update`."""
+        self.mean_usage = 0.0
+        """The tenants' mean weighted usage at the last `update`. Each counts `admitted_count`
+        times, so a tenant that starts no programs has no effect."""
+        self.unmeasured_us = 0.0
+        """The expected service of the programs that were admitted since the last `update`."""
         self._heaviest: Tenant | None = None
         self._max_usage = 0.0
         self._program_service_us = 0.0
@@ -104,7 +130,7 @@ class Tenants:
 
     def ensure_tenant(self, name: str) -> Tenant:
         if (tenant := self.by_name.get(name)) is None:
-            tenant = self.by_name[name] = Tenant(self._settings.get(name, DEFAULT_SETTINGS))
+            tenant = self.by_name[name] = Tenant(name, self._settings.get(name, DEFAULT_SETTINGS))
         return tenant
 
     def save_state(self) -> dict[str, SavedTenant]:
@@ -131,6 +157,7 @@ class Tenants:
         tenant.admitted_count += 1
         tenant.load.pending_us += service_us
         self.total.pending_us += service_us
+        self.unmeasured_us += service_us
         if tenant is self._heaviest:
             self.heaviest_load.pending_us += service_us
 
@@ -150,6 +177,11 @@ class Tenants:
         usage = tenant.compute_weighted_usage()
         return usage / self._max_usage if usage < self._max_usage else 1.0
 
+    def compute_ratio_to_mean(self, tenant: Tenant) -> float:
+        """Return the weighted usage of `tenant` over `mean_usage`, at most 1."""
+        usage = tenant.compute_weighted_usage()
+        return usage and usage / max(usage, self.mean_usage)
+
     def update(self, elapsed_s: float, overflow_us: float, program_us: float) -> None:
         """Age the measurements, forget idle tenants, and sum the loads of the rest.
 
@@ -157,6 +189,7 @@ class Tenants:
         and `program_us` is the mean service of a program.
         """
         self._program_service_us = program_us
+        self.unmeasured_us = 0.0
         recent_decay, usage_decay, history_decay = (
             math.exp(-elapsed_s / duration_s) for duration_s in (RECENT_S, USAGE_S, HISTORY_S)
         )
@@ -184,6 +217,8 @@ class Tenants:
         self._heaviest = heaviest = max(tenants, key=Tenant.compute_weighted_usage, default=None)
         self._max_usage = heaviest.compute_weighted_usage() if heaviest else 0.0
         self.heaviest_load = copy(heaviest.load) if heaviest else TenantLoad()
+        usage_sum = sum(t.admitted_count * t.compute_weighted_usage() for t in tenants)
+        self.mean_usage = usage_sum / (self.admitted_count or 1)
 
     def share_foreground(self, max_foreground_rate: float) -> None:
         """Stop a tenant from displacing the others by splitting its work into short programs.
