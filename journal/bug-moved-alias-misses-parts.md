@@ -7,7 +7,7 @@
 **Causes and fixes.**
 
 - A tombstone answered 410 under every alias. It now answers only for the names that it has recorded.
-- A read or a joined `PUT` records no name. A read that finds no part now tries the alias's former models.
+- A read records no name. A read that finds no part now tries the alias's former models.
 - After a retirement, calls without `model` continue in the alias's new model. The alias now selects that part too.
 
 **Cost.** Up to three round trips for such a read.

@@ -39,6 +39,40 @@ def test_repeat_finds_the_call_of_an_earlier_release_in_the_parent_program(scrip
     scripted.owner.send_error(first, "call_not_found")
     second = scripted.owner.receive(calls.Submit)
     assert (second.program_id, second.is_lookup) == ("a", True)
-    assert second.body_mac == restrict_body_mac(first.body_mac, 3)
     scripted.owner.send_call(second)
     assert request.read_json()[1]["id"] == ResponseId("a", "2", True, True).encode()
+    request = scripted.send("POST", "/v1/responses", body, {"X-Session-Id": "a", "X-Call-Id": "2"})
+    scripted.owner.send_call(unforked := scripted.owner.receive(calls.Submit))
+    assert request.read_json()[0] == 200
+    assert second.body_mac == restrict_body_mac(unforked.body_mac, 3)
+
+
+@pytest.mark.parametrize("session", ["cats", "reviewer"])
+def test_call_id_is_reused_if_only_the_session_of_the_parent_differs(http, session):
+    def send_turn(name, call_id, text, previous_id=None):
+        body = {"input": text, "previous_response_id": previous_id}
+        headers = {"X-Session-Id": f"{session}-{name}", "X-Call-Id": call_id}
+        return http.post("/v1/responses", json=body, headers=headers)
+
+    cats, dogs = (send_turn(name, "1", name).json()["id"] for name in ("cats", "dogs"))
+    responses = [send_turn(session, "2", "summarize", parent) for parent in (cats, dogs, cats)]
+    assert [response.status_code for response in responses] == [200, 422, 200]
+    assert responses[0].json() == responses[2].json()
+
+
+@pytest.mark.parametrize("has_checksum", [False, True])
+def test_deleted_call_is_a_repeat_only_if_an_earlier_release_had_the_parent(scripted, has_checksum):
+    body = {"input": "next", "previous_response_id": ResponseId("a", "1", True, True).encode()}
+    request = scripted.send("POST", "/v1/responses", body, {"X-Session-Id": "b", "X-Call-Id": "2"})
+    owner = scripted.owner
+    owner.send_error(owner.receive(calls.Submit), "call_not_found")
+    owner.send_error(owner.receive(calls.Submit), "program_deleted")
+    owner.send_call(owner.receive(calls.GetCall))
+    owner.send(calls.Prompt(owner.receive(calls.GetPrompt).request_id, [], has_checksum))
+    if has_checksum:
+        submit = owner.receive(calls.Submit)
+        assert submit.program_id == "b"
+        owner.send_call(submit)
+    else:
+        owner.send_error(owner.receive(calls.Submit), "program_deleted")
+    assert request.read_json()[0] == (200 if has_checksum else 410)

@@ -1,5 +1,7 @@
 """Which parts of a program a request reaches under an alias that has meant several models."""
 
+import pytest
+
 from tests.models.fleet import ALIASES, REPOINTED_ALIASES
 from tests.models.test_rollouts import get_error_code, submit_call
 
@@ -66,3 +68,35 @@ def test_moved_alias_reaches_parts_that_have_not_recorded_it(fleet):
     submit_call(fleet, "c", "unnamed", None).raise_for_status()
     assert get_status("DELETE", "c") == 200
     assert get_status("GET", "c/calls/unnamed", "small") == 410
+
+
+def test_resubmission_under_a_second_name_keeps_its_model_for_that_name(fleet):
+    def get_model(response):
+        return response.raise_for_status().json()["model"]
+
+    fleet.start(ALIASES)
+    for program_id, name in (("a", "large"), ("finished", "large"), ("c", "agent")):
+        submit_call(fleet, program_id, "x", name).raise_for_status()
+    fleet.http.post("/v1/programs/finished/finish").raise_for_status()
+    for program_id, name in (("a", "agent"), ("finished", "agent"), ("c", "large")):
+        assert get_model(submit_call(fleet, program_id, "x", name)) == "large"
+    assert get_model(submit_call(fleet, "a", "x", "small")) == "small"
+    assert fleet.reload(REPOINTED_ALIASES).returncode == 0
+    for program_id in ("a", "finished"):
+        path = f"/v1/programs/{program_id}/calls/x?model=agent"
+        assert get_model(fleet.http.get(path)) == "large"
+        assert get_model(submit_call(fleet, program_id, "x", "agent")) == "large"
+    retirement = '[models.large]\nretired = true\n[models.small]\naliases = ["agent", "large"]\n'
+    assert fleet.reload(retirement).returncode == 0
+    assert get_model(submit_call(fleet, "c", "x", "large")) == "large"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read records no model name")
+def test_call_that_was_only_read_under_an_alias_is_found_beside_a_part_in_the_new_model(fleet):
+    fleet.start(ALIASES)
+    for name in ("large", "small"):
+        submit_call(fleet, "p", name, name).raise_for_status()
+    path = "/v1/programs/p/calls/large?model=agent"
+    fleet.http.get(path).raise_for_status()
+    fleet.reload(REPOINTED_ALIASES).check_returncode()
+    assert fleet.http.get(path).status_code == 200

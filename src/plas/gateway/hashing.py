@@ -22,6 +22,14 @@ EncodedMessage = bytes | memoryview | msgspec.Raw
 _NONCE = bytes(12)
 
 
+def bind_body_mac(body_mac: bytes, text: str) -> bytes:
+    """Return a `Submit.body_mac` whose keyed hash and unkeyed checksum both also cover `text`."""
+    bound_mac = bytearray(body_mac)
+    for span in (slice(KEY_ID_BYTES, KEY_ID_BYTES + KEY_BYTES), slice(-CHECKSUM_BYTES, None)):
+        bound_mac[span] = sha256(body_mac[span] + text.encode()).digest()[: len(body_mac[span])]
+    return bytes(bound_mac)
+
+
 class KeyedHash:
     """SHA-256 over the AES-GMAC tags of a text's blocks, which is ten times as fast as SHA-256.
 

@@ -60,7 +60,7 @@ class ProgramSearch:
 
     An alias that has meant several models reaches the parts that have used it. If no model has such
     a part, not even a deleted one, it selects its present model. A read then tries its former
-    models, since a part does not record the names under which it was only read or joined.
+    models, since a part does not record the names under which it was only read.
     """
 
     def __init__(

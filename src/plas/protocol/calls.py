@@ -379,6 +379,8 @@ class PromptPart(msgspec.Struct, array_like=True, gc=False):
 
 class Prompt(Reply):
     parts: list[PromptPart]
+    has_body_checksum: bool = False
+    """If true, release 0.4.0 or a later one has admitted the call."""
 
 
 class TokenCount(Reply):

@@ -21,14 +21,36 @@ from plas.protocol.call_keys import get_root
 if TYPE_CHECKING:
     from plas.gateway.compatible.submission import Submission
 
-_NEW_CALL = HttpError(404, "call_not_found", "no earlier release has admitted the call")
+NEW_CALL = HttpError(404, "call_not_found", "no earlier release has admitted the call")
 """As a `Submission.rejection`, this admits the call once the lookups have failed."""
 
 
 def look_up_in_parent_program(submission: "Submission") -> None:
     """Releases before 0.4.0 ran a follow-up in its parent's program, whatever its session."""
     submission.has_tried_parent_program = True
-    look_up_earlier_translation(submission, _NEW_CALL)
+    look_up_earlier_translation(submission, NEW_CALL)
+
+
+def check_parent_release(submission: "Submission", parent: Parent, error: HttpError) -> None:
+    """Send `error`, which reports a deleted call under the parent's root, if it can be the fork.
+
+    A tombstone has no translation version, but a follow-up is never older than its parent.
+    """
+
+    def repeat_lookup() -> None:  # An error of the read would be reported as a missing parent.
+        submission.rejection = error
+        submission.resubmit()
+
+    def check_prompt(prompt: calls.Prompt) -> None:
+        if prompt.has_body_checksum:
+            submission.translation_version = 1  # No earlier version remains to be looked up.
+            look_up_earlier_translation(submission, NEW_CALL)
+        else:
+            repeat_lookup()
+
+    submission.read_parent_prompt(
+        parent, submission.submit, check_prompt, lambda _error: repeat_lookup
+    )
 
 
 def look_up_earlier_translation(submission: "Submission", error: HttpError) -> None:
@@ -41,7 +63,7 @@ def look_up_earlier_translation(submission: "Submission", error: HttpError) -> N
     if earlier is not None:
         submission.rejection, submission.earlier_body = rejection, earlier.data
         submission.translation_version = earlier.translation_version
-    elif rejection is _NEW_CALL:
+    elif rejection is NEW_CALL:
         submission.rejection, submission.earlier_body = None, b""
         submission.translation_version = TRANSLATION_VERSION
     else:

@@ -11,6 +11,8 @@ import msgspec
 
 from plas.gateway.compatible.delivery import Completion, ParentRead, StreamedCompletion
 from plas.gateway.compatible.earlier_lookups import (
+    NEW_CALL,
+    check_parent_release,
     compare_parent_tools,
     list_other_roots,
     look_up_earlier_translation,
@@ -40,7 +42,7 @@ from plas.gateway.compatible.requests import (
 from plas.gateway.compatible.volatility import can_keep_body
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error, convert_error
-from plas.gateway.hashing import KEY_BYTES, KEY_ID_BYTES, EncodedMessage
+from plas.gateway.hashing import KEY_BYTES, KEY_ID_BYTES, EncodedMessage, bind_body_mac
 from plas.gateway.http.exchange import Exchange, HttpError, build_body_size_error
 from plas.gateway.identifiers import (
     CALL_ID_HEADERS,
@@ -264,6 +266,8 @@ class Submission(msgspec.Struct):
         if parent.is_inferred and self.explicit_program_id is None:
             self._mark_inferred(call)
         submit = self.submit
+        if fork_root:  # The parent's call ID identifies it only within its own root.
+            submit.body_mac = bind_body_mac(submit.body_mac, get_root(parent.program_id))
         if parent.new_instructions and self.translation_version > 1:
             mac, end = submit.body_mac, KEY_ID_BYTES + KEY_BYTES
             digest = sha256(mac[:end] + parent.new_instructions.encode()).digest()
@@ -337,6 +341,9 @@ class Submission(msgspec.Struct):
             if self.gateway.owners.model_routes.is_last_step(self.model, submit.route_step):
                 return partial(look_up_earlier_translation, self, self.rejection)
             code = "other_model"
+        if code == "program_deleted" and parent and self.rejection is NEW_CALL:
+            deleted_error = convert_error(error, self.gateway.config.time_scale)
+            return partial(check_parent_release, self, parent, deleted_error)
         if code in ROUTE_ERROR_CODES:
             routes = self.gateway.owners.model_routes
             self.route_step = routes.select_next_step(
@@ -352,7 +359,7 @@ class Submission(msgspec.Struct):
         if code == "call_id_reused":
             self.rejection = self.rejection or convert_error(error, self.gateway.config.time_scale)
             self.after_lookup = None
-            if parent is not None and not self.has_tried_other_secret:
+            if parent and not (self.has_tried_other_secret or self._find_fork_root(parent)):
                 compare_tools = partial(compare_parent_tools, self, parent, self.rejection)
                 return partial(self.run_decoding_step, compare_tools)
             return partial(look_up_earlier_translation, self, self.rejection)

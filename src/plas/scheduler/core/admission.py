@@ -12,7 +12,12 @@ from plas.scheduler.core.enrolment import Enrolment
 from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs
-from plas.scheduler.core.route_check import check_route, continues_retired_part, record_model_name
+from plas.scheduler.core.route_check import (
+    adds_model_name,
+    check_route,
+    continues_retired_part,
+    record_model_name,
+)
 from plas.scheduler.core.state import OpenCall, Program, Waiter
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import RequestError
@@ -111,6 +116,17 @@ class Admission:
         if not call.blocker_count:
             self._lifecycle.start_calls([call], now)
             self._programs.retire_if_done(program, now)  # The call can already be cancelled.
+
+    def record_resubmission(self, program: Program, request: Submit, now: float) -> None:
+        """Store a further model name of an admitted call, so that a rollout cannot redirect it."""
+        if not adds_model_name(self._enrolment.model_table, program, request):
+            return
+        if program.is_live:
+            self._commits.mark_changed(program)
+        else:
+            submission.reserve_snapshot(self._commits, program)
+            self._programs.unload(program, now)
+        record_model_name(program, request)
 
     def _build_call(self, program: Program, request: Submit, now: float) -> OpenCall:
         record = submission.build_call_record(program, request, self._limits, now)

@@ -110,6 +110,7 @@ class RequestHandler:
         if call is not None:
             if request.retry_key:
                 _check_claimant(target, request.call_id, request.call_id)
+            self._admission.record_resubmission(target, request, now)
             self._watch_call(target.tenant, target.program_id, call, waiter, now)
         elif request.is_lookup:
             raise _build_unknown_call_error(target, request.call_id)
@@ -270,7 +271,8 @@ class RequestHandler:
             if parts is None:
                 error = submission.build_dropped_prompt_error(request.call_id)
                 return error.build_reply(request.request_id)
-            return calls.Prompt(request.request_id, parts)
+            has_checksum = len(record.body_mac) > submission.MAX_MAC_BYTES_WITHOUT_CHECKSUM
+            return calls.Prompt(request.request_id, parts, has_checksum)
 
         def report_loss(now: float) -> None:
             error = build_loss_error(request.request_id)

@@ -129,6 +129,15 @@ def check_route(table: ModelTable | None, program: Program, request: Submit) -> 
         )
 
 
+def adds_model_name(table: ModelTable | None, program: Program, request: Submit) -> bool:
+    """Return whether `request` has a present name of this model that `program` can still record."""
+    step = request.route_step
+    if table is None or step is None or step.table_version != table.version:
+        return False
+    is_new_name = not has_used_model_name(program, step.requested_name)
+    return is_new_name and len(program.model_names) < MAX_MODEL_NAME_COUNT
+
+
 def record_model_name(program: Program, request: Submit) -> None:
     """Keep `program` in this model for the requested name, before it counts the admitted call.
 
