@@ -150,6 +150,19 @@ def test_result_is_retained_from_the_end_of_a_scheduler_pause(build_harness, idl
     assert harness.send(calls.GetCall, "c0")[0].code == "program_deleted"
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its row has only the time of its end"
+)
+def test_finished_program_is_retained_through_a_scheduler_pause(harness):
+    harness.submit("c0")
+    harness.host.complete_next()
+    harness.send(calls.FinishProgram)
+    advance_with_retention(harness, 2)
+    harness.now += 2 * RETENTION_S
+    advance_with_retention(harness, 2)
+    assert isinstance(harness.send(calls.GetCall, "c0")[0], calls.CallState)
+
+
 def test_cancelled_attempt_on_the_last_host_does_not_keep_its_program(harness):
     harness.submit("c0")
     harness.fail_over()
