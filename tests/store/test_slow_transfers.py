@@ -74,14 +74,17 @@ async def test_postgres_commit_that_exceeds_its_timeout_ends(postgres, monkeypat
         assert outcome.status is CommitStatus.COMMITTED
 
 
-async def test_statement_timeout_of_the_database_does_not_apply(postgres):
+@pytest.mark.parametrize("name", ["statement_timeout", "transaction_timeout"])
+async def test_timeout_of_the_database_does_not_apply(postgres, name):
+    if not postgres.execute(f"SELECT 1 FROM pg_settings WHERE name = '{name}'"):
+        pytest.skip(f"this version of PostgreSQL has no {name}")
     async with connect_store(postgres) as store:
         await open_and_acquire(store)
     delay_commits(postgres)
-    postgres.execute("ALTER DATABASE postgres SET statement_timeout = 400")
+    postgres.execute(f"ALTER DATABASE postgres SET {name} = 400")
     try:
         async with connect_store(postgres) as store, asyncio.timeout(30):
             [outcome] = await retry_until_available(lambda: store.commit([build_batch(1)]))
     finally:
-        postgres.execute("SET statement_timeout = 0", "ALTER DATABASE postgres RESET ALL")
+        postgres.execute(f"SET {name} = 0", "ALTER DATABASE postgres RESET ALL")
     assert outcome.status is CommitStatus.COMMITTED

@@ -248,13 +248,20 @@ class PrimaryPool:
         )
 
     async def _connect(self, index: int) -> asyncpg.Connection:
-        return await asyncpg.connect(
+        connection = await asyncpg.connect(
             self.host_urls[index],
             password=self._password,
             timeout=RESPONSE_TIMEOUT_S,
             target_session_attrs=SessionAttribute.any,
             server_settings=self._settings,
         )
+        if connection.get_server_version().major >= 17:  # Earlier versions reject the parameter.
+            try:
+                await connection.execute("SET transaction_timeout = 0", timeout=RESPONSE_TIMEOUT_S)
+            except BaseException:
+                connection.terminate()
+                raise
+        return connection
 
     async def _monitor_host(self, index: int) -> None:
         while not self._is_closing:
