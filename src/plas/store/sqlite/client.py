@@ -50,11 +50,16 @@ _LEASE_OPERATIONS = (SendHeartbeat, ExchangeSlotMap, RemoveScheduler, AcceptRest
 
 
 class SqliteClient:
-    """The lease has its own connection, so that it does not expire behind a large transfer."""
+    """The lease has its own connection, so that it does not expire behind a large transfer.
+
+    From a failed commit or acquisition until one succeeds, the lease shares their connection. So it
+    expires if they cannot reach the store, and another scheduler takes the shards.
+    """
 
     def __init__(self, address: str, credentials: rpc.Credentials) -> None:
         self._data_channel = _Channel(address, credentials)
         self._lease_channel = _Channel(address, credentials)
+        self._has_write_failed = False
 
     async def read_pending_migration(self) -> PendingMigration | None:
         return (await self._call_at_start(ReadPendingMigration())).pending_migration
@@ -126,9 +131,17 @@ class SqliteClient:
             raise
 
     async def _call(self, operation: Operation) -> Success:
-        if isinstance(operation, _LEASE_OPERATIONS):
+        if isinstance(operation, _LEASE_OPERATIONS) and not self._has_write_failed:
             return await self._lease_channel.run_operation(operation)
-        return await self._data_channel.run_operation(operation)
+        if not isinstance(operation, Commit | RaiseEpoch):
+            return await self._data_channel.run_operation(operation)
+        try:
+            reply = await self._data_channel.run_operation(operation)
+        except StoreUnavailableError:
+            self._has_write_failed = True
+            raise
+        self._has_write_failed = False
+        return reply
 
 
 class _Channel:
