@@ -13,6 +13,7 @@ from plas.store.postgres.client import PostgresStore
 from plas.store.sqlite import migration as sqlite_migration
 from plas.store.sqlite.client import SqliteClient
 from plas.store.sqlite.database import SqliteDatabase
+from plas.store.sqlite.messages import SetStopReason
 from tests.store.test_migration_guard import Cell
 from tests.store.test_migrations import FIXTURE_LAYOUT, SCHEDULER
 from tests.store.writer import retry_until_available
@@ -77,3 +78,24 @@ async def test_retry_after_a_lost_reply_does_not_force_the_restore(
             membership = await cell.store.send_heartbeat(SCHEDULER)
             assert membership.is_restore_pending
             assert membership.is_restore_forced == is_forced
+
+
+async def test_delayed_request_to_sqlite_does_not_force_the_restore(tmp_path, monkeypatch):
+    run_operation, delayed_operations = SqliteClient._call, []
+
+    async def delay_first_clear(store, operation):
+        if isinstance(operation, SetStopReason) and not delayed_operations:
+            delayed_operations.append((store, operation))
+            raise StoreUnavailableError("the connection timed out")
+        return await run_operation(store, operation)
+
+    async with AsyncExitStack() as stack:
+        await (cell := Cell()).start(stack, tmp_path, None)
+        await retry_until_available(lambda: cell.store.open(FIXTURE_LAYOUT))
+        await cell.store.set_stop_reason("rollback")
+        monkeypatch.setattr(SqliteClient, "_call", delay_first_clear)
+        await clear_rollback(cell.config, 0)
+        await run_operation(*delayed_operations[0])
+        membership = await cell.store.send_heartbeat(SCHEDULER)
+        assert membership.is_restore_pending
+        assert not membership.is_restore_forced

@@ -60,6 +60,7 @@ class SqliteClient:
         self._data_channel = _Channel(address, credentials)
         self._lease_channel = _Channel(address, credentials)
         self._has_write_failed = False
+        self._cleared_at_ms: int | None = None
 
     async def read_pending_migration(self) -> PendingMigration | None:
         return (await self._call_at_start(ReadPendingMigration())).pending_migration
@@ -99,14 +100,17 @@ class SqliteClient:
     async def set_stop_reason(
         self, reason: str | None, min_epoch: int = 0, slot_map: SlotMapRow | None = None
     ) -> None:
-        await self._call(SetStopReason(reason, min_epoch, slot_map))
+        cleared_at_ms = self._cleared_at_ms if reason is None else None
+        await self._call(SetStopReason(reason, min_epoch, slot_map, cleared_at_ms))
 
     async def clear_stop(self, layout: Layout) -> None:
         """The server has created the schema, with its own `layout`."""
         await self.set_stop_reason(None)
 
     async def read_clear_time(self) -> int:
-        return (await self._call(ReadClearTime())).cleared_at_ms
+        """The server ignores this client's later clears once the returned time is outdated."""
+        self._cleared_at_ms = (await self._call(ReadClearTime())).cleared_at_ms
+        return self._cleared_at_ms
 
     async def accept_restore(self, min_epoch: int = 0) -> None:
         await self._call(AcceptRestore(min_epoch))

@@ -69,6 +69,8 @@ class SetStopReason(Message):
     reason: str | None
     min_epoch: int
     slot_map: SlotMapRow | None = None
+    cleared_at_ms: int | None = None
+    """If set, the request has no effect unless this is the time of the last clear."""
 
 
 class ReadClearTime(Message):

@@ -172,8 +172,9 @@ class SqliteServer:
             case ExchangeSlotMap(version, body, shard_count):
                 slot_map = writer.exchange_slot_map(version, body, shard_count)
                 return Success(request_id, slot_map=slot_map)
-            case SetStopReason(reason, min_epoch, stop_map):
-                writer.set_stop_reason(reason, min_epoch, stop_map)
+            case SetStopReason(reason, min_epoch, stop_map, cleared_at_ms):
+                if cleared_at_ms is None or cleared_at_ms == writer.read_clear_time():
+                    writer.set_stop_reason(reason, min_epoch, stop_map)
             case ReadClearTime():
                 return Success(request_id, cleared_at_ms=writer.read_clear_time())
             case AcceptRestore(min_epoch):
