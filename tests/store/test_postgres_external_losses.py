@@ -1,5 +1,6 @@
 """An external PostgreSQL has lost data only if none of its hosts can have a copy."""
 
+import asyncpg
 import pytest
 
 from plas.runtime.ports import PortReservations
@@ -117,3 +118,18 @@ async def test_deletion_on_an_invalid_page_does_not_fail_its_commit(postgres, st
            FOR EACH ROW EXECUTE FUNCTION read_invalid_page()""",
     )
     await store.commit([build_batch(3, dropped_results=[8])])
+
+
+@pytest.mark.xfail(strict=True, raises=StorePermanentError, reason="the hosts' reports differ")
+async def test_row_with_different_damage_on_each_host_is_lost(store, standby_url):
+    connection = await asyncpg.connect(standby_url)
+    await connection.execute(
+        """SET search_path = plas_cell_0;
+           ALTER TABLE results RENAME TO damaged_results;
+           CREATE FUNCTION read_invalid_page() RETURNS SETOF damaged_results LANGUAGE plpgsql
+           AS 'BEGIN RAISE data_corrupted; END';
+           CREATE VIEW results AS SELECT * FROM read_invalid_page()"""
+    )
+    await connection.close()
+    store._pool.host_urls.append(standby_url)
+    await assert_read_fails(store, 2, LOST_READ, "has lost a row")
