@@ -100,3 +100,15 @@ def test_call_that_was_only_read_under_an_alias_is_found_beside_a_part_in_the_ne
     fleet.http.get(path).raise_for_status()
     fleet.reload(REPOINTED_ALIASES).check_returncode()
     assert fleet.http.get(path).status_code == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only parts record their model names")
+def test_read_of_a_deleted_call_finds_no_other_models_call_after_a_rollback(fleet):
+    fleet.start(ALIASES)
+    for name in ("agent", "small"):
+        submit_call(fleet, "p", "x", name).raise_for_status()
+    fleet.http.delete("/v1/programs/p?model=large").raise_for_status()
+    fleet.reload(REPOINTED_ALIASES).check_returncode()
+    submit_call(fleet, "p", "y", "agent").raise_for_status()
+    fleet.reload(ALIASES).check_returncode()
+    assert fleet.http.get("/v1/programs/p/calls/x?model=agent").status_code != 200
