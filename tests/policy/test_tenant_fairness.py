@@ -59,3 +59,16 @@ def test_burst_that_fills_the_slots_does_not_reject_a_tenant_with_few_slots():
         fleet.add_program(f"p{index}", "burst")
         fleet.submit_call(f"p{index}", 100)
     assert (get_reason(fleet, "burst"), get_reason(fleet, "t")) == ("active_programs", None)
+
+
+def test_no_tenant_yields_once_a_burst_has_left_the_slots():
+    fleet = PlasFleet(1, Limits(active_programs_per_engine=20))
+    fleet.serve_program("first", "t", 300_000_000)
+    fleet.submit_call("running", 100)
+    for index in range(18):
+        fleet.add_program(f"p{index}", "burst")
+    burst_calls = [fleet.submit_call(f"p{index}", 100) for index in range(18)]
+    assert get_reason(fleet, "burst") == "active_programs"
+    for call in burst_calls:
+        fleet.finish_call(call)
+        assert get_reason(fleet, "t") is None

@@ -72,7 +72,8 @@ class ActiveSlots:
         if not self._is_within_ratio(tenant.name, FREE_SLOT_RATIO / 2):
             self._lightest_rejection.record_rejection(tenant, now)
             return Rejection("active_programs", RETRY_AFTER_S)
-        if lighter_tenant := self._lightest_rejection.find_lighter_tenant(tenant, now):
+        lighter_tenant = self._lightest_rejection.find_lighter_tenant(tenant, now)
+        if lighter_tenant and self.used_count > self.get_limit() / 2:  # A burst can have ended.
             min_slot_count = MIN_SLOT_RATIO * self._count_weighted_slots(lighter_tenant)
             if self._count_weighted_slots(tenant) > min_slot_count:
                 return Rejection("tenant_share", RETRY_AFTER_S)
