@@ -62,3 +62,14 @@ def test_resubmission_without_a_model_skips_another_part(fleet, other_part):
         for call_id in ("child", "unique"):
             assert get_error_code(submit_call(fleet, "p", call_id, None)) == "program_deleted"
     assert submit_unnamed_call(fleet, "shared")["model"] == "large"
+
+
+def test_resubmission_without_a_model_reaches_a_retired_part_beside_a_deleted_one(fleet):
+    fleet.start(ALIASES)
+    submit_call(fleet, "p", "first", "large").raise_for_status()
+    result = submit_call(fleet, "p", "second", "small").raise_for_status().json()
+    fleet.http.delete("/v1/programs/p?model=large").raise_for_status()
+    fleet.reload("[models.large]\n[models.small]\nretired = true").check_returncode()
+    assert submit_unnamed_call(fleet, "second") == result
+    for call_id in ("first", "new"):
+        assert get_error_code(submit_call(fleet, "p", call_id, None)) == "program_deleted"

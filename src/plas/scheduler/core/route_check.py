@@ -78,8 +78,10 @@ def has_deleted_call(program: Program, call_id: str, model_name: str) -> bool:
 def check_deleted_program(table: ModelTable | None, program: Program, request: Submit) -> None:
     """Raise `other_model` if a later step of the route can have the call, or its program."""
     step = request.route_step
-    if step is None or step.mode == RouteMode.CREATE:
+    if step is None:
         return
+    if step.mode == RouteMode.CREATE and step.obstacle != RouteObstacle.CALL_POSSIBLY_DELETED:
+        return  # Only that obstacle adds a second pass after this step.
     check_unnamed_call(table, program, request)
     if has_deleted_call(program, request.call_id, step.requested_name):
         return
