@@ -12,7 +12,8 @@ from tests.scheduler.test_retention import RETENTION_S, advance_with_retention
 
 
 @pytest.mark.parametrize("is_awaited", [False, True])
-def test_part_outlasts_a_long_call_of_its_program(harness, monkeypatch, is_awaited):
+@pytest.mark.parametrize("lists_results", [False, True])
+def test_part_outlasts_a_long_call_of_its_program(harness, monkeypatch, is_awaited, lists_results):
     harness.submit("c0")
     harness.host.complete_next()
     deadline = harness.now + 3 * RETENTION_S
@@ -28,6 +29,8 @@ def test_part_outlasts_a_long_call_of_its_program(harness, monkeypatch, is_await
 
     program_id = harness.program_id if is_awaited else "other"
     request = calls.GetCall(0, 0, "t", program_id, "c1", calls.Wait.ADMISSION_AND_FINAL)
+    if lists_results:
+        request = calls.GetResults(0, 0, "t", program_id, 0, 100, wait=True)
     table = ModelTable(1, (ModelEntry("old", is_retired=True), ModelEntry("new")))
     owners = SimpleNamespace(
         slot_map=SimpleNamespace(model_table=table),

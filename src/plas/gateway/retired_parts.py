@@ -7,7 +7,7 @@ from itertools import product
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.owners import Owners
-from plas.protocol.calls import GetCall, GetProgram
+from plas.protocol.calls import GetCall, GetProgram, GetResults
 
 RENEWALS_PER_RETENTION = 4
 MIN_INTERVAL_S = 1.0
@@ -37,5 +37,7 @@ def _list_awaited_programs(owners: Owners) -> set[tuple[str, str]]:
     """Return tenants and program IDs. An admitted `Submit` continues as a `GetCall`."""
     requests = (operation.request for operation in owners.cells.iterate_operations())
     return {
-        (item.tenant, item.program_id) for item in requests if type(item) is GetCall and item.wait
+        (item.tenant, item.program_id)
+        for item in requests
+        if isinstance(item, GetCall | GetResults) and item.wait
     }
