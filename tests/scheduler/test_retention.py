@@ -153,12 +153,15 @@ def test_result_is_retained_from_the_end_of_a_scheduler_pause(build_harness, idl
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="its row has only the time of its end"
 )
-def test_finished_program_is_retained_through_a_scheduler_pause(harness):
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_finished_program_is_retained_through_a_gap_in_time(harness, has_restart):
     harness.submit("c0")
     harness.host.complete_next()
     harness.send(calls.FinishProgram)
     advance_with_retention(harness, 2)
     harness.now += 2 * RETENTION_S
+    if has_restart:
+        harness.restart()
     advance_with_retention(harness, 2)
     assert isinstance(harness.send(calls.GetCall, "c0")[0], calls.CallState)
 
