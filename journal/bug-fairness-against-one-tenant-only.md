@@ -22,5 +22,7 @@ Single simulator runs. Rejections are the light tenant's beside four heavy ones;
 The cap of 75% came after these runs. It keeps overestimated programs from closing an idle fleet. The weights now give 2.8.
 
 **Cost.** That goodput, beyond capacity. Without the wider yield it is also 0.71, so the reserve causes the loss.
+On 16 engines and three seeds, goodput at load 0.8 is 0.72 to 0.78; six seeds gave 0.77 to 0.80 before. Over 12 periods at load 0.62,
+the worst seed's p99 slowdown rose from 25 to 63. Load 1.0, which gave a goodput of 0.65 to 0.66 there, was not measured again.
 
 **Tests.** tests/policy/test_tenant_fairness.py.
