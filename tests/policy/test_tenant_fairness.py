@@ -51,23 +51,22 @@ def test_new_tenants_together_get_no_more_backlog_than_one_tenant():
     assert count_admitted(f"new{index}" for index in range(100)) <= count_admitted(["t"] * 100) + 5
 
 
-def test_burst_that_fills_the_slots_does_not_reject_a_tenant_with_few_slots():
+def start_burst():
     fleet = PlasFleet(1, Limits(active_programs_per_engine=20))
     fleet.serve_program("first", "t", 300_000_000)
     fleet.submit_call("running", 100)
     for index in range(18):
         fleet.add_program(f"p{index}", "burst")
-        fleet.submit_call(f"p{index}", 100)
+    return fleet, [fleet.submit_call(f"p{index}", 100) for index in range(18)]
+
+
+def test_burst_that_fills_the_slots_does_not_reject_a_tenant_with_few_slots():
+    fleet, _ = start_burst()
     assert (get_reason(fleet, "burst"), get_reason(fleet, "t")) == ("active_programs", None)
 
 
 def test_no_tenant_yields_once_a_burst_has_left_the_slots():
-    fleet = PlasFleet(1, Limits(active_programs_per_engine=20))
-    fleet.serve_program("first", "t", 300_000_000)
-    fleet.submit_call("running", 100)
-    for index in range(18):
-        fleet.add_program(f"p{index}", "burst")
-    burst_calls = [fleet.submit_call(f"p{index}", 100) for index in range(18)]
+    fleet, burst_calls = start_burst()
     assert get_reason(fleet, "burst") == "active_programs"
     for call in burst_calls:
         fleet.finish_call(call)

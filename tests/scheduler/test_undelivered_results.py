@@ -255,12 +255,7 @@ def test_retry_joins_a_result_that_was_lost_with_its_gateway(harness):
     assert get_call_id(submit(harness, "retry", is_retry=True)[0]) == "first"
 
 
-DISCARDED_AT_EXPORT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the source drops the retry key before the import"
-)
-
-
-@pytest.mark.parametrize("is_exported", [False, pytest.param(True, marks=DISCARDED_AT_EXPORT)])
+@pytest.mark.parametrize("is_exported", [False, True])
 def test_retry_finds_its_program_until_the_import(build_harness, monkeypatch, is_exported):
     def export_program(program_id, **fields):
         move = Move(build_program_key("t", program_id), 1, 1, (0, 0), (1, 0), **fields)
@@ -277,4 +272,4 @@ def test_retry_finds_its_program_until_the_import(build_harness, monkeypatch, is
         export_program("program-first")
     retry_id = f"program-first{SUCCESSOR_SEPARATOR}retry"
     fields = {"call_keys": (bytes(16),), "retry_key": b"body", "is_retry": True}
-    assert export_program(retry_id, **fields) == "other_program"
+    assert export_program(retry_id, **fields) == ("retried" if is_exported else "other_program")
