@@ -31,7 +31,6 @@ The multiple falls with the decode time, because an idle engine can afford more 
 PROMOTED_PREFILL_RATIO = 0.15
 """The same multiple for a promoted prefill that is not overdue yet."""
 SHORT_OUTPUT_TOKENS = 1024
-"""A stream whose output can exceed this is long, and a server's slot reserve can exclude it."""
 SHORT_PREFILL_TOKENS = 1500
 """A shorter foreground prefill takes one step without longer ones, and passes the shard's queue."""
 MIN_ATTEMPT_S = 8.0
@@ -122,6 +121,11 @@ def compute_step_limit_s(request: Request[HandleT], output_tokens: int, now: flo
 def compute_return_time(wait_started_at: float, arrived_at: float, threshold_s: float) -> float:
     """Return when an engine returns a waiting request that is not promoted to the shard."""
     return max(wait_started_at + threshold_s, arrived_at + MIN_ATTEMPT_S)
+
+
+def is_long_stream(is_streaming: bool, max_output_tokens: int) -> bool:
+    """Return whether a server's slot reserve can exclude such a request."""
+    return is_streaming and max_output_tokens > SHORT_OUTPUT_TOKENS
 
 
 def is_overdue(request: Request[HandleT], now: float) -> bool:

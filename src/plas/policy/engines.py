@@ -5,7 +5,7 @@ from operator import attrgetter, mul
 
 import msgspec
 
-from plas.policy.batching import SHORT_OUTPUT_TOKENS
+from plas.policy.batching import is_long_stream
 from plas.policy.views import EngineHandle, OpenCall
 from plas.protocol.cost_model import PS_PER_S
 from plas.protocol.engines import EngineSpec
@@ -35,8 +35,11 @@ def get_context_limit(spec: EngineSpec) -> int:
     return min(spec.cache_tokens, spec.context_tokens or spec.cache_tokens)
 
 
-def is_long_stream(call: OpenCall) -> bool:
-    return call.is_streaming and call.record.sampling.max_tokens > SHORT_OUTPUT_TOKENS
+def is_call_excluded(call: OpenCall, excluded_tenants: tuple[str, ...]) -> bool:
+    """Return whether a server with `excluded_tenants` reserves its free slots for other calls."""
+    return call.program.tenant in excluded_tenants and is_long_stream(
+        call.is_streaming, call.record.sampling.max_tokens
+    )
 
 
 class EngineLoad(msgspec.Struct, gc=False, eq=False):
@@ -83,8 +86,7 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
         )
 
     def excludes_call(self, call: OpenCall) -> bool:
-        """Return whether the server reserves its remaining slots for other calls than `call`."""
-        return call.program.tenant in self.excluded_tenants and is_long_stream(call)
+        return is_call_excluded(call, self.excluded_tenants)
 
     def compute_recompute_s(self, token_count: int) -> float:
         return self.spec.cost_model.compute_prefill_ps(0, token_count) / PS_PER_S

@@ -10,7 +10,7 @@ from itertools import islice
 
 from plas.engine.adapter.attempt import Attempt
 from plas.engine.adapter.open_requests import OpenRequests
-from plas.policy.batching import PROMOTED_LEVEL, SHORT_OUTPUT_TOKENS, compute_return_time
+from plas.policy.batching import PROMOTED_LEVEL, compute_return_time, is_long_stream
 from plas.protocol.engines import ReturnCalls
 
 MAX_MOVED_ATTEMPT = 3
@@ -98,7 +98,7 @@ def count_excluded_attempts(attempts: Iterable[Attempt], tenants: Container[str]
 
 
 def _is_long_stream(attempt: Attempt) -> bool:
-    return attempt.is_streaming and attempt.count_max_output_tokens() > SHORT_OUTPUT_TOKENS
+    return is_long_stream(attempt.is_streaming, attempt.count_max_output_tokens())
 
 
 def list_excluded_tenants(requests: OpenRequests) -> list[str]:

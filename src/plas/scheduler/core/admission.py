@@ -140,14 +140,14 @@ class Admission:
         if submission.is_parent_completed(program, record):
             if record.parent is not None and not submission.extends_last_call(program, record):
                 submission.reserve_scan(self._commits, program, len(program.history))
-            self._lifecycle.resolve_prompt(call)
+            self._lifecycle.runnable_calls.resolve_prompt(call)
             if message := submission.find_prompt_overflow(call, self._limits):
                 raise RequestError("context_limit_exceeded", message)
         elif (parent := program.open_calls.get(record.parent or "")) is not None:
             parent_tokens = parent.prompt_tokens or parent.known_prompt_tokens
             new_tokens, limit_tokens = count_tokens(record.segments), self._limits.context_tokens
             message = find_context_overflow(new_tokens, limit_tokens)
-            if message and not self._lifecycle.accepts_any_estimate(call):
+            if message and not self._lifecycle.runnable_calls.accepts_any_estimate(call):
                 raise RequestError("context_limit_exceeded", message)
             call.known_prompt_tokens = min(parent_tokens + new_tokens, limit_tokens - 1)
         return call

@@ -12,6 +12,7 @@ import msgspec
 
 from plas.protocol.calls import Counters, PromptPart
 from plas.protocol.engines import (
+    Abort,
     Dispatch,
     EngineCommand,
     EngineSpec,
@@ -152,6 +153,9 @@ class Attempts:
 
     def command_attempt(self, attempt: Attempt, command: HostCommand) -> None:
         self._command_host(attempt.record.incarnation, command)
+
+    def abort_attempt(self, attempt: Attempt) -> None:
+        self.command_attempt(attempt, Abort(attempt.record.engine, attempt.record.attempt_id))
 
     def start_streaming(self, call: OpenCall) -> None:
         call.is_streaming = True

@@ -2,7 +2,7 @@
 
 import math
 
-from plas.policy.engines import is_long_stream
+from plas.policy.engines import is_call_excluded
 from plas.protocol.settings import Limits
 from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.state import EngineHandle, OpenCall
@@ -38,7 +38,7 @@ def _has_guest_slot(guest: EngineHandle, call: OpenCall, is_promoted: bool) -> b
     """The streams that the server's reserve excludes count only against further such streams."""
     attempt_count, status = guest.attempt_count, guest.status
     if status is not None:
-        if not (call.program.tenant in status.excluded_tenants and is_long_stream(call)):
+        if not is_call_excluded(call, status.excluded_tenants):
             attempt_count -= status.excluded_count
         elif not is_promoted:
             return False

@@ -4,17 +4,13 @@ A call becomes final only after all of its dependencies have, even if it is canc
 sequence number exceeds theirs (P2).
 """
 
-import math
 from collections.abc import Callable
-
-from msgspec.structs import replace
 
 from plas.policy.interface import Policy
 from plas.protocol.calls import AnyReply, Call, CallStatus, Counters
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
-from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, Abort, Finished
+from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, Finished
 from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
-from plas.protocol.segments import clip_segments, count_tokens
 from plas.protocol.settings import Limits
 from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.aliases import Aliases
@@ -23,7 +19,6 @@ from plas.scheduler.core.call_views import describe_completed_call, describe_ope
 from plas.scheduler.core.capacity import Capacity
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import (
-    ParentContexts,
     decode_summary,
     get_text_bytes,
     measure_result,
@@ -31,14 +26,12 @@ from plas.scheduler.core.history import (
 from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.retries import (
-    ISOLATION_LOSS_COUNT,
     MAX_LOSS_COUNT,
     is_recovery,
-    needs_isolation,
     record_failure,
-    record_loss,
 )
 from plas.scheduler.core.route_check import build_tombstone
+from plas.scheduler.core.runnable_calls import RunnableCalls
 from plas.scheduler.core.state import (
     Attempt,
     CallPhase,
@@ -56,8 +49,6 @@ from plas.scheduler.log.purge import LogPurge
 from plas.scheduler.log.records import CallSummary
 
 MAX_AVOIDED_ENGINES = 4
-DEFERRAL_TICKS = 20
-"""Outlasts the interval between a resize's requests for an export, but not its coordinator."""
 
 
 class Lifecycle:
@@ -80,20 +71,12 @@ class Lifecycle:
         log_purge: LogPurge,
         promotion_threshold_s: float,
     ) -> None:
-        self.held_calls: dict[OpenCall, None] | None = None
-        """Runnable calls that the policy gets once the hosts have attached after a takeover."""
-        self.isolated_calls: dict[OpenCall, None] = {}
-        """The calls for which `needs_isolation` holds. Only the first one is scheduled."""
-        self.suspended_calls: dict[OpenCall, None] = {}
-        self._deferral_ticks: dict[Program, int] = {}
-        """The remaining ticks of each program that queues only overdue calls before its export."""
+        self.runnable_calls = RunnableCalls(
+            limits, policy, attempts, hosts, capacity, promotion_threshold_s
+        )
         self._recovered_at = 0.0
-        self._isolation_ended_at = -math.inf
-        """When a call with `ISOLATION_LOSS_COUNT` losses was last queued without isolation."""
-        self._parent_contexts = ParentContexts()
         self._capacity = capacity
         self._log_purge = log_purge
-        self._promotion_threshold_s = promotion_threshold_s
         self._limits = limits
         self._policy = policy
         self._commits = commits
@@ -128,21 +111,6 @@ class Lifecycle:
                 status = decode_summary(program.history[dependency_id]).status
                 _inherit_failure(call, dependency_id, status)
 
-    def resolve_prompt(self, call: OpenCall) -> None:
-        parent_context = self._parent_contexts.build_context(call.program, call.record)
-        context, call.parent_tokens, call.parent_text_bytes = parent_context
-        call.prompt = context + call.record.segments
-        call.prompt_tokens = call.parent_tokens + count_tokens(call.record.segments)
-        max_tokens = call.record.sampling.get_context_limit(self._limits.context_tokens) - 1
-        if call.prompt_tokens > max_tokens and self.accepts_any_estimate(call):
-            # The policy must see no prompt above the limit.
-            call.prompt, call.prompt_tokens = clip_segments(call.prompt, max_tokens), max_tokens
-            call.parent_tokens = min(call.parent_tokens, max_tokens)
-
-    def accepts_any_estimate(self, call: OpenCall) -> bool:
-        """Return whether the engine, not the estimate, decides if the prompt of `call` fits."""
-        return call.record.sampling.truncates_prompt or self._hosts.has_servers()
-
     def start_calls(self, calls: list[OpenCall], now: float) -> None:
         """Queue calls whose dependencies are final, or end them and then their dependents."""
         for call in calls:  # The loop appends the calls that it unblocks.
@@ -150,49 +118,11 @@ class Lifecycle:
                 calls += self._terminate_call(call, "cancelled", call.record.cancel_reason, now)
                 continue
             if not call.prompt:
-                self.resolve_prompt(call)
+                self.runnable_calls.resolve_prompt(call)
             if error := find_prompt_overflow(call, self._limits):
                 calls += self._terminate_call(call, "failed", error, now)
             else:
-                self._enqueue(call, now)
-
-    def release_held_calls(self, now: float) -> None:
-        held_calls, self.held_calls = self.held_calls or {}, None
-        for call in sorted(held_calls, key=lambda call: call.program.attained_service_us):
-            self._enqueue(call, now)
-
-    def start_isolated_calls(self, now: float) -> None:
-        """Queue the first isolated call, and those whose isolation has ended."""
-        for call in list(self.isolated_calls):
-            if call.phase is CallPhase.ISOLATED:
-                self._enqueue(call, now)
-
-    def resume_suspended_calls(self, now: float) -> None:
-        """Queue the calls that no longer wait for a larger engine, a prompt or an export."""
-        capacity = self._capacity
-        guests = capacity.list_guests() if self.suspended_calls else []
-        for call in sorted(self.suspended_calls, key=lambda call: call.wait_started_at):
-            if self._is_awaiting_prompt_or_export(call, now):
-                continue
-            # If each call waited for its own threshold, they would overlap as before.
-            self._deferral_ticks.pop(call.program, None)
-            has_guest = capacity.select_guest(call, guests, self._is_overdue(call, now)) is not None
-            if has_guest or not capacity.is_context_absent(call.min_context_tokens):
-                del self.suspended_calls[call]
-                self._enqueue(call, now)
-
-    def bound_guest_wait_s(self) -> float:
-        waiting_count = sum(call.min_context_tokens > 0 for call in self.suspended_calls)
-        return self._capacity.bound_guest_wait_s(waiting_count)
-
-    def defer_calls(self, program: Program) -> None:
-        self._deferral_ticks[program] = DEFERRAL_TICKS
-
-    def expire_deferrals(self) -> None:
-        for program in list(self._deferral_ticks):
-            self._deferral_ticks[program] -= 1
-            if not self._deferral_ticks[program]:
-                del self._deferral_ticks[program]
+                self.runnable_calls.enqueue_call(call, now)
 
     def cancel_call(self, call: OpenCall, reason: str, now: float) -> None:
         if call.phase is CallPhase.FINAL:  # The cancellation of a dependency has ended it.
@@ -200,10 +130,10 @@ class Lifecycle:
         call.record.cancel_reason = call.record.cancel_reason or reason
         self._commits.mark_changed(call.program)
         if not call.blocker_count:
-            self._withdraw(call, now)
+            self.runnable_calls.withdraw_call(call, now)
             unblocked = self._terminate_call(call, "cancelled", call.record.cancel_reason, now)
             self.start_calls(unblocked, now)
-            self._enqueue_deferred(call.program, now)
+            self.runnable_calls.enqueue_deferred_calls(call.program, now)
             self._programs.retire_if_done(call.program, now)
 
     def delete_program(self, program: Program, now: float) -> None:
@@ -215,7 +145,7 @@ class Lifecycle:
         self._log_purge.record_deletion(program.tenant)
         for call in program.open_calls.values():
             self._record_usage(program, describe_open_call(call, now), now)
-            self._withdraw(call, now)
+            self.runnable_calls.withdraw_call(call, now)
         self._counters.calls_cancelled += len(program.open_calls)
         program.open_calls.clear()
         self._tenant_limits.discard_active_program(program)
@@ -233,22 +163,12 @@ class Lifecycle:
         self._waiters.answer_all(program, build_redirect)
         self._abandoned.discard_program(program)
         for call in program.open_calls.values():
-            self._withdraw(call, now)
+            self.runnable_calls.withdraw_call(call, now)
         for attempt in list(program.attempts.values()):
             self._close_attempt(attempt, attempt.record.ceiling_us, None, now)
         self._tenant_limits.discard_active_program(program)
         self._programs.unload(program, now)
         return True
-
-    def record_loss(self, attempt: Attempt, now: float) -> None:
-        """Count a crash of the engine against the call. `end_attempt` must follow."""
-        if (call := attempt.call) is not None:
-            is_exclusive = attempt.started_at > self._isolation_ended_at
-            record_loss(call, is_exclusive and call in self.isolated_calls, now)
-
-    def abort_attempt(self, attempt: Attempt) -> None:
-        abort = Abort(attempt.record.engine, attempt.record.attempt_id)
-        self._attempts.command_attempt(attempt, abort)
 
     def end_attempt(
         self, attempt: Attempt, charge_us: int, report: Finished | None, now: float
@@ -257,13 +177,14 @@ class Lifecycle:
         call, program = attempt.call, attempt.program
         self._close_attempt(attempt, charge_us, report, now)
         if attempt.engine is not None and attempt.engine.spec.is_guest:
-            self.resume_suspended_calls(now)  # Otherwise newer calls could always take its slot.
+            # Otherwise newer calls could always take its slot.
+            self.runnable_calls.resume_suspended_calls(now)
         if call is not None:
-            self.isolated_calls.pop(call, None)
+            self.runnable_calls.isolated_calls.pop(call, None)
             if report is not None and is_recovery(call, report):
                 self._recovered_at = now
             if report is None and call.loss_count < MAX_LOSS_COUNT:
-                self._enqueue(call, now)
+                self.runnable_calls.enqueue_call(call, now)
             elif report is None:
                 error = f"{MAX_LOSS_COUNT} engines have failed while they ran this call"
                 self.start_calls(self._terminate_call(call, "failed", error, now), now)
@@ -272,7 +193,7 @@ class Lifecycle:
             elif unblocked := self._complete_call(call, attempt.engine, report, now):
                 self.start_calls(unblocked, now)
         if program.deferred_calls:
-            self._enqueue_deferred(program, now)
+            self.runnable_calls.enqueue_deferred_calls(program, now)
         self._programs.retire_if_done(program, now)
 
     def _retry_or_fail(
@@ -288,7 +209,7 @@ class Lifecycle:
             return
         if engine is not None and report.finish_reason != WAIT_TIMEOUT_CAUSE:
             call.avoided_engines = (*call.avoided_engines, engine.spec.name)[-MAX_AVOIDED_ENGINES:]
-        self._enqueue(call, now)
+        self.runnable_calls.enqueue_call(call, now)
 
     def _require_larger_context(
         self, call: OpenCall, engine: EngineHandle | None, report: Finished
@@ -314,83 +235,6 @@ class Lifecycle:
         attempt.program.scheduled_count -= 1
         if attempt.scheduled_call is not None:
             self._policy.release_call(attempt.scheduled_call, attempt.engine, report, now)
-
-    def _enqueue(self, call: OpenCall, now: float) -> None:
-        program = call.program
-        if call.queued_at is None:
-            call.queued_at = now
-        capacity, guest = self._capacity, None
-        is_overdue = self._is_overdue(call, now)
-        if self._is_awaiting_prompt_or_export(call, now) or (
-            call.min_context_tokens
-            and capacity.is_context_absent(call.min_context_tokens)
-            and (guest := capacity.select_guest(call, capacity.list_guests(), is_overdue)) is None
-        ):
-            call.phase, call.prompt = CallPhase.SUSPENDED, b""
-            self.isolated_calls.pop(call, None)
-            self.suspended_calls[call] = None
-            return
-        if is_isolated := needs_isolation(call, self._promotion_threshold_s, now):
-            self.isolated_calls[call] = None
-        elif call.loss_count >= ISOLATION_LOSS_COUNT:
-            self.isolated_calls.pop(call, None)
-            self._isolation_ended_at = now
-        if self.held_calls is not None:
-            call.phase, call.prompt = CallPhase.HELD, b""
-            self.held_calls[call] = None
-        elif is_isolated and call is not next(iter(self.isolated_calls)):
-            call.phase, call.prompt = CallPhase.ISOLATED, b""
-        elif program.scheduled_count >= self._limits.concurrent_calls_per_program:
-            # Each whole prompt is a copy, so only the scheduled calls of a fan-out hold one.
-            call.phase, call.prompt = CallPhase.DEFERRED, b""
-            if program.deferred_calls is None:
-                program.deferred_calls = {}
-            program.deferred_calls[call] = None
-        else:
-            if not call.prompt:
-                self.resolve_prompt(call)
-            call.phase = CallPhase.QUEUED
-            program.scheduled_count += 1
-            if guest is None:
-                self._policy.enqueue_call(call, now)
-            else:  # The policy knows only the shard's own engines.
-                capacity.record_engines(now)  # The guest can fail before the next tick.
-                priority = self._policy.compute_priority(call, now)
-                if is_overdue:
-                    priority = replace(priority, overdue_in_s=0.0)
-                self._attempts.start_attempt(call, guest, now, priority=priority)
-
-    def _is_overdue(self, call: OpenCall, now: float) -> bool:
-        return now - call.wait_started_at >= self._promotion_threshold_s
-
-    def _is_awaiting_prompt_or_export(self, call: OpenCall, now: float) -> bool:
-        is_deferred = call.program in self._deferral_ticks and not self._is_overdue(call, now)
-        return is_deferred or call.awaits_prompt
-
-    def _enqueue_deferred(self, program: Program, now: float) -> None:
-        limit = self._limits.concurrent_calls_per_program
-        while program.deferred_calls and program.scheduled_count < limit:
-            call = next(iter(program.deferred_calls))
-            del program.deferred_calls[call]
-            # The wait clock starts now: a wait behind the program's own calls earns no promotion.
-            call.wait_started_at = now
-            self._enqueue(call, now)
-
-    def _withdraw(self, call: OpenCall, now: float) -> None:
-        """Remove the call from the queue or engine that its phase names."""
-        program, attempt = call.program, call.attempt
-        self.isolated_calls.pop(call, None)
-        self.suspended_calls.pop(call, None)
-        if attempt is not None:
-            attempt.call = call.attempt = None
-            self.abort_attempt(attempt)
-        elif call.phase is CallPhase.QUEUED:
-            program.scheduled_count -= 1
-            self._policy.release_call(call, None, None, now)
-        elif call.phase is CallPhase.HELD and self.held_calls:
-            del self.held_calls[call]
-        elif call.phase is CallPhase.DEFERRED and program.deferred_calls:
-            del program.deferred_calls[call]
 
     def _complete_call(
         self, call: OpenCall, engine: EngineHandle | None, report: Finished, now: float

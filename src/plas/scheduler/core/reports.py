@@ -67,7 +67,7 @@ class ReportHandler:
                 elif engine is not None and engine.spec.is_guest:
                     engine.status = report
                     # By the next tick, the server's own shard has taken any free slot.
-                    self._lifecycle.resume_suspended_calls(now)
+                    self._lifecycle.runnable_calls.resume_suspended_calls(now)
             elif type(report) is Finished:
                 self._handle_finished(link, report, now)
             elif type(report) is Progress:
@@ -109,7 +109,7 @@ class ReportHandler:
             self._counters.attempts_lost += 1
             # Only a real server's host reads the call's text.
             if attempt.engine and attempt.engine.spec.is_server:
-                self._lifecycle.record_loss(attempt, now)
+                self._lifecycle.runnable_calls.record_loss(attempt, now)
             self._lifecycle.end_attempt(attempt, attempt.record.ceiling_us, None, now)
 
     def _handle_progress(self, link: HostLink, progress: Progress, now: float) -> None:
@@ -155,7 +155,7 @@ class ReportHandler:
             self._counters.attempts_lost += 1
             charge_us = attempt.record.ceiling_us
         if report.outcome in LOSS_OUTCOMES:
-            self._lifecycle.record_loss(attempt, now)
+            self._lifecycle.runnable_calls.record_loss(attempt, now)
         self._lifecycle.end_attempt(attempt, charge_us, report, now)
         if engine is not None and engine.is_draining:
             self._release_if_drained(link, engine)

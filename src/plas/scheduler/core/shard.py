@@ -150,7 +150,7 @@ class Shard:
         )
         self.waiters = waiters = Waiters(commits, hosts, abandoned)
         self.volatile_prompts = prompts = VolatilePrompts(commits, abandoned, time_scale)
-        attempts = Attempts(
+        self._attempts = attempts = Attempts(
             self.epoch,
             settings.grant_us,
             limits,
@@ -268,7 +268,7 @@ class Shard:
             )
             self._importer = Importer(guard, commits, programs, takeover.take_over_program)
         if replay.snapshots:
-            lifecycle.held_calls = {}
+            lifecycle.runnable_calls.held_calls = {}
         for key, snapshot in replay.snapshots.items():
             program = takeover.take_over_program(key, snapshot, replay.written_at, now)
             if not (replay.shard and replay.shard.has_call_index):
@@ -355,9 +355,9 @@ class Shard:
         self._detect_stalled_commit(now)
         self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)
         self._capacity.record_engines(now)
-        self.lifecycle.expire_deferrals()
-        self.lifecycle.resume_suspended_calls(now)
-        self.lifecycle.start_isolated_calls(now)
+        self.lifecycle.runnable_calls.expire_deferrals()
+        self.lifecycle.runnable_calls.resume_suspended_calls(now)
+        self.lifecycle.runnable_calls.start_isolated_calls(now)
         self._reports.drain_rebalanced_engines(now)
         self._reports.release_drained_engines()
         self.waiters.tick(now)
@@ -370,7 +370,7 @@ class Shard:
         for call in self.volatile_prompts.take_expired(now):
             self.lifecycle.cancel_call(call, PROMPT_LOST_CAUSE, now)
         for attempt in self.volatile_prompts.list_blocked_attempts():
-            self.lifecycle.abort_attempt(attempt)
+            self._attempts.abort_attempt(attempt)
         self.statistics.tick(now, sum(e.spec.speed for e in self.hosts.iterate_usable_engines()))
         if self._stale is not None:
             self._demand_transfer.apply_slot_map()
@@ -516,10 +516,10 @@ class Shard:
         return sum(engine.is_enrolled and engine.is_draining == is_draining for engine in engines)
 
     def _schedule(self, now: float) -> None:
-        if self.lifecycle.held_calls is not None:
+        if self.lifecycle.runnable_calls.held_calls is not None:
             links = self.hosts.by_incarnation.values()
             if now >= self._holds_calls_until or (links and all(k.received_count for k in links)):
-                self.lifecycle.release_held_calls(now)
+                self.lifecycle.runnable_calls.release_held_calls(now)
         self.policy.schedule(now)
 
     def _release_messages(self, committed: Transaction) -> None:

@@ -66,7 +66,7 @@ class ProgramTakeover:
             attempt.call = program.open_calls.get(attempt_record.call_id)
             if attempt.call is not None:
                 attempt.call.attempt, attempt.call.phase = attempt, CallPhase.BOUND
-                self._lifecycle.resolve_prompt(attempt.call)
+                self._lifecycle.runnable_calls.resolve_prompt(attempt.call)
             link = self._hosts.get_or_create(attempt_record.host, attempt_record.incarnation)
             link.attempts[attempt_record.attempt_id] = attempt
             program.attempts[attempt_record.attempt_id] = attempt

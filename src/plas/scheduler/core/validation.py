@@ -44,9 +44,10 @@ def _validate_call(shard: Shard, call: OpenCall) -> None:
     assert phase is not CallPhase.FINAL
     assert call.blocker_count == sum(call_id in open_calls for call_id in call.record.depends_on)
     assert (phase is CallPhase.BLOCKED) == (call.blocker_count > 0)
-    assert (phase is CallPhase.HELD) == (call in (shard.lifecycle.held_calls or ()))
-    assert phase is not CallPhase.ISOLATED or call in shard.lifecycle.isolated_calls
-    assert (phase is CallPhase.SUSPENDED) == (call in shard.lifecycle.suspended_calls)
+    runnable_calls = shard.lifecycle.runnable_calls
+    assert (phase is CallPhase.HELD) == (call in (runnable_calls.held_calls or ()))
+    assert phase is not CallPhase.ISOLATED or call in runnable_calls.isolated_calls
+    assert (phase is CallPhase.SUSPENDED) == (call in runnable_calls.suspended_calls)
     assert (phase is CallPhase.BOUND) == (call.attempt is not None)
     assert (phase in (CallPhase.BLOCKED, CallPhase.BOUND)) == (call.queued_at is None)
     assert call.attempt is None or call.attempt.call is call

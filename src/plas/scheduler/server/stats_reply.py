@@ -84,7 +84,7 @@ def build_stats(
         waiting_call_count=max(0, open_count - running_count),
         running_call_count=running_count,
         waiter_count=shard.waiters.count,
-        worst_case_bound_s=bound_s + shard.lifecycle.bound_guest_wait_s(),
+        worst_case_bound_s=bound_s + shard.lifecycle.runnable_calls.bound_guest_wait_s(),
         counters=msgspec.structs.asdict(shard.counters),
         engines=engines if request.include_engines else [],
         load=load,
