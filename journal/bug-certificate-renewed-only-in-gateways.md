@@ -11,6 +11,7 @@ PostgreSQL once.
 **Fix.** A process tracks the contexts of all its credentials, and each reload loads the files into them. Stores now handle
 SIGHUP for that, so `plas reload` waits for them too. A member also renews its copy, and signals PostgreSQL.
 
-**Cost.** A running node trusts a replaced authority beside the new one until it restarts.
+**Cost.** A running node trusts a replaced authority beside the new one
+[until its peers have renewed](bug-removed-authority-stays-trusted.md).
 
 **Test.** `tests/operations/test_certificate_renewal.py`.

@@ -12,6 +12,6 @@ and key ID, and OpenSSL rejected the newer one.
 replaced the context. Another model showed that gateways and engine hosts then lost the schedulers that had rejected
 their new certificates.
 
-**Cost.** A further handshake per earlier `ca_file`. A removed authority stays trusted until a restart, which is open.
+**Cost.** A further handshake per earlier `ca_file`. [Another entry](bug-removed-authority-stays-trusted.md) covers their expiry.
 
 **Test.** tests/operations/test_authority_renewal.py.

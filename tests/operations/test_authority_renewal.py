@@ -1,9 +1,12 @@
-"""After a reload, a node trusts both renewed and earlier certificates of its peers."""
+"""After a reload, a node trusts an earlier authority only until its peers have renewed."""
 
+import asyncio
 import ssl
+from contextlib import asynccontextmanager
 from datetime import UTC, datetime, timedelta
 from ipaddress import ip_address
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
+from weakref import WeakSet
 
 import pytest
 from cryptography import x509
@@ -11,13 +14,20 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from plas.protocol import rpc
+from plas.runtime import security
 from plas.runtime.config import CellSettings, ClusterConfig, TlsSettings
+from plas.runtime.reload import reload_on_hangup
 from plas.runtime.security import build_credentials, build_tls_contexts, renew_credentials
 
 pytestmark = pytest.mark.anyio
 
 CURVE = ec.SECP256R1()
 HOST_NAMES = x509.SubjectAlternativeName([x509.IPAddress(ip_address("127.0.0.1"))])
+
+
+@pytest.fixture(autouse=True)
+def isolate_credentials(monkeypatch):
+    monkeypatch.setattr(security, "_all_credentials", WeakSet())
 
 
 def write_self_signed_certificate(path, key):
@@ -43,15 +53,39 @@ def create_node(path, key):
     return tls, credentials, peer
 
 
+def install_reload_handler(tls):
+    """Return the function that SIGHUP would call."""
+    config = ClusterConfig([CellSettings()], tls=tls)
+    with patch("asyncio.get_running_loop") as get_loop:
+        get_loop().create_task = asyncio.create_task
+        reload_on_hangup(config, lambda: config, Mock())
+    return get_loop().add_signal_handler.call_args.args[1]
+
+
+async def wait_until(condition):
+    async with asyncio.timeout(30):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+@asynccontextmanager
+async def serve_peer(credentials):
+    async with await rpc.serve("127.0.0.1:0", credentials, int, Mock(), Mock()) as server:
+        yield f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+
+
+async def can_reach(credentials, address):
+    try:
+        connection = await rpc.connect(address, credentials, int, Mock(), Mock())
+    except ssl.SSLCertVerificationError:
+        return False
+    connection.close()
+    return True
+
+
 async def can_connect(client_credentials, server_credentials):
-    async with await rpc.serve("127.0.0.1:0", server_credentials, int, Mock(), Mock()) as server:
-        address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
-        try:
-            connection = await rpc.connect(address, client_credentials, int, Mock(), Mock())
-        except ssl.SSLCertVerificationError:
-            return False
-        connection.close()
-        return True
+    async with serve_peer(server_credentials) as address:
+        return await can_reach(client_credentials, address)
 
 
 @pytest.mark.parametrize("has_new_key", [False, True])
@@ -68,12 +102,48 @@ async def test_node_reaches_peers_before_and_after_their_renewal(tmp_path, has_n
     assert not await can_connect(credentials, stranger)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a peer can have rejected its renewal"
-)
-async def test_reload_ends_the_trust_in_a_removed_authority(tmp_path):
+@pytest.mark.parametrize("adds_authority_first", [False, True])
+async def test_reload_ends_the_trust_in_a_removed_authority(tmp_path, adds_authority_first):
+    path, new_path = tmp_path / "node.pem", tmp_path / "new.pem"
+    tls, credentials, peer = create_node(path, ec.generate_private_key(CURVE))
+    reload_node = install_reload_handler(tls)
+    write_self_signed_certificate(new_path, ec.generate_private_key(CURVE))
+    if adds_authority_first:
+        marker = b"-----BEGIN CERTIFICATE"
+        path.write_bytes(new_path.read_bytes() + marker + path.read_bytes().partition(marker)[2])
+        reload_node()
+    new_path.replace(path)
+    reload_node()
+    if not adds_authority_first:
+        await wait_until(lambda: len(credentials.client_contexts) == 1)
+    assert len(credentials.client_contexts) == 1
+    assert await can_connect(credentials, credentials)
+    assert not await can_connect(credentials, peer)
+
+
+@pytest.mark.parametrize("is_peer_stopped", [False, True])
+async def test_replaced_authority_is_trusted_only_while_a_peer_needs_it(
+    tmp_path, monkeypatch, is_peer_stopped
+):
+    monkeypatch.setattr(security, "PROBE_INTERVAL_S", 0.0)
+    monkeypatch.setattr(security, "PROBE_TIMEOUT_S", 60.0)
+    monkeypatch.setattr(security, "MAX_PROBE_FAILURES", 3)
+    monkeypatch.setattr(security, "_probe_peer", probe := Mock(wraps=security._probe_peer))
     path = tmp_path / "node.pem"
     tls, credentials, peer = create_node(path, ec.generate_private_key(CURVE))
-    write_self_signed_certificate(path, ec.generate_private_key(CURVE))
-    renew_credentials(tls)
-    assert not await can_connect(credentials, peer)
+    impostor = rpc.Credentials(peer.secret, peer.layout, build_tls_contexts(tls)[0])
+    reload_node = install_reload_handler(tls)
+    async with serve_peer(peer) as address:
+        assert await can_reach(credentials, address)
+        for _ in range(2):
+            write_self_signed_certificate(path, ec.generate_private_key(CURVE))
+            reload_node()
+            probe.reset_mock()
+            await wait_until(lambda: probe.call_count > 20)
+            assert await can_reach(credentials, address)
+        if not is_peer_stopped:
+            peer.server_tls.load_cert_chain(path)
+            await wait_until(lambda: len(credentials.client_contexts) == 1)
+            assert await can_reach(credentials, address)
+    await wait_until(lambda: len(credentials.client_contexts) == 1)
+    assert not await can_connect(credentials, impostor)

@@ -30,6 +30,7 @@ def test_reload_applies_only_a_usable_certificate(
     authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(path)
     tls = TlsSettings(certificate_file=path, key_file=path, ca_file=ca_path)
     config, loop, apply_config = ClusterConfig([CellSettings()], tls=tls), Mock(), Mock()
+    loop.create_task.side_effect = lambda coroutine: coroutine.close()
     monkeypatch.setattr(asyncio, "get_running_loop", lambda: loop)
     reload_on_hangup(config, lambda: config, apply_config, [own_host])
     if own_host is None:  # A gateway's clients can trust another authority.

@@ -42,8 +42,10 @@ class Credentials(msgspec.Struct, eq=False, weakref=True):
     layout: str
     """Both sides must state the same text."""
     server_tls: ssl.SSLContext | None = None
-    client_contexts: dict[bytes, ssl.SSLContext] = {}
-    """By the content of each `ca_file` that the process has loaded, oldest first."""
+    client_contexts: dict[frozenset[bytes], ssl.SSLContext] = {}
+    """By the certificates of each `ca_file` that the process still trusts, oldest first."""
+    peer_addresses: set[str] = set()
+    """Those at which `connect` has authenticated a peer."""
 
 
 class Connection(asyncio.Protocol):
@@ -247,6 +249,7 @@ async def connect(
         raise
     if not connection.is_open:
         raise connection.handshake_error or ConnectionError(f"{address} closed the connection")
+    credentials.peer_addresses.add(address)
     return connection
 
 

@@ -11,8 +11,13 @@ from pathlib import Path
 
 import msgspec
 
-from plas.runtime.config import ClusterConfig, ConfigError
-from plas.runtime.security import check_certificate, is_certificate_valid, renew_credentials
+from plas.runtime.config import ClusterConfig, ConfigError, TlsSettings
+from plas.runtime.security import (
+    check_certificate,
+    expire_authorities,
+    is_certificate_valid,
+    renew_credentials,
+)
 
 RESTART_KEYS = (
     "secret",
@@ -95,6 +100,17 @@ def reload_on_hangup(
     """
     hosts = [None, *filter(None, own_hosts)] if own_hosts else []
     verified_hosts = [h for h in hosts if config.tls and is_certificate_valid(config.tls, h)]
+    loop = asyncio.get_running_loop()
+    expiry_task: asyncio.Task[None] | None = None
+
+    def renew_tls(tls: TlsSettings) -> None:
+        nonlocal expiry_task
+        for host in verified_hosts:
+            check_certificate(tls, host)
+        renew_credentials(tls)
+        if expiry_task is not None:
+            expiry_task.cancel()
+        expiry_task = loop.create_task(expire_authorities())
 
     def report_status(started_at: float, error: str | None) -> None:
         if path := os.environ.get(STATUS_FILE_VARIABLE):
@@ -109,9 +125,7 @@ def reload_on_hangup(
                 logger.warning("%s", message)
             if is_requested or reloaded != config:
                 if reloaded.tls is not None:
-                    for host in verified_hosts:
-                        check_certificate(reloaded.tls, host)
-                    renew_credentials(reloaded.tls)
+                    renew_tls(reloaded.tls)
                 apply_config(reloaded)
                 config = reloaded
                 logger.info("reloaded the configuration")
@@ -120,6 +134,6 @@ def reload_on_hangup(
             logger.error("keeping the previous configuration: %s", error)
         report_status(started_at, message)
 
-    asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload_config)
+    loop.add_signal_handler(signal.SIGHUP, reload_config)
     report_status(0.0, None)  # Without a status, the supervisor relies on the following read.
     reload_config(is_requested=False)  # SIGHUP was ignored while the process started.

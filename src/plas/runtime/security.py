@@ -1,9 +1,12 @@
 """Credentials of a node, and the rule for binding beyond loopback."""
 
+import asyncio
 import ipaddress
+import logging
 import re
 import ssl
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from weakref import WeakSet
@@ -14,6 +17,13 @@ from plas.protocol.base import PROTOCOL_VERSION
 from plas.protocol.rpc import Credentials, split_address
 from plas.runtime.config import ClusterConfig, ConfigError, TlsSettings
 
+PROBE_INTERVAL_S = 1.0
+PROBE_TIMEOUT_S = 1.0
+MAX_PROBE_FAILURES = 60
+"""A peer that fails this many probes in a row, under every trusted authority, counts as gone."""
+
+logger = logging.getLogger(__name__)
+_PEM_CERTIFICATE = re.compile(rb"CERTIFICATE-----([^-]+)-----END")
 _all_credentials: WeakSet[Credentials] = WeakSet()
 """Those of this process that use TLS, which its listeners and links keep while they run."""
 
@@ -46,12 +56,10 @@ def check_listen_address(config: ClusterConfig, address: str) -> None:
 
 def build_tls_contexts(tls: TlsSettings) -> tuple[ssl.SSLContext, ssl.SSLContext]:
     """Return a server context and a client context."""
-    try:
-        server_context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-        server_context.load_cert_chain(tls.certificate_file, tls.key_file)
+    server_context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    _load_certificate(tls, server_context)
+    with _convert_file_errors(tls):
         return server_context, ssl.create_default_context(cafile=tls.ca_file)
-    except OSError as error:
-        raise ConfigError(f"cannot load the TLS files of {tls}: {error}") from error
 
 
 def check_certificate(tls: TlsSettings, host: str | None) -> None:
@@ -98,7 +106,7 @@ def renew_server_context(tls: TlsSettings, context: ssl.SSLContext | None) -> ss
     """Return `context`, or a new one, with the certificate that the files of `tls` now hold."""
     new_context, _ = build_tls_contexts(tls)  # A failed load would leave `context` without a key.
     if context is not None:
-        context.load_cert_chain(tls.certificate_file, tls.key_file)
+        _load_certificate(tls, context)
     return context or new_context
 
 
@@ -110,26 +118,89 @@ def build_credentials(config: ClusterConfig, cell: int) -> Credentials:
     )
     credentials = Credentials(config.secret, layout)
     if config.tls:
-        _load_tls_files(config.tls, credentials)
+        credentials.server_tls, client_context = build_tls_contexts(config.tls)
+        credentials.client_contexts[_read_authorities(config.tls)] = client_context
         _all_credentials.add(credentials)
     return credentials
 
 
 def renew_credentials(tls: TlsSettings) -> None:
-    """Give all `Credentials` of this process the certificate of `tls`, and add its authorities.
+    """Give all `Credentials` of this process the certificate and the authorities of `tls`.
 
-    Earlier authorities remain, because a peer can have rejected its new certificate.
+    If `ca_file` has only lost authorities, no others are trusted from now on. If it has replaced
+    them, a peer can have rejected its new certificate, so they remain for `expire_authorities`.
     """
-    build_tls_contexts(tls)  # Invalid files raise `ConfigError` before any change.
+    _, client_context = build_tls_contexts(tls)  # Invalid files raise before any change.
+    authorities = _read_authorities(tls)
     for credentials in list(_all_credentials):
-        _load_tls_files(tls, credentials)
+        assert credentials.server_tls is not None
+        _load_certificate(tls, credentials.server_tls)
+        contexts = credentials.client_contexts
+        if authorities < next(reversed(contexts)):
+            contexts.clear()
+        contexts.pop(authorities, None)
+        contexts[authorities] = client_context
 
 
-def _load_tls_files(tls: TlsSettings, credentials: Credentials) -> None:
-    _, client_context = build_tls_contexts(tls)
-    authorities = Path(tls.ca_file).read_bytes()
-    credentials.server_tls = renew_server_context(tls, credentials.server_tls)
-    credentials.client_contexts[authorities] = client_context
+async def expire_authorities() -> None:
+    """End the trust in replaced authorities once no peer presents a certificate that needs one."""
+    renewed = [item for item in _all_credentials if len(item.client_contexts) > 1]
+    await asyncio.gather(
+        *(
+            _wait_for_renewal(address, list(credentials.client_contexts.values()))
+            for credentials in renewed
+            for address in credentials.peer_addresses
+        )
+    )
+    for credentials in renewed:
+        credentials.client_contexts = dict([credentials.client_contexts.popitem()])
+    if renewed:
+        logger.info("only the authorities in `tls.ca_file` are trusted from now on")
+
+
+async def _wait_for_renewal(address: str, contexts: list[ssl.SSLContext]) -> None:
+    """Return once the last of `contexts` accepts the peer at `address`, or that peer is gone."""
+    failure_count, has_warned = 0, False
+    while failure_count < MAX_PROBE_FAILURES and not await _probe_peer(address, contexts[-1]):
+        await asyncio.sleep(PROBE_INTERVAL_S)
+        failure_count += 1
+        if any([await _probe_peer(address, context) for context in contexts[:-1]]):
+            if not has_warned:
+                logger.warning("trusting a replaced authority until %s has renewed", address)
+            failure_count, has_warned = 0, True
+
+
+async def _probe_peer(address: str, context: ssl.SSLContext) -> bool:
+    """Return whether a TLS handshake with `address` succeeds."""
+    try:
+        async with asyncio.timeout(PROBE_TIMEOUT_S):
+            transport, _ = await asyncio.get_running_loop().create_connection(
+                asyncio.Protocol, *split_address(address), ssl=context
+            )
+    except OSError:
+        return False
+    transport.abort()
+    return True
+
+
+def _load_certificate(tls: TlsSettings, context: ssl.SSLContext) -> None:
+    with _convert_file_errors(tls):
+        context.load_cert_chain(tls.certificate_file, tls.key_file)
+
+
+def _read_authorities(tls: TlsSettings) -> frozenset[bytes]:
+    """Return the base64 text of each certificate in `ca_file`."""
+    with _convert_file_errors(tls):
+        blocks = _PEM_CERTIFICATE.findall(Path(tls.ca_file).read_bytes())
+    return frozenset(b"".join(block.split()) for block in blocks)
+
+
+@contextmanager
+def _convert_file_errors(tls: TlsSettings) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise ConfigError(f"cannot load the TLS files of {tls}: {error}") from error
 
 
 def parse_protocol_version(layout: bytes) -> int | None:
