@@ -7,8 +7,9 @@
 **Cause.** A TLS transport passes a whole write to its TCP transport, and neither counts that buffer nor pauses.
 
 **Fix.** A large HTTP response is written in pieces of 128 KiB until the transport pauses. The rest counts as unsent.
+At first the frames of an SDK connection were exempt, and so escaped both `gateway.unsent_bytes` and the connection's own
+limit. They now take the same path.
 
-**Cost.** Copies of large TLS responses. Up to about 1 MB per blocked connection remains uncounted, as does what the
-TCP transport of an SDK connection holds.
+**Cost.** Copies of large TLS responses. Up to about 1 MB per blocked connection remains uncounted.
 
 **Test.** tests/http/test_tls_output.py.

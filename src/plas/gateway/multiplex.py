@@ -157,7 +157,7 @@ class Channel(asyncio.Protocol):
         if exchange not in self._exchanges:
             return
         if len(response.body) > MAX_SMALL_BODY_BYTES and (
-            self._response_bytes + self._transport.get_write_buffer_size() > MAX_UNSENT_BYTES
+            self._response_bytes + self._connection.count_unsent_bytes() > MAX_UNSENT_BYTES
         ):
             message = f"the client has not read {MAX_UNSENT_BYTES} bytes of responses; resubmit"
             send_error(exchange, HttpError(503, "responses_unread", message, 0.5))

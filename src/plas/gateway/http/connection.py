@@ -112,7 +112,7 @@ class HttpConnection(asyncio.Protocol):
 
     def write(self, data: bytes) -> None:
         if not self._transport.is_closing():
-            is_large = len(data) > TLS_WRITE_BYTES and self._upgraded_protocol is None
+            is_large = len(data) > TLS_WRITE_BYTES
             if self._tls_output or (is_large and self._transport.get_extra_info("sslcontext")):
                 self._tls_output += data
                 self._write_tls_output()
@@ -163,7 +163,7 @@ class HttpConnection(asyncio.Protocol):
 
     def close_if_idle(self) -> None:
         """Close the connection unless a request is arriving, being handled or being answered."""
-        if not (self.has_open_request() or self.has_unsent_output()):
+        if not (self.has_open_request() or self.has_unsent_output() or self._tls_output):
             self._transport.close()
 
     def has_open_request(self) -> bool:
@@ -175,6 +175,9 @@ class HttpConnection(asyncio.Protocol):
             return False
         unacknowledged_count, _, unsent_bytes = self._read_tcp_info()
         return bool(unacknowledged_count or unsent_bytes or self._is_blocked)
+
+    def count_unsent_bytes(self) -> int:
+        return self._transport.get_write_buffer_size() + len(self._tls_output)
 
     def is_closed_by_client(self) -> bool:
         """This is true even before the transport has read up to the end of the input."""
@@ -203,8 +206,7 @@ class HttpConnection(asyncio.Protocol):
             self._transport.write(data)
 
     def _record_unsent_bytes(self) -> None:
-        unsent_bytes = self._transport.get_write_buffer_size() + len(self._tls_output)
-        self.server.record_unsent_bytes(self, unsent_bytes)
+        self.server.record_unsent_bytes(self, self.count_unsent_bytes())
 
     def _has_waited_through_stall(self) -> bool:
         (age_ms,) = self._read_tcp_info(_LAST_DATA_SENT)
