@@ -166,6 +166,17 @@ def test_redaction_keeps_the_prompt_of_a_program_that_is_evicted_in_its_commit(m
     assert redactor.redact_record(0, batch.number, batch.record, 10)[1] == [(4, 6)]
 
 
+def test_backup_erases_a_prompt_that_a_backup_by_an_earlier_release_has_left(tmp_path):
+    """Release 0.2.0 left the prompt of a call whose commit also deleted its program."""
+    unpack_fixture(tmp_path)
+    with closing(sqlite3.connect(tmp_path / "store-0" / "store.sqlite")) as store, store:
+        store.execute(
+            "UPDATE log SET prompts = CAST(prompts || 'DELETED-TEXT' AS BLOB) WHERE chunk = 0"
+        )
+    back_up_store(None, 0, None, tmp_path / "store-0", tmp_path / "backup")
+    assert find_texts(tmp_path / "backup", ["live-0 step 1", "DELETED-TEXT"]) == ["live-0 step 1"]
+
+
 def test_backup_has_no_text_of_a_partly_trimmed_commit(tmp_path):
     harness = Harness()
     harness.submit("c0", content=b"DELETED-TEXT" * 100_000)

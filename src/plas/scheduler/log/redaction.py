@@ -38,7 +38,9 @@ class LogRedactor:
         """
         commit, is_removed = _decode_commit_record(record), partial(self._is_removed, shard)
         keys = [entry.key for entry in commit.changes + commit.snapshots]
-        if not any(map(is_removed, keys + [prompt[0] for prompt in commit.imported_prompts])):
+        keys += [prompt[0] for prompt in commit.imported_prompts]
+        has_removed_key = any(map(is_removed, keys))
+        if not (has_removed_key or (prompt_bytes and self._can_have_orphaned_prompt(commit))):
             return record, []
         commit.changes = [entry for entry in commit.changes if not is_removed(entry.key)]
         commit.snapshots = [entry for entry in commit.snapshots if not is_removed(entry.key)]
@@ -53,7 +55,15 @@ class LogRedactor:
             if offset > start:
                 erased_ranges.append((start, offset - start))
             start = max(start, offset + length)
-        return encode_record(commit), erased_ranges
+        return encode_record(commit) if has_removed_key else record, erased_ranges
+
+    def _can_have_orphaned_prompt(self, commit: CommitRecord[msgspec.Raw]) -> bool:
+        """A backup by 0.2.0 removed a program's entry, but kept a prompt that had no reference.
+
+        Only commits of 0.1.0 and 0.2.0 lack `written_at`. During a resize, they can also lack the
+        reference to an open call's prompt that is still to be copied.
+        """
+        return commit.written_at is None and not (self.slot_map and self.slot_map.resize)
 
     def _is_removed(self, shard: int, key: str) -> bool:
         slot_map = self.slot_map
