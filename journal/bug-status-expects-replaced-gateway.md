@@ -8,10 +8,14 @@
 **Cause.** Two gateways were listed, two had run at once, and one remained. The death of one of two gateways gives
 the same counts, and addresses cannot be compared, because a node can have another one than the listed one.
 
-**Fix.** Open, with no attempt in code. Resetting the peak at a reload or restart would
-[hide a dead node](bug-status-ignores-dead-standby.md), which is worse than a false alarm.
+**Fix.** A gateway with `--reuse-port` sends a hash of its kernel's boot ID, its network namespace and its listening
+addresses. Gateways with equal hashes count as one, so those of different machines never merge.
 
-**Cost.** The operator must list that gateway only once.
+**Cost.** 17 bytes per ping.
 
-**Test.** The expected failure `test_overlapping_replacement_of_a_gateway_with_two_listed_addresses` in
-`tests/fault_simulation/test_missing_nodes.py`.
+**Open.** An unlisted gateway on another address still raises the peak. The operator must then list the other gateway
+only once. Resetting the peak at a reload or restart would [hide a dead node](bug-status-ignores-dead-standby.md), which is
+worse than a false alarm.
+
+**Test.** `test_overlapping_replacement_of_a_gateway_with_two_listed_addresses` in
+`tests/fault_simulation/test_missing_nodes.py`, and the expected failure after it.

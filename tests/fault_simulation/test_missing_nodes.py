@@ -7,6 +7,8 @@ from unittest.mock import Mock, patch
 import pytest
 
 from plas.cli.status import iterate_problems
+from plas.deploy.data_directory import CONFIG_FILE
+from plas.deploy.launcher import encode_config
 from plas.protocol.wire import Ping
 from plas.runtime.config import CellSettings
 from plas.scheduler.server import host_registry
@@ -67,8 +69,25 @@ def test_node_is_missing_only_if_it_is_listed_and_has_run():
     assert tracker.count_missing_nodes(CellSettings(schedulers=["a:1"])) == {}
 
 
+def test_overlapping_replacement_of_a_gateway_with_two_listed_addresses(start_fleet):
+    fleet = start_fleet()
+    urls = fleet.config.cells[0].gateways
+    urls.append(urls[0].replace("127.0.0.1", "localhost"))
+    (fleet.data_directory / CONFIG_FILE).write_bytes(encode_config(fleet.config))
+    for process in fleet.list_processes("scheduler"):
+        process.send_signal(signal.SIGHUP)
+    replaced, other = fleet.list_processes("gateway")
+    start_node(fleet, "gateway", "replacement")
+    replaced.kill()
+    fleet.simulation.run_for(RESTART_TIMEOUT_S + 5)
+    assert list_problems(fleet) == []
+    other.kill()
+    fleet.simulation.run_for(RESTART_TIMEOUT_S + 5)
+    assert list_problems(fleet) == ["1 of the gateways of cell 0"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it resembles a second gateway")
-def test_overlapping_replacement_of_a_gateway_with_two_listed_addresses():
+def test_unlisted_gateway_has_run_beside_one_with_two_listed_addresses():
     tracker, listed = DepartureTracker(), CellSettings(gateways=["http://a", "http://b"])
     for now, node_ids in enumerate([[1], [1, 2], [2]]):
         tracker.update({Mock(): Ping(node_id=node_id) for node_id in node_ids}, [], now)

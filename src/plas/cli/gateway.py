@@ -8,6 +8,7 @@ import argparse
 import asyncio
 import logging
 import signal
+from hashlib import blake2b
 from pathlib import Path
 
 import uvloop
@@ -54,8 +55,21 @@ async def _run_gateway(config: ClusterConfig, arguments: argparse.Namespace) -> 
         gateway.apply_config,
         own_hosts=[None],
     )
-    await listen(gateway, addresses, arguments.reuse_port)
+    ports = await listen(gateway, addresses, arguments.reuse_port)
+    if arguments.reuse_port:
+        gateway.owners.cells.own_link.directory.listener_id = _build_listener_id(addresses, ports)
     logger.info("listening on %s", ", ".join(addresses))
     configure_garbage_collector()
     retain_free_heap()
     await serve(gateway, drain_requested, [run_monitor() for run_monitor in gateway.monitors])
+
+
+def _build_listener_id(addresses: list[str], ports: list[int]) -> str:
+    """Return a value that is equal only for the same addresses in one network namespace."""
+    try:
+        boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        namespace = Path("/proc/self/ns/net").readlink()
+    except OSError:
+        return ""
+    identity = f"{boot_id} {namespace} {sorted(zip(addresses, ports, strict=True))}"
+    return blake2b(identity.encode(), digest_size=8).hexdigest()

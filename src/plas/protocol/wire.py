@@ -49,6 +49,8 @@ class Ping(Message):
     """The last one that each shard's owner has announced."""
     node_id: int = 0
     """Equal on the connections of one node, which can know a scheduler under two addresses."""
+    listener_id: str = ""
+    """Equal for gateways that share all their ports. Empty for a node that shares none."""
 
 
 class WatchConnection(Message):

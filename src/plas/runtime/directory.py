@@ -82,6 +82,8 @@ class Directory:
     ) -> None:
         """`addresses` are tried beside those of `config` and `slot_maps` until one answers."""
         self.role = role
+        self.listener_id = ""
+        """That of `Ping`."""
         self._config = config
         self._cell = cell
         self._slot_maps = slot_maps
@@ -181,7 +183,7 @@ class Directory:
         ping = Ping(self.role, version, self._host_summary, tick_count * HEARTBEAT_INTERVAL_S)
         if (offset_s := self._clock_offsets_s.get(connection)) is not None:
             ping.echoed_at = time.monotonic() + offset_s
-        ping.node_id = self._node_id
+        ping.node_id, ping.listener_id = self._node_id, self.listener_id
         ping.positions = [
             ShardPosition(shard, owner.restored_at_ms, owner.epoch, owner.commit_number)
             for shard, owner in self._owners.items()

@@ -41,7 +41,8 @@ class DepartureTracker:
             if not times:
                 del self._departure_times[node]
         self._counts = counts
-        gateway_ids = {ping.node_id for ping in pings.values() if ping.role == "gateway"}
+        gateway_pings = (ping for ping in pings.values() if ping.role == "gateway")
+        gateway_ids = {ping.listener_id or ping.node_id for ping in gateway_pings}
         self._role_counts = Counter(scheduler=len(scheduler_addresses), gateway=len(gateway_ids))
         self._peak_role_counts |= self._role_counts
 
