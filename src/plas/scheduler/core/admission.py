@@ -85,7 +85,7 @@ class Admission:
         """Open the call of `request`, or raise `RequestError` and at most renew the program."""
         table = self._enrolment.model_table
         if continues_retired_part(table, program, request):
-            self._programs.record_rejected_call(program, now)
+            self._programs.renew_retention(program, now)
         check_route(table, program, request)
         if request.requires_program and not (program.call_count or program.is_deleted):
             raise RequestError("program_not_found", f"program {program.program_id!r} is unknown")
@@ -177,7 +177,7 @@ class Admission:
                 "the shard is at its limit on programs with an open call, so this call of program "
                 f"{program.program_id!r} was not admitted; submit it again"
             )
-            self._programs.record_rejected_call(program, now)
+            self._programs.renew_retention(program, now)
             raise RequestError("shard_at_capacity", message, retry_after_s)
         if not program.is_live:
             submission.reserve_snapshot(self._commits, program)

@@ -134,7 +134,7 @@ class Programs:
         self._commits.mark_changed(program)
         self.retire_if_done(program, now)
 
-    def record_rejected_call(self, program: Program, now: float) -> None:
+    def renew_retention(self, program: Program, now: float) -> None:
         """Restart the retention of `program`, whose client is still active."""
         if program.key in self.idle or (
             not program.is_live and self._commits.reserve_snapshot(program)

@@ -215,7 +215,7 @@ class RequestHandler:
     def _get_program(self, peer: int, request: calls.Request, program: Program, now: float) -> None:
         is_renewal = type(request) is calls.GetProgram and request.renews_retention
         if is_renewal and not (program.is_finished or program.is_inferred):
-            self._programs.record_rejected_call(program, now)
+            self._programs.renew_retention(program, now)
         scan_length = OPEN_CALL_SCAN_LENGTH * len(program.open_calls)
         submission.reserve_scan(self._commits, program, scan_length)
         state = calls.ProgramState(

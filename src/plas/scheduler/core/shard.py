@@ -3,7 +3,6 @@
 import math
 from collections.abc import Mapping
 from copy import copy
-from itertools import islice
 from typing import cast
 
 import msgspec
@@ -44,10 +43,11 @@ from plas.scheduler.core.hosts import EPOCH_SHIFT, HostLinks
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.loader import ProgramLoader
 from plas.scheduler.core.lookups import Lookups, PendingLookup
-from plas.scheduler.core.programs import Programs, restore_dormant_program
-from plas.scheduler.core.reads import PendingRead
+from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.reports import ReportHandler
 from plas.scheduler.core.requests import RequestHandler
+from plas.scheduler.core.retention import Retention
+from plas.scheduler.core.stalls import StallDetector
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.takeover import ProgramTakeover
 from plas.scheduler.core.tenant_limits import TenantLimits
@@ -65,16 +65,11 @@ from plas.scheduler.resize.exports import Exporter
 from plas.scheduler.resize.imports import Importer
 from plas.scheduler.resize.slot_guard import SlotGuard
 from plas.scheduler.resize.stale_programs import StalePrograms
-from plas.store.interface import Acquisition, Batch, ReadExpired, ReadResult
+from plas.store.interface import Acquisition, Batch, ReadResult
 
 # In wall seconds: how long after a takeover queued calls wait for the known hosts to attach, so
 # that they do not all go to the first one.
 ATTACH_GRACE_S = 0.5
-EXPIRY_BATCH_SIZE = 200
-# In wall seconds: a longer commit restarts the retention period of the programs in memory.
-STALLED_COMMIT_S = 1.0
-# So does a longer interval between two ticks, in which no client could read a result.
-STALLED_TICK_S = 3.0
 
 
 class Shard:
@@ -112,9 +107,9 @@ class Shard:
         self.statistics = statistics = Statistics(counters, time_scale, now)
         self._time_scale = time_scale
         self._ticked_at = now
-        self._commit_stalled_at = -math.inf
         self._holds_calls_until = now + ATTACH_GRACE_S * time_scale
         self._commits = commits = CommitQueue(self.commit_number)
+        self._stalls = StallDetector(commits, time_scale)
         self.limits = limits = copy(limits)
         self.hosts = hosts = HostLinks(index, self.epoch, commits)
         replay = Replay(acquisition.records if acquisition else ())
@@ -267,6 +262,16 @@ class Shard:
                 guard, commits, call_index, programs, lifecycle, aliases, abandoned, self.log_purge
             )
             self._importer = Importer(guard, commits, programs, takeover.take_over_program)
+        self._retention = Retention(
+            commits=commits,
+            programs=programs,
+            lifecycle=lifecycle,
+            loader=self._loader,
+            stalls=self._stalls,
+            guard=guard,
+            exporter=self._exporter if guard else None,
+            time_scale=time_scale,
+        )
         if replay.snapshots:
             lifecycle.runnable_calls.held_calls = {}
         for key, snapshot in replay.snapshots.items():
@@ -350,9 +355,7 @@ class Shard:
     def tick(self, now: float) -> None:
         elapsed_wall_s = (now - self._ticked_at) / self._time_scale
         self._ticked_at = now
-        if elapsed_wall_s > STALLED_TICK_S:
-            self._commit_stalled_at = now
-        self._detect_stalled_commit(now)
+        self._stalls.tick(elapsed_wall_s, now)
         self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)
         self._capacity.record_engines(now)
         self.lifecycle.runnable_calls.expire_deferrals()
@@ -381,58 +384,15 @@ class Shard:
         max_live_count = self.limits.live_programs_per_engine * max(engine_count, 1)
         is_attaching = self._enrolment.is_attaching(now)
         self.programs.evict_idle(
-            math.inf if is_attaching else max_live_count, self._commit_stalled_at, now
+            math.inf if is_attaching else max_live_count, self._stalls.stalled_at, now
         )
-
-    def _detect_stalled_commit(self, now: float) -> None:
-        """Other shards can fill the driver's pipeline, so that the open transaction stalls too."""
-        transaction, in_flight = self._commits.transaction, self._commits.in_flight
-        if transaction.programs and not transaction.started_at:
-            transaction.started_at = now  # The start of its commit replaces this.
-        started_at = (in_flight[0] if in_flight else transaction).started_at or now
-        if now - started_at > STALLED_COMMIT_S * self._time_scale:
-            self._commit_stalled_at = now
 
     def expire_programs(self, updated_before_unix_s: int, clock_lead_s: int = 0) -> None:
         """Delete some of the idle and dormant programs last changed before the given time.
 
         The shard's clock is `clock_lead_s` ahead of the clock of that time.
         """
-        if not (self._guard and self._guard.is_resizing()):
-            self._expire_idle_programs((updated_before_unix_s + clock_lead_s) * self._time_scale)
-        read = ReadExpired(updated_before_unix_s, EXPIRY_BATCH_SIZE)
-
-        def delete_programs(result: ReadResult, now: float) -> None:
-            if self._guard and self._guard.is_resizing():
-                return  # An exported row must not change, and an imported one must not vanish.
-            has_deleted = False
-            for stored in result.programs:
-                key = stored.key
-                is_in_use = key in self.programs.by_key or key in self._loader.loading
-                if is_in_use or self.has_uncommitted_change(key):
-                    continue
-                if self._guard and self._guard.is_stale(key):
-                    # A tombstone would replace the other shard's program at its import.
-                    self._exporter.drop_program(key, ReadResult([stored]))
-                else:
-                    self.lifecycle.delete_program(restore_dormant_program(stored, now), now)
-                has_deleted = True
-            if has_deleted:
-                self._commits.reads.add(PendingRead("", "", read, delete_programs))
-
-        self._commits.reads.add(PendingRead("", "", read, delete_programs))
-
-    def _expire_idle_programs(self, active_before: float) -> None:
-        delivered = (item for item in self.programs.idle.values() if not item.abandonments)
-        for program in list(islice(delivered, EXPIRY_BATCH_SIZE)):
-            readable_at = max(program.last_active_at, self._commit_stalled_at)
-            # A finished program is about to get a row, which has the time of its end.
-            is_due = readable_at < active_before and program.expects_calls()
-            is_due &= program.key not in self._loader.loading
-            # The commit of a claim also reads the result.
-            is_due = is_due and not self.has_uncommitted_change(program.key)
-            if is_due and self._commits.reserve_snapshot(program):
-                self.lifecycle.delete_program(program, self._ticked_at)
+        self._retention.expire_programs(updated_before_unix_s, clock_lead_s, self._ticked_at)
 
     def has_uncommitted_change(self, key: str) -> bool:
         return self._commits.has_uncommitted_change(key)
@@ -477,7 +437,7 @@ class Shard:
             had_servers=self.hosts.had_servers,
             context_tokens=self._capacity.context_tokens.get_maximum(),
             context_lost_at=self._capacity.context_tokens.get_superseded_time(),
-            commit_stalled_at=self._commit_stalled_at,
+            commit_stalled_at=self._stalls.stalled_at,
             time_scale=self._time_scale,
         )
         return log.build_batch(transaction, self.programs.live, shard_record, wall_time)
