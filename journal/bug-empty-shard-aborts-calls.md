@@ -9,16 +9,14 @@ server, their streams could end in `stream_diverged`.
 the longest call, so the host aborted the donor engine's attempts.
 
 **Fix.** The owner confirms with `DrainStarted` that it sends the engine no more calls. The host then adds the engine to
-the empty shard, and leaves a `MovedEngine` in the former one, which forwards the commands and reports of the remaining
-attempts. An engine that is already draining can move in the same way. Attempt IDs include the shard's index.
+the empty shard, and each shard uses it through an `EngineView` that shows only its own attempts. Attempt IDs include the
+shard's index.
 
-**Cost.** One more command in the protocol. The new shard's placement does not count the remaining attempts. An engine can
-only be suspended as a whole, so they are aborted if the new shard gives no lease for 30 s or, on a simulated engine, if
-their own lease ends. Both need a second fault before those calls end.
+**Cost.** One more command in the protocol. The new shard's placement does not count the remaining attempts.
 
-**Regression**, found by a second model. After a second failure, a donor drained an engine that could not move again yet,
-and the empty shard waited for long calls. Such an engine is no longer drained. If no other one arrives in 5 s, its former
-shard's attempts are aborted, so that it can move.
+**Later finds**, by a second model. The engine could only be suspended as a whole, so the former shard's attempts were
+aborted if either lease ended. Now only the attempts of a shard without a lease are suspended. On a simulated engine they
+give up their slots and cache meanwhile, and recompute their output. The engine also could not
+[move again](bug-donors-fill-same-shard.md).
 
 **Tests.** tests/fault_simulation/test_empty_shards.py, on simulated engines and on servers.
-`test_attempts_outlast_a_lost_lease_during_the_move` is expected to fail.

@@ -1,6 +1,8 @@
 """A shard that has lost all of its engines takes one whose attempts go on."""
 
 import asyncio
+import random
+from contextlib import ExitStack
 from unittest import mock
 from unittest.mock import Mock
 
@@ -8,8 +10,10 @@ import pytest
 from msgspec.structs import replace
 
 from plas.engine.host.group import EngineGroup
-from plas.engine.host.moved_engine import SUSPENSION_TIMEOUT_S
+from plas.engine.host.rebalancing import Rebalancer
 from plas.engine.host.server import EngineHost
+from plas.protocol.engines import Dispatch
+from plas.protocol.settings import HOST_LEASE_S
 from tests.fault_simulation import test_stale_stores
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.fleet.servers import ServerDeployment
@@ -31,6 +35,13 @@ def build_server_request(method, path, headers, body):
     return Request(method, path, headers, body)
 
 
+def withhold_lease(group):
+    def handle_frame(frame, now):
+        EngineGroup.handle_frame(group, replace(frame, echoed_sent_at=None), now)
+
+    return mock.patch.object(group, "handle_frame", handle_frame)
+
+
 class Scenario:
     """Two shards with two engines each run long calls, and then both engines of shard 1 fail."""
 
@@ -49,7 +60,7 @@ class Scenario:
                 host._groups[1].fail_engine(index, "crashed")
         self.run_for(5)
         [self.host] = [host for host in self.hosts if host._groups[1].engines]
-        [self.engine] = self.host._groups[1].engines.values()
+        [self.engine] = [moved.engine for moved in self.host._moves.by_index.values()]
         assert self.engine.spec.engine in self.host._groups[0].draining
 
     def list_running_ids(self):
@@ -58,15 +69,10 @@ class Scenario:
 
     def list_moved_work(self):
         work = self.engine.get_work(self.host.clock.get_time())
-        return [item for item in work if item.attempt_id in self.attempt_ids]
+        return [item.service_us for item in work if item.attempt_id in self.attempt_ids]
 
     def withhold_lease(self, shard):
-        group = self.host._groups[shard]
-
-        def handle_frame(frame, now):
-            EngineGroup.handle_frame(group, replace(frame, echoed_sent_at=None), now)
-
-        return mock.patch.object(group, "handle_frame", handle_frame)
+        return withhold_lease(self.host._groups[shard])
 
     def drop_messages(self, shard, duration_s):
         group = self.host._groups[shard]
@@ -83,7 +89,7 @@ class Scenario:
 
 
 @pytest.fixture(params=[Fleet, ServerFleet])
-def scenario(request, start_fleet, monkeypatch):
+def fleet_and_hosts(request, start_fleet, monkeypatch):
     hosts, run = [], EngineHost.run
     monkeypatch.setattr(EngineHost, "run", lambda host: hosts.append(host) or run(host))
     monkeypatch.setattr(
@@ -94,7 +100,91 @@ def scenario(request, start_fleet, monkeypatch):
     )
     if request.param is ServerFleet:
         monkeypatch.setattr(test_stale_stores, "Request", build_server_request)
-    return Scenario(start_fleet(fleet_type=request.param), hosts)
+    return start_fleet(fleet_type=request.param), hosts
+
+
+@pytest.fixture
+def scenario(fleet_and_hosts):
+    return Scenario(*fleet_and_hosts)
+
+
+def test_attempts_outlast_two_donors_that_fill_the_same_shard(fleet_and_hosts, monkeypatch):
+    def list_groups(shard):
+        return [host._groups[shard] for host in hosts if host._groups]
+
+    def list_running_ids():
+        groups = [*list_groups(0), *list_groups(1)]
+        return {item for group in groups for item in group.dispatches.keys() - group.results.keys()}
+
+    def start_long_calls(call_id):
+        fleet.send_requests("PUT", f"/calls/{call_id}?wait_s=0", program_ids, tokens=10_000)
+        run_for(2)
+
+    fleet, hosts = fleet_and_hosts
+    run_for, program_ids = fleet.simulation.run_for, [f"long{index}" for index in range(12)]
+    fleet.start_resize(1, 3, 3)
+    run_for(60)
+    fleet.run_calls("first", program_ids)
+    with monkeypatch.context() as patch:
+        patch.setattr(Rebalancer, "plan_drains", lambda *_, **__: {})
+        patch.setattr(Rebalancer, "choose_donor", lambda *_: None)
+        for host in (host for host in hosts if host._groups):
+            for engine in [*host._groups[1].engines.values(), *host._groups[2].engines.values()]:
+                with mock.patch.object(host, "_schedule_flush"):
+                    host.remove_engine(engine, "crashed")
+                    host.add_engine(engine, 0)
+        run_for(2)
+        start_long_calls("c0")
+        patch.setattr(Rebalancer, "list_empty_shards", lambda *_: [1])
+        engines = [(group, index) for group in list_groups(0) for index in group.engines]
+        for group, index in engines[:2]:
+            group.drain_engine(index, is_rebalancing=True)
+        run_for(1)
+        start_long_calls("c1")
+    moves = [moved for host in hosts for moved in host._moves.by_index.values()]
+    assert len(moves) == 2
+    for group in [*list_groups(0), *list_groups(1)]:
+        assert {dispatch.engine for dispatch in group.dispatches.values()} == set(group.engines)
+    attempt_ids = list_running_ids()
+    run_for(15)
+    assert any(group.dispatches for group in list_groups(2))
+    assert attempt_ids <= list_running_ids()
+    for call_id in ("c0", "c1"):
+        results = fleet.send_requests("GET", f"/calls/{call_id}?wait_s=190", program_ids)
+        assert {type(text) for text in results.values()} == {str}
+    run_for(2)
+    assert not any(host._moves.by_index for host in hosts)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_random_moves_and_lost_leases_repeat_no_call(fleet_and_hosts, monkeypatch, seed):
+    def record_dispatch(group, command, now):
+        if isinstance(command, Dispatch):
+            attempt_numbers.add(command.attempt)
+        handle_command(group, command, now)
+
+    fleet, hosts = fleet_and_hosts
+    rng, attempt_numbers, handle_command = random.Random(seed), set(), EngineGroup._handle_command
+    fleet.start_resize(1, 3, 5)
+    fleet.simulation.run_for(60)
+    groups = [group for host in hosts for group in host._groups.values()]
+    program_ids, view_counts = [f"long{index}" for index in range(40)], set()
+    monkeypatch.setattr(EngineGroup, "_handle_command", record_dispatch)
+    monkeypatch.setattr(Rebalancer, "list_empty_shards", lambda *_: [rng.randrange(3)])
+    for program_id in program_ids:
+        fleet.send_requests("PUT", "/calls/c0?wait_s=0", [program_id], rng.randrange(1, 5000))
+        for group in rng.sample(groups, len(groups) // 2):
+            for index in group.list_movable_engines():
+                group.drain_engine(index, is_rebalancing=True)
+        with ExitStack() as stack:
+            for group in rng.sample(groups, rng.randrange(len(groups))):
+                stack.enter_context(withhold_lease(group))
+            fleet.simulation.run_for(rng.choice([0.01, 0.3, 1, 5]))
+        view_counts |= {len(item.views) for host in hosts for item in host._moves.by_index.values()}
+    results = fleet.send_requests("GET", "/calls/c0?wait_s=190", program_ids)
+    assert {type(text) for text in results.values()} == {str}
+    assert attempt_numbers == {1}
+    assert 3 in view_counts
 
 
 def test_both_shards_serve_and_no_attempt_of_the_donor_ends(scenario):
@@ -113,16 +203,19 @@ def test_attempts_outlast_a_new_attachment(scenario, shard):
     scenario.check_completion()
 
 
-@pytest.mark.parametrize("scenario", [Fleet], indirect=True)
-@pytest.mark.parametrize(("shard", "duration_s"), [(0, 3.9), (1, SUSPENSION_TIMEOUT_S + 5)])
-def test_attempts_neither_run_nor_stall_without_a_lease(scenario, shard, duration_s):
-    [moved] = scenario.host._moves.by_index.values()
-    scenario.drop_messages(shard, duration_s)
-    assert moved.attempt_ids.isdisjoint(scenario.list_running_ids())
+@pytest.mark.parametrize("fleet_and_hosts", [Fleet], indirect=True)
+@pytest.mark.parametrize("shard", [0, 1])
+def test_attempts_run_exactly_while_their_own_shard_has_a_lease(scenario, shard):
+    with scenario.withhold_lease(shard):
+        scenario.run_for(HOST_LEASE_S)
+        earlier_service_us = scenario.list_moved_work()
+        scenario.run_for(35)
+        pairs = zip(earlier_service_us, scenario.list_moved_work(), strict=True)
+        assert {earlier == later for earlier, later in pairs} == {shard == 0}
     scenario.check_completion()
 
 
-@pytest.mark.parametrize("duration_s", [5, SUSPENSION_TIMEOUT_S + 10])
+@pytest.mark.parametrize("duration_s", [5, 40])
 @pytest.mark.parametrize("first_shard", [0, 1])
 def test_attempts_outlast_an_outage_of_both_shards(scenario, first_shard, duration_s):
     """The lease of `first_shard` ends earlier than the other one, and returns later."""
@@ -133,7 +226,9 @@ def test_attempts_outlast_an_outage_of_both_shards(scenario, first_shard, durati
         work = scenario.list_moved_work()
         scenario.run_for(1)
         assert not scenario.host._groups[1 - first_shard].is_suspended
-        assert scenario.engine.spec.is_server or work == scenario.list_moved_work() != []
+        if not scenario.engine.spec.is_server:
+            assert work
+            assert (work == scenario.list_moved_work()) == (first_shard == 0)
     scenario.run_for(2)
     assert scenario.attempt_ids <= scenario.list_running_ids()
     scenario.check_completion()
@@ -161,7 +256,7 @@ def test_attempts_outlast_a_drain_of_the_new_shard(scenario):
     scenario.check_completion()
 
 
-@pytest.mark.parametrize("scenario", [Fleet], indirect=True)
+@pytest.mark.parametrize("fleet_and_hosts", [Fleet], indirect=True)
 def test_failure_of_the_engine_retries_the_calls_of_both_shards(scenario, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(scenario.host, "_schedule_flush", lambda: None)
@@ -173,7 +268,7 @@ def test_failure_of_the_engine_retries_the_calls_of_both_shards(scenario, monkey
     scenario.check_completion()
 
 
-@pytest.mark.parametrize("scenario", [Fleet], indirect=True)
+@pytest.mark.parametrize("fleet_and_hosts", [Fleet], indirect=True)
 def test_empty_shard_gets_an_engine_that_is_still_in_an_earlier_move(scenario, monkeypatch):
     [host] = [
         host for host in scenario.hosts if host._groups[0].engines and host is not scenario.host
@@ -187,18 +282,15 @@ def test_empty_shard_gets_an_engine_that_is_still_in_an_earlier_move(scenario, m
     monkeypatch.setattr(host._groups[1], "list_movable_engines", list)
     scenario.run_for(12)
     assert scenario.host._groups[0].list_movable_engines() == [scenario.engine.spec.engine]
+    assert scenario.list_moved_work()
     scenario.check_completion()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an engine is suspended as a whole")
-@pytest.mark.parametrize("scenario", [Fleet], indirect=True)
-@pytest.mark.parametrize(("shard", "duration_s"), [(0, 3.9), (1, SUSPENSION_TIMEOUT_S + 5)])
+@pytest.mark.parametrize(("shard", "duration_s"), [(0, 3.9), (1, 35)])
 def test_attempts_outlast_a_lost_lease_during_the_move(scenario, shard, duration_s):
-    [moved] = scenario.host._moves.by_index.values()
     scenario.drop_messages(shard, duration_s)
-    if scenario.attempt_ids.isdisjoint(scenario.list_running_ids()):
-        pytest.fail("the attempts on the donor's other engine must still run")
-    assert moved.attempt_ids <= scenario.list_running_ids()
+    assert scenario.attempt_ids <= scenario.list_running_ids()
+    scenario.check_completion()
 
 
 @pytest.mark.parametrize("failed_engine_count", [1, 2])

@@ -48,6 +48,14 @@ class Engine(Protocol):
 
 
 @runtime_checkable
+class MovableEngine(Engine, Protocol):
+    """An engine that can move to another shard while it has attempts. A guest cannot."""
+
+    def set_suspended_attempts(self, attempt_ids: set[int], now: float) -> None:
+        """Suspend only these attempts, and release the others. `resume` does not release them."""
+
+
+@runtime_checkable
 class PromptCounter(Protocol):
     """An engine that has its own tokenizer, as each one with `EngineSpec.is_server` does."""
 

@@ -101,6 +101,7 @@ class ServerEngine:
         self._is_generic = info.kind == "generic"
         self._attempts: dict[int, Attempt] = {}
         self._waiting: dict[int, Attempt] = {}
+        self._suspended_ids: set[int] = set()
         self.is_suspended = self._is_faulty = False
         self._next_review_at = math.inf
         self._status_reporter = StatusReporter(self.spec, self.requests)
@@ -285,6 +286,10 @@ class ServerEngine:
         self.is_suspended = False
         self.advance(now)
 
+    def set_suspended_attempts(self, attempt_ids: set[int], now: float) -> None:
+        self._suspended_ids = attempt_ids
+        self.advance(now)
+
     def _add_report(self, report: Progress | Finished) -> None:
         if (guest := self._guests.get(report.engine)) is None:
             self.reports.append(report)
@@ -311,7 +316,8 @@ class ServerEngine:
             if attempt.conversation is None or attempt.needs_grant():
                 continue
             owner = self._guests.get(attempt.dispatch.engine, self)
-            if owner.is_suspended or is_excluded_by_reserve(attempt, requests):
+            is_suspended = owner.is_suspended or attempt.dispatch.attempt_id in self._suspended_ids
+            if is_suspended or is_excluded_by_reserve(attempt, requests):
                 continue
             if not (requests.has_free_slot() or self._preempt_request(attempt, now)):
                 return

@@ -27,7 +27,6 @@ from plas.protocol.engines import (
     ReportFrame,
     Snapshot,
     Stream,
-    Work,
 )
 from plas.protocol.settings import DISCONNECTED_HOST_LEASE_S, HOST_LEASE_S
 
@@ -63,7 +62,7 @@ class EngineGroup:
         self._unconditional_drains: set[int] = set()
         """The part of `draining` that leaves even if the shard has no other engine."""
         self.moved_engines: dict[int, MovedEngine] = {}
-        """By index, the engines that have joined while they ran attempts of another shard."""
+        """By index, the engines that also have attempts of another shard."""
         self.drained: list[Engine] = []
         """Engines that have left the shard. The driver empties this list."""
         self.dispatches: dict[int, Dispatch] = {}
@@ -82,7 +81,7 @@ class EngineGroup:
         self._sent_count = 0
         self._received_count = 0
         self._last_received_at = -math.inf
-        self._lease_started_at = self._lease_expires_at = -math.inf
+        self._lease_started_at = self.lease_expires_at = -math.inf
         self._progress_reported_at = -math.inf
         self._events: list[tuple[float, int]] = []
         self._scheduled_at: dict[int, float] = {}
@@ -94,12 +93,12 @@ class EngineGroup:
 
     def measure_suspension_s(self, now: float) -> float:
         """Return the wall seconds since the lease ended, or 0 while the engines work."""
-        return max(0.0, now - self._lease_expires_at) / self._time_scale
+        return max(0.0, now - self.lease_expires_at) / self._time_scale
 
     def has_stable_lease(self, now: float) -> bool:
         """Return whether the lease covers `LEASE_SKEW_S` before and after `now`."""
         skew_s = LEASE_SKEW_S * self._time_scale
-        return self._lease_started_at + skew_s <= now <= self._lease_expires_at - skew_s
+        return self._lease_started_at + skew_s <= now <= self.lease_expires_at - skew_s
 
     def add_engine(self, engine: Engine, now: float) -> None:
         """Add an engine that is not suspended."""
@@ -110,23 +109,18 @@ class EngineGroup:
             engine.suspend(now)
         self.collect_reports(engine)
 
-    def replace_engine(self, engine: Engine, now: float) -> None:
-        """Let `engine`, which is not suspended, continue the attempts of the one with its index."""
-        self.engines[engine.spec.engine] = engine
-        if self.is_suspended:
-            engine.suspend(now)
-        self._scheduled_at.pop(engine.spec.engine, None)
+    def replace_engine(self, previous: Engine, engine: Engine) -> None:
+        """Let `engine` continue the attempts of `previous`, whose index and suspension it has."""
+        if previous in self.drained:
+            self.drained[self.drained.index(previous)] = engine
+        else:
+            self.engines[engine.spec.engine] = engine
         self.collect_reports(engine)
 
-    def owns_attempt(self, work: Work) -> bool:
-        dispatch = self.dispatches.get(work.attempt_id)
-        return dispatch is not None and dispatch.engine == work.engine and not self._is_moved(work)
-
-    def snapshot_own_attempts(self, engine: Engine, now: float) -> list[Progress]:
-        """Report the other attempts as usual, because the engine counts their output as sent."""
-        attempts = engine.snapshot_attempts(now)
-        engine.reports.extend(item for item in attempts if not self.owns_attempt(item))
-        return list(filter(self.owns_attempt, attempts))
+    def list_running_ids(self, index: int) -> set[int]:
+        """Return the IDs of the engine's unfinished attempts."""
+        attempt_ids = self.dispatches.keys() - self.results.keys()
+        return {item for item in attempt_ids if self.dispatches[item].engine == index}
 
     def list_movable_engines(self) -> list[int]:
         indexes = self.engines.keys() - self.draining
@@ -139,6 +133,11 @@ class EngineGroup:
             self._unconditional_drains.add(index)
         self._reports.append(EngineDraining(index, is_rebalancing))
 
+    def cancel_drain(self, index: int, now: float) -> None:
+        """Offer the engine again in a new generation, which fences a delayed `Drained`."""
+        self._forget_drain(index)
+        self.handle_owner_change(True, now)
+
     def abort_attempts(self, index: int, now: float) -> None:
         """End the engine's attempts. The owner retries their calls from their checkpoints."""
         for attempt_id, dispatch in self.dispatches.items():
@@ -150,11 +149,17 @@ class EngineGroup:
         for index in list(self.engines):
             self.draining.add(index)
             self.abort_attempts(index, now)
-            running_ids = self.dispatches.keys() - self.results.keys()
-            if all(self.dispatches[attempt_id].engine != index for attempt_id in running_ids):
+            if not self.list_running_ids(index):
                 self._handle_command(Drained(index), now)
         for result in list(self.results.values()):
             self._handle_command(Acknowledge(result.engine, result.attempt_id), now)
+
+    def discard_engine(self, engine: Engine, reason: str) -> None:
+        """Remove `engine` from `drained`, or else fail it."""
+        if engine in self.drained:
+            self.drained.remove(engine)
+        else:
+            self.fail_engine(engine.spec.engine, reason)
 
     def fail_engine(self, index: int, reason: str) -> None:
         """Remove an engine that has stopped. Its unfinished attempts are lost."""
@@ -172,8 +177,8 @@ class EngineGroup:
         if is_connected:
             self._send_hello()
         else:
-            self._lease_expires_at = min(
-                self._lease_expires_at, now + DISCONNECTED_HOST_LEASE_S * self._time_scale
+            self.lease_expires_at = min(
+                self.lease_expires_at, now + DISCONNECTED_HOST_LEASE_S * self._time_scale
             )
 
     def handle_frame(self, frame: CommandFrame, now: float) -> None:
@@ -195,16 +200,16 @@ class EngineGroup:
             self._handle_command(command, now)
         if frame.echoed_sent_at is not None:
             expires_at = frame.echoed_sent_at + HOST_LEASE_S * self._time_scale
-            if expires_at > self._lease_expires_at:
-                self._lease_expires_at = expires_at
-            if self.is_suspended and now < self._lease_expires_at:
+            if expires_at > self.lease_expires_at:
+                self.lease_expires_at = expires_at
+            if self.is_suspended and now < self.lease_expires_at:
                 self._resume_engines(now)
 
     def advance(self, now: float) -> None:
         """Run every engine event that is due, but none after the end of the lease."""
         if self.is_suspended:
             return
-        until = now if now < self._lease_expires_at else self._lease_expires_at
+        until = now if now < self.lease_expires_at else self.lease_expires_at
         events, scheduled_at = self._events, self._scheduled_at
         while events and events[0][0] <= until:
             event_at, index = heapq.heappop(events)
@@ -223,9 +228,9 @@ class EngineGroup:
     def collect_reports(self, engine: Engine) -> None:
         """Take the reports of an engine that has changed. A real engine changes by itself."""
         index = engine.spec.engine
-        if (moved := self.moved_engines.get(index)) is not None:
-            moved.take_reports()
-            moved.source.collect_reports(moved)
+        if (moved := self.moved_engines.get(index)) is not None and engine is moved.engine:
+            moved.route_reports()
+            return
         if engine.reports:
             for report in engine.reports:
                 if type(report) is Finished:
@@ -271,10 +276,10 @@ class EngineGroup:
             engine.report_progress(now, min_interval_s, streaming_only)
             self.collect_reports(engine)
 
-    def _is_moved(self, message: Work | Dispatch) -> bool:
-        """Return whether `message` has the attempt ID of a former shard of its engine."""
-        moved = self.moved_engines.get(message.engine)
-        return moved is not None and message.attempt_id in moved.attempt_ids
+    def _is_id_in_use(self, dispatch: Dispatch) -> bool:
+        """Return whether the engine has an attempt of another shard with the ID of `dispatch`."""
+        moved = self.moved_engines.get(dispatch.engine)
+        return moved is not None and moved.find_view(dispatch.attempt_id) is not None
 
     def _send_hello(self) -> None:
         self._send(Hello(self.shard, self._host, self._incarnation, self.generation))
@@ -292,7 +297,7 @@ class EngineGroup:
         attempts: list[Progress | Finished] = []
         self._reports = []
         for engine in self.engines.values():
-            attempts += self.snapshot_own_attempts(engine, now)
+            attempts += engine.snapshot_attempts(now)
             self.collect_reports(engine)
         attempts += self.results.values()
         specs = [engine.spec for engine in self.engines.values()]
@@ -326,7 +331,7 @@ class EngineGroup:
                 self._streaming_engines[command.attempt_id] = command.engine
             if engine is None:
                 self._end_without_engine(command, "the engine has left", was_started=False)
-            elif self.moved_engines and self._is_moved(command):
+            elif self.moved_engines and self._is_id_in_use(command):
                 self._end_without_engine(command, "the attempt ID is in use", was_started=False)
                 return
         elif isinstance(command, Stream) and command.attempt_id in self.dispatches:
@@ -348,10 +353,13 @@ class EngineGroup:
 
     def _remove_engine(self, index: int) -> None:
         del self.engines[index]
+        self._scheduled_at.pop(index, None)
+        self._forget_drain(index)
+
+    def _forget_drain(self, index: int) -> None:
         self.draining.discard(index)
         self.confirmed_drains.discard(index)
         self._unconditional_drains.discard(index)
-        self._scheduled_at.pop(index, None)
 
     def _end_without_engine(self, dispatch: Dispatch, reason: str, was_started: bool) -> None:
         result = self.results[dispatch.attempt_id] = Finished(

@@ -96,7 +96,7 @@ class Ledger:
         group.advance(now)
         work: list[Work] = []
         for engine in group.engines.values():
-            work += (item for item in engine.get_work(now) if group.owns_attempt(item))
+            work += engine.get_work(now)
             group.collect_reports(engine)
         self.record_reports(group, [*work, *group.results.values()], now)
         recorded_service_us = self._recorded_service_us[group.shard]

@@ -1,105 +1,138 @@
-"""An engine that has moved to another shard before the attempts of its former shard have ended."""
+"""An engine that has moved to another shard before the attempts of its former shards have ended."""
 
-import math
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
-from plas.engine.interface import Engine
-from plas.protocol.engines import Dispatch, EngineCommand, EngineReport, Progress, Work
+from plas.engine.interface import Engine, MovableEngine, PromptCounter
+from plas.protocol.engines import (
+    CountPrompt,
+    Dispatch,
+    EngineCommand,
+    EngineReport,
+    Finished,
+    Progress,
+    Work,
+)
 
 if TYPE_CHECKING:
     from plas.engine.host.group import EngineGroup
 
-SUSPENSION_TIMEOUT_S = 30.0
-"""Wall seconds for which the former shard's attempts wait for a lease of the engine's new shard."""
+
+class EngineView:
+    """The `Engine` through which `group` uses a `MovedEngine`. It shows only its own attempts."""
+
+    def __init__(self, moved: "MovedEngine", group: "EngineGroup") -> None:
+        self.spec = moved.engine.spec
+        self.reports: list[EngineReport] = []
+        self.moved = moved
+        self.group = group
+        self.is_suspended = group.is_suspended
+        self.attempt_ids = group.list_running_ids(self.spec.engine)
+
+    @property
+    def next_event_at(self) -> float:
+        return self.moved.engine.next_event_at
+
+    def handle_command(self, command: EngineCommand, now: float) -> None:
+        with self.moved.use_engine(now) as now:
+            self.moved.engine.handle_command(command, now)
+            if isinstance(command, Dispatch):
+                self.attempt_ids.add(command.attempt_id)
+                self.moved.apply_suspensions(now)
+
+    def count_prompt(self, command: CountPrompt) -> None:
+        if self is self.moved.views[-1] and isinstance(self.moved.engine, PromptCounter):
+            self.moved.engine.count_prompt(command)
+
+    def advance(self, now: float) -> None:
+        with self.moved.use_engine(now) as now:
+            self.moved.engine.advance(now)
+
+    def report_progress(self, now: float, min_interval_s: float, streaming_only: bool) -> None:
+        with self.moved.use_engine(now) as now:
+            self.moved.engine.report_progress(now, min_interval_s, streaming_only)
+
+    def snapshot_attempts(self, now: float) -> list[Progress]:
+        """Report the other attempts as usual, because the engine counts their output as sent."""
+        engine, own_ids = self.moved.engine, self.attempt_ids
+        with self.moved.use_engine(now) as now:
+            attempts = engine.snapshot_attempts(now)
+            engine.reports.extend(item for item in attempts if item.attempt_id not in own_ids)
+        return [item for item in attempts if item.attempt_id in own_ids]
+
+    def get_work(self, now: float) -> list[Work]:
+        with self.moved.use_engine(now) as now:
+            work = self.moved.engine.get_work(now)
+        return [item for item in work if item.attempt_id in self.attempt_ids]
+
+    def suspend(self, now: float) -> None:
+        with self.moved.use_engine(now) as now:
+            self.is_suspended = True
+            self.moved.apply_suspensions(now)
+
+    def resume(self, now: float) -> None:
+        with self.moved.use_engine(now) as now:
+            self.is_suspended = False
+            self.moved.apply_suspensions(now)
 
 
 class MovedEngine:
-    """The `Engine` that replaces `engine` in `source` until its drain ends.
+    """Runs each attempt under the lease of its own shard."""
 
-    `destination` advances and suspends `engine`, and passes on the reports of `source`'s attempts.
-    """
-
-    next_event_at = math.inf
-
-    def __init__(self, engine: Engine, source: "EngineGroup", destination: "EngineGroup") -> None:
-        self.spec = engine.spec
-        self.reports: list[EngineReport] = []
+    def __init__(self, engine: MovableEngine, now: float) -> None:
         self.engine = engine
-        self.source = source
-        self.destination = destination
-        self._is_awaiting_lease = False
-        self.attempt_ids = {
-            attempt_id
-            for attempt_id, dispatch in source.dispatches.items()
-            if dispatch.engine == engine.spec.engine
-        }
+        self.views: list[EngineView] = []
+        """The last one is that of the current shard. The others are draining."""
+        self._used_at = now
 
-    def take_reports(self) -> None:
-        """Move the reports of `attempt_ids` from `engine.reports` to `reports`."""
-        reports = self.engine.reports.copy()
-        self.engine.reports.clear()
-        for report in reports:
-            is_own = isinstance(report, Work) and report.attempt_id in self.attempt_ids
-            (self.reports if is_own else self.engine.reports).append(report)
+    def add_view(self, group: "EngineGroup") -> EngineView:
+        self.views.append(view := EngineView(self, group))
+        group.moved_engines[view.spec.engine] = self
+        return view
 
-    def enforce_leases(self, now: float) -> None:
-        """Abort the attempts if necessary, because an engine can only be suspended as a whole.
+    def remove_view(self, view: EngineView) -> None:
+        self.views.remove(view)
+        del view.group.moved_engines[view.spec.engine]
 
-        An outage of both shards needs no abort. The requests of a real server outlast a lease
-        anyway, and their grants cover them.
+    def find_view(self, attempt_id: int) -> EngineView | None:
+        return next((view for view in self.views if attempt_id in view.attempt_ids), None)
+
+    @contextmanager
+    def use_engine(self, now: float) -> Iterator[float]:
+        """Apply the leases that end before `now`, yield the engine's time, and route its reports.
+
+        That time can exceed `now`, because each group catches up by itself.
         """
-        source, destination = self.source, self.destination
-        source.advance(now)
-        destination.advance(now)
-        is_stalled = destination.measure_suspension_s(now) > SUSPENSION_TIMEOUT_S
-        needs_lease = source.is_suspended and not self.spec.is_server
-        if (is_stalled and source.has_stable_lease(now)) or (
-            needs_lease and destination.has_stable_lease(now)
-        ):
-            source.abort_attempts(self.spec.engine, now)
-        was_awaiting_lease = self._is_awaiting_lease
-        self._is_awaiting_lease = needs_lease and not self.attempt_ids.isdisjoint(
-            source.dispatches.keys() - source.results.keys()
-        )
-        can_run = not destination.is_suspended or self.engine in destination.drained
-        if self._is_awaiting_lease:
-            self.engine.suspend(now)  # Repeated, because a new lease of `destination` resumes it.
-        elif was_awaiting_lease and can_run:
-            self.engine.resume(now)
-        destination.collect_reports(self.engine)
+        for view in sorted(self.views, key=lambda view: view.group.lease_expires_at):
+            if view.group.lease_expires_at < now and not view.is_suspended:
+                view.is_suspended = True
+                self.apply_suspensions(max(self._used_at, view.group.lease_expires_at))
+        self._used_at = max(self._used_at, now)
+        yield self._used_at
+        self.route_reports()
 
-    def handle_command(self, command: EngineCommand, now: float) -> None:
-        self.destination.advance(now)
-        if isinstance(command, Dispatch):
-            self.attempt_ids.add(command.attempt_id)
-        self.engine.handle_command(command, now)
-        self.destination.collect_reports(self.engine)
+    def apply_suspensions(self, now: float) -> None:
+        if all(view.is_suspended for view in self.views):
+            self.engine.suspend(now)
+            return
+        attempt_ids = {
+            item for view in self.views if view.is_suspended for item in view.attempt_ids
+        }
+        self.engine.set_suspended_attempts(attempt_ids, now)
+        self.engine.resume(now)
 
-    def advance(self, now: float) -> None:
-        self.destination.advance(now)
-
-    def report_progress(self, now: float, min_interval_s: float, streaming_only: bool) -> None:
-        self.destination.advance(now)
-        self.engine.report_progress(now, min_interval_s, streaming_only)
-        self.destination.collect_reports(self.engine)
-
-    def snapshot_attempts(self, now: float) -> list[Progress]:
-        self.destination.advance(now)
-        attempts = self.source.snapshot_own_attempts(self.engine, now)
-        self.destination.collect_reports(self.engine)
-        return attempts
-
-    def get_work(self, now: float) -> list[Work]:
-        self.destination.advance(now)
-        work = self.engine.get_work(now)
-        self.destination.collect_reports(self.engine)
-        return work
-
-    def suspend(self, now: float) -> None:
-        """`enforce_leases` stops the attempts, because the engine can already be past `now`."""
-
-    def resume(self, now: float) -> None:
-        """Only `destination` resumes the engine."""
+    def route_reports(self) -> None:
+        """Pass each report to the group of its attempt, or else to that of the current shard."""
+        for report in self.engine.reports:
+            view = self.find_view(report.attempt_id) if isinstance(report, Work) else None
+            (view or self.views[-1]).reports.append(report)
+            if view is not None and isinstance(report, Finished):
+                view.attempt_ids.remove(report.attempt_id)
+        self.engine.reports.clear()
+        for view in self.views:
+            view.spec = self.engine.spec
+            view.group.collect_reports(view)
 
 
 class EngineMoves:
@@ -109,42 +142,58 @@ class EngineMoves:
         self.by_index: dict[int, MovedEngine] = {}
         self._group_by_engine = group_by_engine
 
-    def start_move(self, destination: "EngineGroup", now: float) -> Engine | None:
-        """Return an engine that the caller adds to `destination`, if any is draining."""
+    def move_engine(self, destination: "EngineGroup", now: float) -> Engine | None:
+        """Add an engine to `destination` and return it, if any is draining."""
         for index, source in self._group_by_engine.items():
-            if index not in source.confirmed_drains or index in self.by_index:
+            if index not in source.confirmed_drains:
                 continue
             source.advance(now)
-            engine = source.engines[index]
-            if not (source is destination or source.is_suspended or engine.spec.is_guest):
-                moved = MovedEngine(engine, source, destination)
-                self.by_index[index] = destination.moved_engines[index] = moved
-                source.collect_reports(engine)
-                source.replace_engine(moved, now)
+            moved = self.by_index.get(index)
+            engine = moved.engine if moved else source.engines[index]
+            if source.is_suspended or not isinstance(engine, MovableEngine):
+                continue
+            source.collect_reports(engine)
+            self._group_by_engine[index] = destination
+            if index in destination.engines:
+                if moved is not None:
+                    moved.views.sort(key=lambda view: view.group is destination)
+                destination.cancel_drain(index, now)
                 return engine
+            if moved is None:
+                moved = self.by_index[index] = MovedEngine(engine, now)
+                source.replace_engine(engine, moved.add_view(source))
+            destination.add_engine(moved.add_view(destination), now)
+            return engine
         return None
 
     def advance_moves(self, now: float) -> None:
-        """End each move whose engine has left one of its two shards."""
+        """Remove the drained views. A move ends when one view remains."""
         for index, moved in list(self.by_index.items()):
-            moved.enforce_leases(now)
-            source, destination = moved.source, moved.destination
-            if moved in source.drained:
-                source.drained.remove(moved)
-            elif moved.engine in destination.drained:
-                destination.drained.remove(moved.engine)
-                self._group_by_engine[index] = source
-                source.replace_engine(moved.engine, now)
-            else:
-                continue
-            del self.by_index[index], destination.moved_engines[index]
+            for view in moved.views.copy():
+                view.group.advance(now)
+                if view in view.group.drained and len(moved.views) > 1:
+                    view.suspend(now)
+                    view.group.drained.remove(view)
+                    moved.remove_view(view)
+            self._group_by_engine[index] = moved.views[-1].group
+            if len(moved.views) == 1:
+                moved.engine.set_suspended_attempts(set(), now)
+                if moved.views[0] in moved.views[0].group.drained:
+                    moved.engine.resume(now)
+                self._end_move(index)
 
     def fail_engine(self, index: int, reason: str) -> None:
-        """Remove a failed engine from its former shard, if that still has it."""
-        if (moved := self.by_index.pop(index, None)) is not None:
-            moved.take_reports()
-            del moved.destination.moved_engines[index]
-            if moved in moved.source.drained:
-                moved.source.drained.remove(moved)
-            else:
-                moved.source.fail_engine(index, reason)
+        """Remove a failed engine from its former shards, if it has any."""
+        if (moved := self.by_index.get(index)) is None:
+            return
+        moved.route_reports()
+        for view in moved.views[:-1]:
+            moved.remove_view(view)
+            view.group.discard_engine(view, reason)
+        self._end_move(index)
+
+    def _end_move(self, index: int) -> None:
+        moved = self.by_index.pop(index)
+        [view] = moved.views
+        moved.remove_view(view)
+        view.group.replace_engine(view, moved.engine)

@@ -17,8 +17,6 @@ STABLE_CHECK_COUNT = 8
 """Outlasts the reattachment of hosts after a failover, and the restart of a host."""
 CELL_MOVE_PROBABILITY = 0.25
 DONORS_PER_CHECK = 2.0
-MAX_EMPTY_CHECK_COUNT = 5
-"""After this many checks with an empty shard, a donor ends an engine's earlier move by an abort."""
 
 
 class ShardLoad(msgspec.Struct, frozen=True):
@@ -82,7 +80,6 @@ class Rebalancer:
         self._last_loads: Sequence[ShardLoad | None] = ()
         self._stable_check_count = 0
         self._empty_shards: set[tuple[int, int]] = set()
-        self.empty_check_count = 0
 
     def choose_donor(self, loads: Sequence[ShardLoad | None]) -> int | None:
         """Return a shard that must give up a local engine at once, because another has none.
@@ -96,7 +93,6 @@ class Rebalancer:
             {(shard, load.epoch) for shard, load in known.items() if load.lacks_engines()},
         )
         has_empty_shard = bool(previous_shards & self._empty_shards)
-        self.empty_check_count = self.empty_check_count + 1 if has_empty_shard else 0
         donors = {shard: load for shard, load in known.items() if load.engine_count > 1}
         local_donors = [shard for shard, load in donors.items() if load.local_count]
         if has_empty_shard and self._draw(donors.values(), DONORS_PER_CHECK):

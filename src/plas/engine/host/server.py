@@ -17,7 +17,6 @@ from plas.engine.host.ledger import LEDGER_INTERVAL_S, Ledger
 from plas.engine.host.moved_engine import EngineMoves
 from plas.engine.host.rebalancing import (
     CHECK_INTERVAL_S,
-    MAX_EMPTY_CHECK_COUNT,
     Rebalancer,
     ShardLoad,
     choose_destinations,
@@ -138,10 +137,7 @@ class EngineHost:
             self.remove_engine(guest, reason)
         self._moves.fail_engine(engine.spec.engine, reason)
         group = self._group_by_engine.pop(engine.spec.engine)
-        if engine in group.drained:
-            group.drained.remove(engine)
-        else:
-            group.fail_engine(engine.spec.engine, reason)
+        group.discard_engine(engine, reason)
         self._send_summary()
         self._schedule_flush()
         return group.shard
@@ -172,8 +168,8 @@ class EngineHost:
         """Ask until an owner answers. An owner that does not know the attempt aborts it."""
         shard = self.get_engine_shard(dispatch.engine)
         moved = self._moves.by_index.get(dispatch.engine)
-        if moved is not None and dispatch.attempt_id in moved.attempt_ids:
-            shard = moved.source.shard
+        if moved is not None and (view := moved.find_view(dispatch.attempt_id)) is not None:
+            shard = view.group.shard
         while True:
             if (connection := self._directory.get_owner(shard).connection) is not None:
                 request_id, future = next(self._request_ids), asyncio.Future[AnyReply | None]()
@@ -276,14 +272,10 @@ class EngineHost:
             group = self._groups[shard]
             attempt_counts = Counter(dispatch.engine for dispatch in group.dispatches.values())
             indexes = sorted(group.list_movable_engines(), key=attempt_counts.__getitem__)
-            # These cannot move again before the attempts of their former shards have ended.
-            moved = [
-                group.moved_engines[index] for index in indexes if index in group.moved_engines
-            ]
-            indexes = [index for index in indexes if index not in group.moved_engines]
-            is_overdue = self._rebalancer.empty_check_count >= MAX_EMPTY_CHECK_COUNT
-            if donor is not None and is_overdue and moved and not indexes:
-                moved[0].source.abort_attempts(moved[0].spec.engine, now)
+            # The drain of a moved engine also lasts until its former shards' attempts have ended.
+            unmoved_indexes = [index for index in indexes if index not in group.moved_engines]
+            if unmoved_indexes or donor is None:
+                indexes = unmoved_indexes
             for index in indexes[:engine_count]:
                 logger.info("draining %s from shard %d", group.engines[index].spec.name, shard)
                 group.drain_engine(index, is_rebalancing=True)
@@ -308,9 +300,8 @@ class EngineHost:
         for shard in self._rebalancer.list_empty_shards(self._get_shard_loads()):
             if self._groups[shard].is_suspended:
                 continue
-            if (moved_engine := self._moves.start_move(self._groups[shard], now)) is not None:
+            if (moved_engine := self._moves.move_engine(self._groups[shard], now)) is not None:
                 logger.info("adding %s to shard %d during its drain", moved_engine.spec.name, shard)
-                self.add_engine(moved_engine, shard)
 
     def _get_shard_loads(self) -> list[ShardLoad | None]:
         slot_counts = self._slot_maps.current.assignment.count_slots()

@@ -68,6 +68,8 @@ class SimulatedEngine:
         self._arrival_count = 0
         self._streaming_count = 0
         self._is_suspended = False
+        self._suspended_ids: set[int] = set()
+        """The part of `sequences` that is not in `scheduler`."""
         self._steps_started_at = 0.0
         self._step_count = 0
         """Planned steps, which run from `_steps_started_at` to `next_event_at`."""
@@ -167,13 +169,39 @@ class SimulatedEngine:
             self._is_suspended = False
             self._plan_steps(now)
 
+    def set_suspended_attempts(self, attempt_ids: set[int], now: float) -> None:
+        """A suspended sequence holds no slot and no cache, so it recomputes its output later."""
+        if attempt_ids == self._suspended_ids:
+            return
+        self._run_completed_steps(now)
+        for attempt_id, sequence in self.sequences.items():
+            if attempt_id not in attempt_ids:
+                self._restore_sequence(sequence, now)
+            elif attempt_id not in self._suspended_ids:
+                self._suspended_ids.add(attempt_id)
+                self._interrupt_sequence(sequence, now)
+                if sequence.node is not None:
+                    sequence.queued_at = now
+                self.scheduler.remove_sequence(sequence, now)
+        self._replan(now)
+
+    def _restore_sequence(self, sequence: Sequence, now: float) -> None:
+        if sequence.dispatch.attempt_id in self._suspended_ids:
+            self._suspended_ids.remove(sequence.dispatch.attempt_id)
+            self.scheduler.add_sequence(sequence, now)
+
+    def _interrupt_sequence(self, sequence: Sequence, now: float) -> None:
+        """End the plan with the current step, which computes no chunk of `sequence`."""
+        self._cut_steps(now)
+        self._batch.chunks = [chunk for chunk in self._batch.chunks if chunk[0] is not sequence]
+
     def _measure_step_overhead(self, now: float) -> None:
         """Correct the spec from the first steps' duration, as an adapter does for a server."""
         batch, model = self._batch, self.spec.cost_model
         duration_s = (now - self._steps_started_at) * batch.speed / batch.step_ratio
         service_s = sum(sequence.service_ps for sequence, _ in batch.chunks) / PS_PER_S
         overhead_s = (duration_s - service_s) / batch.step_index
-        has_all_sequences = len(self.sequences) == self._arrival_count
+        has_all_sequences = len(self.sequences) - len(self._suspended_ids) == self._arrival_count
         if has_all_sequences and abs(overhead_s - model.step_overhead_s) > MIN_OVERHEAD_ERROR_S:
             model = msgspec.structs.replace(model, step_overhead_s=overhead_s)
             self.spec = self.policy.spec = msgspec.structs.replace(self.spec, cost_model=model)
@@ -230,6 +258,8 @@ class SimulatedEngine:
 
     def _set_service(self, sequence: Sequence, attained_service_us: int, now: float) -> None:
         sequence.attained_service_us = attained_service_us
+        if sequence.dispatch.attempt_id in self._suspended_ids:
+            return
         rank = sequence.rank
         self.policy.update_service(sequence, now)
         if sequence.rank != rank:
@@ -237,8 +267,8 @@ class SimulatedEngine:
 
     def _abort(self, sequence: Sequence, now: float) -> None:
         self._run_completed_steps(now)
-        self._cut_steps(now)
-        self._batch.chunks = [chunk for chunk in self._batch.chunks if chunk[0] is not sequence]
+        self._restore_sequence(sequence, now)
+        self._interrupt_sequence(sequence, now)
         if not sequence.decode_event:
             sequence.max_wait_s = max(sequence.max_wait_s, now - sequence.wait_started_at)
         self._finish(sequence, "aborted", "stop", now)

@@ -41,7 +41,7 @@ SERVICE_UPDATE_RATIO = 1.2
 # many tokens of chat template. If it can, the adapter asks for a higher ceiling before it starts.
 SERVER_PROMPT_RATIO = 6
 SERVER_TEMPLATE_TOKENS = 8192
-# Separates the attempt IDs of shards, because an engine that has moved runs the attempts of two.
+# Separates the attempt IDs of shards, because an engine that has moved runs those of several.
 SHARD_SHIFT = 30
 
 

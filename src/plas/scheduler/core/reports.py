@@ -216,9 +216,9 @@ class ReportHandler:
         engine = link.engines.get(index)
         if engine is not None:
             self._stop_using(engine, now)
-            if engine.attempt_count:
-                self._hosts.add_command(link, DrainStarted(index))
             self._release_if_drained(link, engine)
+            if index in link.engines:
+                self._hosts.add_command(link, DrainStarted(index))
 
     def _stop_using(self, engine: EngineHandle, now: float) -> None:
         if not engine.is_draining:
