@@ -9,8 +9,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from plas.engine.adapter.attempt import compute_call_service_us
 from plas.engine.adapter.chunks import Chunk, Delta, FunctionDelta, ToolCallDelta, Usage
-from plas.engine.adapter.client import _ResponseParser, _StreamEndedError
+from plas.engine.adapter.client import ServerError, _ResponseParser, _StreamEndedError
+from plas.protocol.calls import PromptPart
 from plas.protocol.chat import decode_tool_calls
 from plas.protocol.engines import Progress, Sampling
 from tests.engine.server_harness import Harness
@@ -149,9 +151,30 @@ def test_response_is_parsed_however_it_is_split(is_streamed, text, offsets):
     ("is_streaming", "duration_s", "expected_us"),
     [(True, 0.005, 0), (True, 0.0625, 54_500), (False, 0.005, 0), (False, 0.0625, 54_500)],
 )
-def test_rejection_that_can_follow_an_output_is_charged(is_streaming, duration_s, expected_us):
+@pytest.mark.parametrize("extent", ["oversized", "rejected"])
+def test_rejection_that_can_follow_an_output_is_charged(
+    is_streaming, duration_s, expected_us, extent
+):
     harness = Harness()
     harness.dispatch_call(0, is_streaming=is_streaming)
-    harness.engine.fail_request(0, "rejected", duration_s)
+    if expected_us and extent == "rejected":
+        conversation = harness.engine.list_attempts(0)[0].conversation
+        expected_us += compute_call_service_us(conversation.max_prompt_tokens, 0, 1)
+    harness.engine.fail_request(0, extent, duration_s)
     harness.engine.end_attempt(0, "failed", "cause", duration_s)
     assert harness.get_result(0).unconfirmed_service_us == expected_us
+
+
+@pytest.mark.parametrize("status", [400, 429, 500, 503])
+@pytest.mark.parametrize("speed", [1.05, 20])
+def test_failed_request_is_charged_the_work_of_a_server_that_is_faster_than_estimated(
+    status, speed
+):
+    harness = Harness()
+    harness.prompt_parts = [PromptPart(b'[{"role":"user","content":"%s"}]' % (b"a" * 30_000), None)]
+    harness.dispatch_call(0, is_streaming=False)
+    work_us = compute_call_service_us(30_000, 0, 10)
+    duration_s = work_us / 1e6 / speed
+    harness.engine.fail_request(0, ServerError("cause", status).get_work_extent(), duration_s)
+    harness.engine.end_attempt(0, "errored", "cause", duration_s)
+    assert harness.get_result(0).unconfirmed_service_us >= work_us

@@ -13,11 +13,15 @@ from plas.protocol.engines import Dispatch, Finished, Outcome, Progress, Work
 WorkExtent = Literal[
     "complete",  # The response is complete.
     "none",  # The server did not receive the request.
-    "rejected",  # Status 4xx. vLLM also answers 400 if its parser fails on the output.
+    "oversized",  # Status 4xx with the message of a context overflow, which needs no prefill.
+    "rejected",  # Another 4xx. vLLM also answers 400 if its parser fails on the output.
     "elapsed",  # The server failed the request, so it has stopped working on it.
     "unknown",  # The connection ended, and the server can go on to the end of the output.
 ]
 """How much work a request that has ended can have received."""
+
+MAX_PREFILL_SPEED = 100
+"""The assumed limit of a server's prefill rate, as a multiple of the default cost model's."""
 
 
 def compute_call_service_us(prompt_tokens: int, cached_tokens: int, output_tokens: int) -> int:
@@ -65,6 +69,7 @@ class Attempt:
         self._step_overhead_us = int(cost_model.step_overhead_s * 1e6)
         self._bound_us = 0
         """The most service that the current request can get."""
+        self._prefill_bound_us = 0
         self._prompt_tokens: int | None = None
         self._cached_tokens = self._reported_tokens = 0
         self._queue_s = 0.0
@@ -91,7 +96,9 @@ class Attempt:
         """Bound the service of the next request. The conversation must be loaded."""
         assert self.conversation is not None
         max_prompt_tokens = self.conversation.max_prompt_tokens or self._context_tokens
-        self._bound_us = self._bound_service_us(min(max_prompt_tokens, self._context_tokens))
+        max_prompt_tokens = min(max_prompt_tokens, self._context_tokens)
+        self._bound_us = self._bound_service_us(max_prompt_tokens)
+        self._prefill_bound_us = compute_call_service_us(max_prompt_tokens, 0, 1)
 
     def needs_grant(self) -> bool:
         """Return whether the ceiling is below what the next request could cost."""
@@ -113,7 +120,7 @@ class Attempt:
     def settle_request(self, extent: WorkExtent, elapsed_us: int) -> None:
         """Add the request to the totals.
 
-        `elapsed_us` is the service that the whole server could give while the request was open.
+        `elapsed_us` is the service of the request's duration, at the server's estimated speed.
         """
         completion = self.output.completion
         usage, token_count = completion.usage, completion.token_count
@@ -133,10 +140,8 @@ class Attempt:
             # An incomplete request has had no chance to report its cached tokens.
             skipped_tokens = (reported_tokens or 0) if extent == "complete" else cached_tokens
             self._prefill_tokens += prompt_tokens - skipped_tokens
-        elif extent == "rejected":
-            bound_us = min(bound_us, elapsed_us - self._step_overhead_us)  # Any work needs a step.
         elif extent != "unknown":
-            bound_us = min(bound_us, elapsed_us) if extent == "elapsed" else 0
+            bound_us = min(bound_us, self._bound_failure_us(extent, elapsed_us))
         self.service_us += service_us
         self._unconfirmed_us += max(0, bound_us - service_us)
         self._decode_tokens += token_count
@@ -202,6 +207,16 @@ class Attempt:
     def _bound_service_us(self, prompt_tokens: int) -> int:
         """Return the service if nothing is cached and the output reaches its limit."""
         return compute_call_service_us(prompt_tokens, 0, self.count_max_output_tokens())
+
+    def _bound_failure_us(self, extent: WorkExtent, elapsed_us: int) -> int:
+        """Return the most service of a request that the server has failed without any output."""
+        if extent == "none":
+            return 0
+        work_us = max(0, elapsed_us - self._step_overhead_us)  # Any work needs a step.
+        if extent == "oversized":
+            return work_us
+        prefill_us = min(self._prefill_bound_us, MAX_PREFILL_SPEED * work_us)
+        return prefill_us + (elapsed_us if extent == "elapsed" else work_us)
 
     def _get_totals(self) -> tuple[int, int, int, int, int]:
         """Return the fields of `Work`, with a lower bound for the open request."""

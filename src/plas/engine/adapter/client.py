@@ -70,7 +70,7 @@ class ServerError(Exception):
         if self.status in OVERLOAD_STATUSES:
             return "elapsed"  # A proxy can answer with these after its server has worked.
         if self.status < 500:
-            return "rejected"
+            return "oversized" if self.is_context_overflow() else "rejected"
         # After a proxy's 502 or 504, its server can still be working.
         return "elapsed" if self.status == 500 else "unknown"
 
