@@ -10,6 +10,6 @@ to that status at once, and the guest's shard only at its next tick.
 
 **Fix.** A guest's status also resumes the suspended calls. All programs then completed 10 to 15 streams.
 
-**Cost.** One pass over the suspended calls for each change of a guest's status.
+**Cost.** One [sort](bug-guest-backlog-costs-cpu.md) of the suspended calls for each change of a guest's status.
 
 **Test.** tests/scheduler/test_guest_engines.py.

@@ -1,5 +1,7 @@
 """A shard uses another shard's server only for calls that overflow its own engines."""
 
+from unittest import mock
+
 import pytest
 
 from plas.protocol import calls
@@ -14,6 +16,7 @@ from plas.protocol.engines import (
 )
 from plas.protocol.priority import FOREGROUND
 from plas.protocol.segments import pack_segment
+from plas.scheduler.core.capacity import Capacity
 from plas.scheduler.server.stats_reply import build_stats
 from tests.scheduler.shard_harness import build_finished
 from tests.scheduler.test_engine_absence import OVERFLOW
@@ -87,6 +90,20 @@ def test_full_guest_gets_one_promoted_call_for_each_slot(guest_host):
         assert dispatch.priority.overdue_in_s == 0
         guest_host.report(build_finished(dispatch))
         assert harness.get_call(call_id).status == "completed"
+
+
+def test_backlog_of_a_full_guest_needs_no_selection_for_each_call(guest_host):
+    harness = guest_host.harness
+    for index in range(1, 20):
+        harness.submit(f"c{index}")
+        harness.host.complete_next(**OVERFLOW)
+    options = {"autospec": True, "side_effect": Capacity.select_guest}
+    with mock.patch.object(Capacity, "select_guest", **options) as select_guest:
+        guest_host.report(EngineStatus(0, 0, 1, 0))
+        guest_host.complete_next()
+        harness.advance(1, harness.host, guest_host)
+    assert {item.args[1].record.call_id for item in select_guest.call_args_list} == {"c1"}
+    assert [dispatch.call_id for dispatch in guest_host.take_commands(Dispatch)] == ["c1"]
 
 
 def test_call_of_a_new_program_is_a_foreground_call_on_a_guest(guest_host):

@@ -34,16 +34,19 @@ class RecentMaximum:
         return self._samples[0][1] if len(self._samples) > 1 else None
 
 
+def count_free_guest_slots(guest: EngineHandle, is_promoted: bool) -> int:
+    """Return the free slots for a call that the server's reserve does not exclude."""
+    attempts_per_slot = MAX_GUEST_ATTEMPTS_PER_SLOT if is_promoted else 1
+    excluded_count = guest.status.excluded_count if guest.status else 0
+    return attempts_per_slot * guest.spec.max_num_seqs - guest.attempt_count + excluded_count
+
+
 def _has_guest_slot(guest: EngineHandle, call: OpenCall, is_promoted: bool) -> bool:
     """The streams that the server's reserve excludes count only against further such streams."""
-    attempt_count, status = guest.attempt_count, guest.status
-    if status is not None:
-        if not is_call_excluded(call, status.excluded_tenants):
-            attempt_count -= status.excluded_count
-        elif not is_promoted:
-            return False
-    attempts_per_slot = MAX_GUEST_ATTEMPTS_PER_SLOT if is_promoted else 1
-    return attempt_count < attempts_per_slot * guest.spec.max_num_seqs
+    free_count, status = count_free_guest_slots(guest, is_promoted), guest.status
+    if status is not None and is_call_excluded(call, status.excluded_tenants):
+        return is_promoted and free_count > status.excluded_count
+    return free_count > 0
 
 
 class Capacity:

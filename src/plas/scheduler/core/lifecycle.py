@@ -178,7 +178,7 @@ class Lifecycle:
         self._close_attempt(attempt, charge_us, report, now)
         if attempt.engine is not None and attempt.engine.spec.is_guest:
             # Otherwise newer calls could always take its slot.
-            self.runnable_calls.resume_suspended_calls(now)
+            self.runnable_calls.resume_suspended_calls(now, until_guests_full=True)
         if call is not None:
             self.runnable_calls.isolated_calls.pop(call, None)
             if report is not None and is_recovery(call, report):

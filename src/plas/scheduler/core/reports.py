@@ -67,7 +67,9 @@ class ReportHandler:
                 elif engine is not None and engine.spec.is_guest:
                     engine.status = report
                     # By the next tick, the server's own shard has taken any free slot.
-                    self._lifecycle.runnable_calls.resume_suspended_calls(now)
+                    self._lifecycle.runnable_calls.resume_suspended_calls(
+                        now, until_guests_full=True
+                    )
             elif type(report) is Finished:
                 self._handle_finished(link, report, now)
             elif type(report) is Progress:

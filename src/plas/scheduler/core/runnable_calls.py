@@ -1,6 +1,8 @@
 """Passes a runnable call to the policy or to a guest engine, or keeps it until it may run."""
 
 import math
+from functools import cache
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -8,7 +10,7 @@ from plas.policy.interface import Policy
 from plas.protocol.segments import clip_segments, count_tokens
 from plas.protocol.settings import Limits
 from plas.scheduler.core.attempts import Attempts
-from plas.scheduler.core.capacity import Capacity
+from plas.scheduler.core.capacity import Capacity, count_free_guest_slots
 from plas.scheduler.core.history import (
     ParentContexts,
 )
@@ -152,17 +154,24 @@ class RunnableCalls:
             if call.phase is CallPhase.ISOLATED:
                 self.enqueue_call(call, now)
 
-    def resume_suspended_calls(self, now: float) -> None:
+    def resume_suspended_calls(self, now: float, *, until_guests_full: bool = False) -> None:
         """Queue the calls that no longer wait for a larger engine, a prompt or an export."""
+        if not self.suspended_calls:
+            return
         capacity = self._capacity
-        guests = capacity.list_guests() if self.suspended_calls else []
-        for call in sorted(self.suspended_calls, key=lambda call: call.wait_started_at):
+        guests, is_context_absent = capacity.list_guests(), cache(capacity.is_context_absent)
+        for call in sorted(self.suspended_calls, key=attrgetter("wait_started_at")):
+            is_overdue = self._is_overdue(call, now)
+            # Overdue calls come first, so a full guest is also full for all later calls.
+            guests = [guest for guest in guests if count_free_guest_slots(guest, is_overdue) > 0]
+            if until_guests_full and not guests:
+                return
             if self._is_awaiting_prompt_or_export(call, now):
                 continue
             # If each call waited for its own threshold, they would overlap as before.
             self._deferral_ticks.pop(call.program, None)
-            has_guest = capacity.select_guest(call, guests, self._is_overdue(call, now)) is not None
-            if has_guest or not capacity.is_context_absent(call.min_context_tokens):
+            has_guest = guests and capacity.select_guest(call, guests, is_overdue) is not None
+            if has_guest or not is_context_absent(call.min_context_tokens):
                 del self.suspended_calls[call]
                 self.enqueue_call(call, now)
 
