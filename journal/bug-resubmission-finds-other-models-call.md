@@ -7,12 +7,12 @@
 
 **Cause.** A request without `model` matched every part, and a tombstone matched every name.
 
-**Fix.** Each call records whether its request named a model. A part declines a request without `model` for such a call in
+**Fix.** Each call records the model name of its request. A part declines a request without `model` for such a call in
 the route's first pass, forbids later steps to admit it, and answers in the second pass, which includes retired models. A
 first version decided per part, so one follow-up without `model` disabled the check. A tombstone also holds the hashes of
-its part's names and, if only some calls named a model, of those calls.
+its part's names, and of each call's.
 
-**Cost.** A byte per summary, and 8 bytes per such hash. Calls of earlier releases are still decided per part, their
+**Cost.** 10 bytes per summary, and 8 bytes per such hash. Calls of earlier releases are still decided per part, their
 tombstones answer for every name, and a call from when the fleet accepted any name counts as one without `model`.
 
 **Test.** tests/models/test_equal_call_ids.py.

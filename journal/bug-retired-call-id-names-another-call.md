@@ -7,9 +7,9 @@ or cancellation under its name reached the other call. Without a deletion, no na
 
 **Cause.** Any reply took precedence over a 410, and a retired name's search filtered no part.
 
-**Fix.** A former model's tombstone decides if it has the ID and the name, as it does for a resubmission. If two parts
-have the ID, the search repeats without a successor's part that has never used the name.
+**Fix.** The call that was submitted under the name decides, even if it is deleted, and otherwise that of the model with the
+name. bug-deleted-call-read-in-other-model.md has the mechanism.
 
-**Cost.** One more round trip in that case. If only the successor's part has used the name, the read still gets 400.
+**Cost.** One more round trip.
 
 **Test.** tests/models/test_retired_names.py.

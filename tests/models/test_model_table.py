@@ -13,7 +13,8 @@ from plas.gateway.model_routes import ModelRoutes
 from plas.protocol.models import ModelEntry, find_model
 from plas.runtime.config import CellSettings, ClusterConfig, ConfigError, ModelSettings
 from plas.runtime.models import apply_model_table, plan_model_table
-from plas.scheduler.core.route_check import check_route, record_model_name
+from plas.scheduler.core.model_names import record_model_name
+from plas.scheduler.core.route_check import check_route
 from plas.scheduler.core.state import Program
 from plas.scheduler.core.submission import RequestError
 from plas.scheduler.server.model_publisher import ModelPublisher

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.models.fleet import ALIASES, REPOINTED_ALIASES
-from tests.models.test_rollouts import get_error_code, submit_call
+from tests.models.test_rollouts import RETIRED, get_error_code, submit_call
 
 HAIKU, SONNET = "claude-haiku-5", "claude-sonnet-5"
 
@@ -66,6 +66,7 @@ def test_moved_alias_reaches_parts_that_have_not_recorded_it(fleet):
     retirement = '[models.large]\nretired = true\n[models.small]\naliases = ["agent"]\n'
     assert fleet.reload(retirement).returncode == 0
     submit_call(fleet, "c", "unnamed", None).raise_for_status()
+    assert get_status("GET", "c/calls/unnamed") == 200
     assert get_status("DELETE", "c") == 200
     assert get_status("GET", "c/calls/unnamed", "small") == 410
 
@@ -91,7 +92,6 @@ def test_resubmission_under_a_second_name_keeps_its_model_for_that_name(fleet):
     assert get_model(submit_call(fleet, "c", "x", "large")) == "large"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read records no model name")
 def test_call_that_was_only_read_under_an_alias_is_found_beside_a_part_in_the_new_model(fleet):
     fleet.start(ALIASES)
     for name in ("large", "small"):
@@ -102,7 +102,6 @@ def test_call_that_was_only_read_under_an_alias_is_found_beside_a_part_in_the_ne
     assert fleet.http.get(path).status_code == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only parts record their model names")
 def test_read_of_a_deleted_call_finds_no_other_models_call_after_a_rollback(fleet):
     fleet.start(ALIASES)
     for name in ("agent", "small"):
@@ -111,4 +110,45 @@ def test_read_of_a_deleted_call_finds_no_other_models_call_after_a_rollback(flee
     fleet.reload(REPOINTED_ALIASES).check_returncode()
     submit_call(fleet, "p", "y", "agent").raise_for_status()
     fleet.reload(ALIASES).check_returncode()
-    assert fleet.http.get("/v1/programs/p/calls/x?model=agent").status_code != 200
+    assert fleet.http.get("/v1/programs/p/calls/x?model=agent").status_code == 410
+    assert fleet.http.post("/v1/programs/p/calls/x/cancel?model=agent").status_code == 410
+
+
+def test_alias_selects_its_own_call_if_both_parts_have_used_it(fleet):
+    fleet.start(ALIASES)
+    for call_id, name in (("a", "agent"), ("b", "large"), ("b", "agent"), ("c", "large")):
+        submit_call(fleet, "p", call_id, name).raise_for_status()
+    submit_call(fleet, "p", "unique", "large").raise_for_status()
+    for call_id in "abc":
+        submit_call(fleet, "p", call_id, "small", max_tokens=4).raise_for_status()
+    fleet.reload(RETIRED).check_returncode()
+    assert submit_call(fleet, "p", "next", "agent").json()["model"] == "small"
+    assert submit_call(fleet, "p", "unique", "agent").json()["model"] == "large"
+    fleet.start(f"{REPOINTED_ALIASES}[models.large]")
+    fleet.reload(f"{REPOINTED_ALIASES}[models.large]").check_returncode()
+    for call_id in "ab":
+        assert submit_call(fleet, "p", call_id, "agent").json().get("model") == "large"
+        path = f"/v1/programs/p/calls/{call_id}?model=agent"
+        assert fleet.http.get(path).json()["model"] == "large"
+    assert get_error_code(fleet.http.get("/v1/programs/p/calls/c?model=agent")) == "model_required"
+
+
+def test_read_under_a_moved_alias_does_not_change_its_call(fleet):
+    fleet.start(ALIASES)
+    for name in ("large", "small"):
+        submit_call(fleet, "p", "x", name).raise_for_status()
+    path = "/v1/programs/p/calls/x?model=agent"
+    assert fleet.http.get(path).json()["model"] == "large"
+    fleet.reload(REPOINTED_ALIASES).check_returncode()
+    assert fleet.http.get(path).status_code == 400
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read records no model name")
+def test_call_that_was_only_read_under_an_alias_is_found_after_a_new_call_under_it(fleet):
+    fleet.start(ALIASES)
+    submit_call(fleet, "p", "old", "large").raise_for_status()
+    path = "/v1/programs/p/calls/old?model=agent"
+    fleet.http.get(path).raise_for_status()
+    fleet.reload(REPOINTED_ALIASES).check_returncode()
+    submit_call(fleet, "p", "new", "agent").raise_for_status()
+    assert fleet.http.get(path).status_code == 200

@@ -133,11 +133,10 @@ def test_call_id_of_a_retired_part_does_not_name_the_call_of_another_model(fleet
     assert send_request("GET", "kept/calls/c", "large").json()["model"] == "large"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the name reaches both parts")
 def test_shared_call_id_can_be_read_if_only_the_successor_has_used_the_retired_name(fleet):
     fleet.start(ALIASES)
     for model in ("agent", "small"):
         submit_call(fleet, "p", "c", model).raise_for_status()
     fleet.reload(RETIRED_NAME_AS_ALIAS).check_returncode()
     submit_call(fleet, "p", "next", "large").raise_for_status()
-    assert fleet.http.get("/v1/programs/p/calls/c?model=large").status_code == 200
+    assert fleet.http.get("/v1/programs/p/calls/c?model=large").json().get("model") == "large"

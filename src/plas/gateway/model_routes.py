@@ -11,7 +11,7 @@ from plas.protocol.models import ModelTable, RouteMode, RouteObstacle, RouteStep
 
 MAX_CACHED_ROUTE_COUNT = 1024
 ROUTE_ERROR_CODES: tuple[ErrorCode, ...] = ("other_model", "other_model_table")
-_DELETED_ERROR = Error(0, "program_deleted", "the program was deleted")
+DELETED_ERROR = Error(0, "program_deleted", "the program was deleted")
 _OBSTACLE_ERRORS = {
     RouteObstacle.UNKNOWN_DEPENDENCY: Error(
         0, "unknown_dependency", "no model has admitted all dependencies of the call"
@@ -19,8 +19,8 @@ _OBSTACLE_ERRORS = {
     RouteObstacle.PROGRAM_FINISHED: Error(
         0, "program_finished", "the program is finished and takes no new call"
     ),
-    RouteObstacle.PROGRAM_DELETED: _DELETED_ERROR,
-    RouteObstacle.CALL_POSSIBLY_DELETED: _DELETED_ERROR,
+    RouteObstacle.PROGRAM_DELETED: DELETED_ERROR,
+    RouteObstacle.CALL_POSSIBLY_DELETED: DELETED_ERROR,
 }
 
 
@@ -66,20 +66,26 @@ class ModelRoutes:
         """
         if code == "other_model_table" or step is None or step.table_version != self.table.version:
             return self.select_first_step(requested_name)
-        route, obstacle = self._get_route(requested_name), max(obstacle, step.obstacle)
-        if obstacle == RouteObstacle.CALL_POSSIBLY_DELETED and not requested_name:
-            retired = [item for item in route if self.table.models[item.model_index].is_retired]
-            route = [*route, *(replace(item, is_second_pass=True) for item in retired)]
-        if remaining_steps := route[route.index(replace(step, obstacle=RouteObstacle.NONE)) + 1 :]:
+        obstacle = max(obstacle, step.obstacle)
+        if remaining_steps := self._list_remaining_steps(step, obstacle):
             return replace(remaining_steps[0], obstacle=obstacle)
         if obstacle:
             raise convert_error(_OBSTACLE_ERRORS[obstacle], time_scale=1.0)
         raise self.build_unknown_model_error(requested_name)
 
-    def is_last_step(self, requested_name: str, step: RouteStep | None) -> bool:
+    def is_last_step(self, step: RouteStep | None, obstacle: RouteObstacle) -> bool:
+        """`obstacle` is that of the error with which `step` has ended."""
         if step is None or step.table_version != self.table.version:
             return not self._needs_routes
-        return replace(step, obstacle=RouteObstacle.NONE) == self._get_route(requested_name)[-1]
+        return not self._list_remaining_steps(step, max(obstacle, step.obstacle))
+
+    def _list_remaining_steps(self, step: RouteStep, obstacle: RouteObstacle) -> list[RouteStep]:
+        route = self._get_route(step.requested_name)
+        if obstacle == RouteObstacle.CALL_POSSIBLY_DELETED:
+            admitting_indexes = {item.model_index for item in route if item.mode != RouteMode.JOIN}
+            repeated_steps = (item for item in route if item.model_index not in admitting_indexes)
+            route = [*route, *(replace(item, is_second_pass=True) for item in repeated_steps)]
+        return route[route.index(replace(step, obstacle=RouteObstacle.NONE)) + 1 :]
 
     def select_model_index(self, requested_name: str) -> int:
         """Return the model that a new program for `requested_name` gets."""

@@ -7,6 +7,7 @@ from functools import partial
 
 import msgspec
 
+from plas.gateway.call_search import CallSearch
 from plas.gateway.compatible.earlier_translations import find_earlier_body, restrict_body_mac
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error, decode_json
@@ -149,7 +150,7 @@ class NativeApi:
 
         def choose_fallback(error: calls.Error) -> Callable[[], None] | None:
             is_unknown = rejection and error.code in ("call_not_found", "program_not_found")
-            if rejection and is_unknown and owners.model_routes.is_last_step(model, step):
+            if rejection and is_unknown and owners.model_routes.is_last_step(step, error.obstacle):
                 return partial(send_error, exchange, rejection)
             is_first_mismatch = error.code == "call_id_reused" and (
                 rejection or not submit.is_lookup
@@ -211,7 +212,9 @@ class NativeApi:
         self._gateway.check_model_table()
         request.connection_id = _get_connection_id(exchange)
         operation = NativeOperation(exchange, request.program_id)
-        search = ProgramSearch(self._owners, operation, request, _parse_model(exchange), wait_s)
+        is_for_call = isinstance(request, calls.GetCall | calls.CancelCall)
+        search_type = CallSearch if is_for_call else ProgramSearch
+        search = search_type(self._owners, operation, request, _parse_model(exchange), wait_s)
         search.start()
         exchange.on_disconnect = search.cancel
 

@@ -13,7 +13,7 @@ import msgspec
 
 from plas.protocol.base import Message
 from plas.protocol.engines import TEXT_CHANNEL, Sampling
-from plas.protocol.models import RouteObstacle, RouteStep
+from plas.protocol.models import NameMatch, RouteObstacle, RouteStep
 from plas.protocol.moves import ResizeReply
 from plas.protocol.multiplex import ConnectionId
 from plas.protocol.statistics import (
@@ -158,7 +158,17 @@ class GetCall(Request):
     claimant: str = ""
     """If this resends a `Submit` with a `retry_key`, its `call_id`. The reply is the error
     `call_claimed` if another request has joined the call since."""
-    required_model_name: str = ""
+
+
+class FindCall(Request):
+    """Ask for a `CallMatch`. A model without a part of the program replies `program_not_found`."""
+
+    call_id: str
+    model_name: str
+    is_successor: bool = False
+    """`model_name` is that of another model, so a part has used it only if it has recorded it."""
+    table_version: int | None = None
+    connection_id: ConnectionId | None = None
 
 
 class CancelCall(Request):
@@ -203,9 +213,9 @@ class DeleteProgram(Request):
     required_model_name: str = ""
 
 
-NameFilteredRequest = GetCall | GetResults | GetProgram | FinishProgram | DeleteProgram
+NameFilteredRequest = GetResults | GetProgram | FinishProgram | DeleteProgram
 """With `required_model_name`, the reply is `program_not_found` unless a call has used that name."""
-SearchRequest = NameFilteredRequest | CancelCall
+SearchRequest = NameFilteredRequest | GetCall | CancelCall | FindCall
 """A gateway sends these to every model that can have the program. See `GetCall.table_version`."""
 
 
@@ -323,6 +333,16 @@ class CallState(Reply):
     """The call's program. It can be empty if it is the request's."""
 
 
+class CallMatch(Reply):
+    """Describes one part of a program, and its call of the ID in `FindCall`."""
+
+    match: NameMatch
+    may_have_used_name: bool
+    is_deleted: bool
+    lacks_call_ids: bool
+    """The part's tombstone does not show which calls it had."""
+
+
 class Admitted(Reply):
     """The call is durable and not final."""
 
@@ -398,8 +418,6 @@ class Error(Reply):
     program_id: str = ""
     obstacle: RouteObstacle = RouteObstacle.NONE
     """For the code `other_model`."""
-    had_call: bool = False
-    """The deleted program of a `GetCall` had that call ID, and had used the required name."""
 
 
 class ShardStats(Reply):
@@ -453,6 +471,7 @@ class Counters(msgspec.Struct, gc=False):
 ProgramRequest = (
     Submit
     | GetCall
+    | FindCall
     | CancelCall
     | GetResults
     | GetProgram
@@ -465,6 +484,7 @@ ProgramRequest = (
 )
 AnyReply = (
     CallState
+    | CallMatch
     | Admitted
     | PromptNeeded
     | TextDelta

@@ -42,6 +42,16 @@ class RouteObstacle(IntEnum):
     CALL_POSSIBLY_DELETED = 4  # The tombstone has no call IDs, so no step admits the call.
 
 
+class NameMatch(IntEnum):
+    """How closely a model name selects the call that one part of a program has for a call ID."""
+
+    NO_CALL = 0
+    UNUSED = 1  # No call of the part has used the name.
+    PART = 2  # Only other calls of the part have used the name.
+    UNRECORDED = 3  # The call can have used the name, but only its part's names are recorded.
+    CALL = 4  # The call was acknowledged under the name.
+
+
 class RouteStep(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """One attempt to submit a call to the shards of a model."""
 
@@ -54,7 +64,7 @@ class RouteStep(msgspec.Struct, array_like=True, frozen=True, gc=False):
     obstacle: RouteObstacle = RouteObstacle.NONE
     """The highest one of the earlier steps."""
     is_second_pass: bool = False
-    """A request without a name returns to a retired model, because no other has its call ID."""
+    """The route returns to a model that admits nothing, because no other has the call ID."""
 
 
 class ModelTable(msgspec.Struct, array_like=True, frozen=True):

@@ -338,7 +338,7 @@ class Submission(msgspec.Struct):
             self.after_lookup = None
             return after_lookup
         if self.rejection is not None and code in ("call_not_found", "other_model"):
-            if self.gateway.owners.model_routes.is_last_step(self.model, submit.route_step):
+            if self.gateway.owners.model_routes.is_last_step(submit.route_step, error.obstacle):
                 return partial(look_up_earlier_translation, self, self.rejection)
             code = "other_model"
         if code == "program_deleted" and parent and self.rejection is NEW_CALL:

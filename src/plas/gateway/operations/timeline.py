@@ -8,8 +8,8 @@ from typing import Any
 from plas.gateway.authentication import DEFAULT_TENANT
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import HttpError
+from plas.gateway.model_search import select_error
 from plas.gateway.operations.collection import collect_stats, collect_usage
-from plas.gateway.program_search import select_error
 from plas.protocol.calls import (
     Call,
     GetProgram,

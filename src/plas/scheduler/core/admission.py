@@ -11,13 +11,13 @@ from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.enrolment import Enrolment
 from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.lifecycle import Lifecycle
-from plas.scheduler.core.programs import Programs
-from plas.scheduler.core.route_check import (
+from plas.scheduler.core.model_names import (
     adds_model_name,
-    check_route,
-    continues_retired_part,
+    find_resubmission_hash,
     record_model_name,
 )
+from plas.scheduler.core.programs import Programs
+from plas.scheduler.core.route_check import check_route, continues_retired_part
 from plas.scheduler.core.state import OpenCall, Program, Waiter
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import RequestError
@@ -119,14 +119,19 @@ class Admission:
 
     def record_resubmission(self, program: Program, request: Submit, now: float) -> None:
         """Store a further model name of an admitted call, so that a rollout cannot redirect it."""
-        if not adds_model_name(self._enrolment.model_table, program, request):
+        adds_name = adds_model_name(self._enrolment.model_table, program, request)
+        resubmission_hash = find_resubmission_hash(program, request)
+        if not (adds_name or resubmission_hash):
             return
         if program.is_live:
             self._commits.mark_changed(program)
         else:
             submission.reserve_snapshot(self._commits, program)
             self._programs.unload(program, now)
-        record_model_name(program, request)
+        if adds_name:
+            record_model_name(program, request)
+        if resubmission_hash:
+            program.resubmission_hashes += (resubmission_hash,)
 
     def _build_call(self, program: Program, request: Submit, now: float) -> OpenCall:
         record = submission.build_call_record(program, request, self._limits, now)

@@ -30,7 +30,6 @@ from plas.scheduler.core.retries import (
     is_recovery,
     record_failure,
 )
-from plas.scheduler.core.route_check import build_tombstone
 from plas.scheduler.core.runnable_calls import RunnableCalls
 from plas.scheduler.core.state import (
     Attempt,
@@ -43,6 +42,7 @@ from plas.scheduler.core.state import (
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import find_prompt_overflow
 from plas.scheduler.core.tenant_limits import TenantLimits
+from plas.scheduler.core.tombstones import build_tombstone
 from plas.scheduler.core.usage import UsageTotals
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.log.purge import LogPurge
@@ -299,7 +299,7 @@ class Lifecycle:
             digest=record.digest,
             is_volatile=record.is_volatile,
             text_bytes=record.text_bytes,
-            has_model_name=record.has_model_name,
+            model_name_hash=record.model_name_hash,
         )
         call.phase = CallPhase.FINAL
         del program.open_calls[record.call_id]

@@ -73,6 +73,7 @@ def restore_program(
         has_ended=record.has_ended,
         session_alias=record.session_alias,
         model_names=record.model_names,
+        resubmission_hashes=record.resubmission_hashes,
         claimants=record.claimants,
     )
 

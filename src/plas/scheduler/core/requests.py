@@ -17,6 +17,7 @@ from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.enrolment import Enrolment
 from plas.scheduler.core.history import decode_call, select_page
 from plas.scheduler.core.lifecycle import Lifecycle
+from plas.scheduler.core.model_names import build_call_match
 from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.prompt_read import plan_prompt_reads
 from plas.scheduler.core.reads import build_loss_error
@@ -72,15 +73,19 @@ class RequestHandler:
         self, peer: int, request: ProgramRequest, program: Program, now: float
     ) -> None:
         request_type, table = type(request), self._enrolment.model_table
+        model_index = self._enrolment.model_index
         try:
-            route_check.check_search(table, self._enrolment.model_index, program, request)
+            route_check.check_search(table, model_index, program, request)
+            if type(request) is calls.FindCall and (program.call_count or program.is_deleted):
+                self._commits.add_reply(
+                    peer, build_call_match(table, model_index, program, request)
+                )
+                return
             # The call index lacks the ID of an inferred call, so a successor can admit it.
             if program.is_deleted and not (type(request) is calls.Submit and request.is_inferred):
                 if type(request) is calls.Submit and not request.is_indexed:
                     route_check.check_deleted_program(table, program, request)
                 reply = build_deleted_error(request.request_id, request.program_id)
-                if type(request) is calls.GetCall and (name := request.required_model_name):
-                    reply.had_call = route_check.has_deleted_call(program, request.call_id, name)
                 self._commits.add_reply(peer, reply)
                 return
             if not program.call_count and request_type is not calls.Submit:
@@ -105,7 +110,7 @@ class RequestHandler:
             target = program
         if request.is_inferred or request.is_lookup:
             waiter.program_id = target.program_id
-        route_check.check_unnamed_call(self._enrolment.model_table, target, request)
+        route_check.check_call_name(self._enrolment.model_table, target, request)
         call = submission.find_submitted_call(target, request)
         if call is not None:
             if request.retry_key:

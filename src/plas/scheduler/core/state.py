@@ -119,6 +119,8 @@ class Program(msgspec.Struct, gc=False, eq=False):
     session_alias: bytes = b""
     model_names: tuple[str, ...] = ()
     """The requested names for which it keeps the shard's model. If empty, it does so for all."""
+    resubmission_hashes: tuple[bytes, ...] = ()
+    """A `hash_call_name` for each further model name under which a call was acknowledged."""
     unstored_call_keys: list[bytes] = []
     """Its entries in the call index that have no row yet."""
     abandonments: dict[str, AbandonmentRecord] = {}

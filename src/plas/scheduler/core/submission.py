@@ -2,6 +2,7 @@
 
 from itertools import islice
 
+from plas.protocol.call_keys import hash_id
 from plas.protocol.calls import Error, ErrorCode, PromptKey, Submit
 from plas.protocol.chat import measure_content
 from plas.protocol.models import RouteMode, RouteObstacle
@@ -73,10 +74,13 @@ def find_call(program: Program, call_id: str) -> OpenCall | CallSummary | None:
     return program.open_calls.get(call_id)
 
 
+def has_recorded_model_names(program: Program) -> bool:
+    return bool(program.model_names) and program.model_names[0] != UNRECORDED_MODEL_NAME
+
+
 def has_used_model_name(program: Program, name: str) -> bool:
     """An empty `name`, like a program with a call of an unrecorded name, matches every name."""
-    names = program.model_names
-    return not (name and names) or name in names or names[0] == UNRECORDED_MODEL_NAME
+    return not name or name in program.model_names or not has_recorded_model_names(program)
 
 
 def find_submitted_call(program: Program, request: Submit) -> OpenCall | CallSummary | None:
@@ -188,7 +192,7 @@ def build_call_record(program: Program, request: Submit, limits: Limits, now: fl
         is_volatile=request.is_volatile,
         created_unix_s=request.created_unix_s,
         text_bytes=0 if request.is_volatile else measure_content(request.content),
-        has_model_name=bool(request.route_step and request.route_step.requested_name),
+        model_name_hash=hash_id(request.route_step.requested_name) if request.route_step else b"",
     )
     if program.open_calls:
         pending_bytes = program.pending_bytes + record.measure_parameters()

@@ -60,8 +60,8 @@ class CallRecord(Record):
     created_unix_s: int = 0
     text_bytes: int = 0
     """The uncompressed size of the text at `prompt_location`. It is 0 before store schema 12."""
-    has_model_name: bool = False
-    """Whether its request named a model. False without a route, and before store schema 13."""
+    model_name_hash: bytes = b""
+    """`hash_id` of its request's model name. Empty without a route, and before release 0.4.0."""
 
     def measure_parameters(self) -> int:
         """Return the size in bytes of the fields whose size the client chooses."""
@@ -141,6 +141,7 @@ class ProgramRecord(Record):
     abandonments: list[AbandonmentRecord] = []
     claimants: dict[str, str] = {}
     last_active_at: float | None = None
+    resubmission_hashes: tuple[bytes, ...] = ()
 
 
 class ProgramSnapshot(Record):
@@ -169,7 +170,7 @@ class CallSummary(Record):
     digest: bytes | None = None
     is_volatile: bool = False
     text_bytes: int = 0
-    has_model_name: bool = False
+    model_name_hash: bytes = b""
 
 
 class Entry(Record, Generic[State]):

@@ -333,6 +333,7 @@ def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
         program.has_ended,
         program.session_alias,
         model_names=program.model_names,
+        resubmission_hashes=program.resubmission_hashes,
         abandonments=list(program.abandonments.values()),
         claimants=program.claimants,
         last_active_at=program.last_active_at,
