@@ -55,7 +55,7 @@ def measure_time_to_fault(canary_error):
     """Return the seconds for which an unstreamed request stays open while every canary fails."""
 
     async def fail_canary():
-        harness.now += 20
+        harness.advance_time(20)
         raise canary_error
 
     async def wait_for_fault():
@@ -72,16 +72,40 @@ def measure_time_to_fault(canary_error):
 
 
 @pytest.mark.parametrize(
-    ("cause", "expected_s"), [(ConnectionRefusedError, 140), (TimeoutError, 20)]
+    ("canary_error", "expected_s"),
+    [
+        (build_connection_error(ConnectionRefusedError), 640),  # The request's own timeout.
+        (ServerError("no upstream", 502), 140),
+        (ServerError("draining", 503), 140),
+        (ServerError("dead engine", 500), 20),
+        (build_connection_error(TimeoutError), 20),
+    ],
 )
-def test_unstreamed_request_outlasts_a_graceful_stop_of_its_server(cause, expected_s):
-    assert measure_time_to_fault(build_connection_error(cause)) == expected_s
+def test_unstreamed_request_outlasts_a_graceful_stop_of_its_server(canary_error, expected_s):
+    assert measure_time_to_fault(canary_error) == expected_s
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a stop resembles a hung server")
-@pytest.mark.parametrize(
-    ("canary_error", "request_s"),
-    [(build_connection_error(ConnectionRefusedError), 200), (ServerError("draining", 503), 30)],
-)
-def test_unstreamed_request_outlasts_a_long_stop_or_one_with_errors(canary_error, request_s):
-    assert measure_time_to_fault(canary_error) > request_s
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a proxy can have lost its server")
+def test_unstreamed_request_outlasts_a_long_stop_with_errors():
+    assert measure_time_to_fault(ServerError("draining", 503)) > 200
+
+
+def test_canary_that_gets_503_until_its_timeout_counts_as_a_graceful_stop(monkeypatch):
+    harness, error = Harness(max_num_seqs=4), ServerError("draining", 503)
+    harness.dispatch_call(0, is_streaming=False)
+    monkeypatch.setattr("plas.engine.adapter.canary.CANARY_TIMEOUT_S", 0.01)
+    client = Mock(
+        fetch=AsyncMock(side_effect=error), stream_completion=AsyncMock(side_effect=error)
+    )
+    host = Mock(
+        clock=Mock(get_time=lambda: harness.now, time_scale=1.0), count_cell_engines=lambda: 2
+    )
+
+    async def wait_for_fault():
+        fields = {"info": harness.info, "model": Mock(), "stall_timeout_s": 8.0}
+        breaker = health.CircuitBreaker(host, harness.engine, client, **fields)
+        breaker._wait_for_check_trigger = AsyncMock(side_effect=lambda: harness.advance_time(20))
+        await breaker.wait_for_fault()
+
+    asyncio.run(wait_for_fault())
+    assert harness.now == 140

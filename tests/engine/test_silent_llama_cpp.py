@@ -12,12 +12,13 @@ from plas.engine.adapter.client import ServerError
 from plas.engine.adapter.discovery import ModelMismatchError
 from plas.engine.adapter.gauges import poll_llama_slots
 from plas.engine.adapter.open_requests import TOKEN_TIMEOUT_S
+from plas.protocol.segments import pack_segment
 from tests.engine.helpers import TIMEOUT_S
 from tests.engine.server_harness import Harness
 from tests.engine.test_server_progress import UNLIMITED
 
 
-def check_silent_server(monkeypatch, state, check_count=1):
+def check_silent_server(monkeypatch, state, check_count=1, prompt_sizes=(10,), probe_results=()):
     """Return the mocks of `send_canary` and `_record_step_time`. `state` is that of `/slots`."""
 
     async def fetch_slots(_path):
@@ -30,12 +31,14 @@ def check_silent_server(monkeypatch, state, check_count=1):
 
     token_counts, times = count(1, int(state == "decoding")), count(1000)
     harness = Harness("llama.cpp", max_num_seqs=4)
-    harness.dispatch_call(0, is_streaming=False)
+    for index, prompt_tokens in enumerate(prompt_sizes):
+        harness.dispatch_call(index, is_streaming=False, prompt=pack_segment(index, prompt_tokens))
+        harness.advance_time(10)
     monkeypatch.setattr(health, "PROBE_INTERVAL_S", 0.001)
     monkeypatch.setattr(health, "send_canary", canary := AsyncMock(side_effect=ServerError("full")))
     monkeypatch.setattr(health, "CANARY_TIMEOUT_S", 0.0)
     monkeypatch.setattr(health, "SILENCE_TIMEOUT_S", 0.0)
-    probe_results = [None] * (check_count - 1) + [ModelMismatchError("end")]
+    probe_results = [*probe_results, *[None] * (check_count - 1), ModelMismatchError("end")]
     monkeypatch.setattr(health, "fetch_model", AsyncMock(side_effect=probe_results))
     host = Mock(clock=Mock(get_time=times.__next__, time_scale=1.0), count_cell_engines=lambda: 2)
     fields = {"info": harness.info, "model": Mock(), "stall_timeout_s": 8.0}
@@ -56,10 +59,20 @@ def test_silent_server_gets_a_canary_only_if_no_slot_is_busy(monkeypatch, state)
     assert record_step_time.called == (state == "decoding")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="--no-slots hides the busy slot")
-def test_server_without_the_slots_endpoint_gets_no_canary_beside_a_request(monkeypatch):
-    canary, _ = check_silent_server(monkeypatch, "disabled")
-    assert not canary.called
+@pytest.mark.parametrize(
+    ("state", "prompt_sizes", "probe_result", "expects_canary"),
+    [
+        ("disabled", [90_000], None, False),
+        ("disabled", [90_000], ServerError("timeout"), True),
+        ("disabled", [90_000, 10], None, True),
+        ("idle", [90_000], None, True),
+    ],
+)
+def test_server_without_the_slots_endpoint_gets_no_canary_beside_one_large_request(
+    monkeypatch, state, prompt_sizes, probe_result, expects_canary
+):
+    canary, _ = check_silent_server(monkeypatch, state, 1, prompt_sizes, [probe_result])
+    assert canary.called == expects_canary
 
 
 @pytest.mark.parametrize("state", ["decoding", "counting the prompt", "hung"])

@@ -25,6 +25,8 @@ class CanaryResult(msgspec.Struct):
     step_s: float | None = None
     """The time per token in wall seconds, if every token was timed."""
     has_tokens: bool = False
+    rejection_status: int | None = None
+    """That of the last rejection before a timeout."""
 
 
 async def send_canary(
@@ -38,6 +40,7 @@ async def send_canary(
     body = encode_request(Request(Conversation([CANARY_MESSAGE]), CANARY_TOKENS), info, None)
     loop, completion = asyncio.get_running_loop(), Completion()
     times_by_token_count: dict[int, float] = {}
+    timeout_result = CanaryResult()
 
     def record_chunk(chunk: Chunk) -> None:
         earlier_count = completion.token_count
@@ -52,6 +55,7 @@ async def send_canary(
             await client.stream_completion(body, record_chunk)
         except ServerError as error:
             if error.is_overload() and can_be_full():
+                timeout_result.rejection_status = error.status
                 return False
             if not error.is_invalid_request():
                 raise
@@ -62,7 +66,7 @@ async def send_canary(
             while not await send_request():
                 await asyncio.sleep(RETRY_INTERVAL_S)
     except TimeoutError:
-        return CanaryResult()
+        return timeout_result
     intervals_s = [end - start for start, end in pairwise(times_by_token_count.values())]
     step_s = min(intervals_s) if len(intervals_s) == CANARY_TOKENS - 1 else None
     return CanaryResult(True, step_s, has_tokens=completion.token_count > 0)

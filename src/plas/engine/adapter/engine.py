@@ -257,6 +257,9 @@ class ServerEngine:
             ):
                 self._add_report(attempt.build_progress(now))
 
+    def count_attempts(self) -> int:
+        return len(self._attempts)
+
     def list_attempts(self, index: int) -> list[Attempt]:
         """Return the attempts of this engine or of a guest, whichever has `index`."""
         return [item for item in self._attempts.values() if item.dispatch.engine == index]

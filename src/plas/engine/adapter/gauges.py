@@ -75,8 +75,10 @@ def _get_progress(slots: list[_LlamaSlot]) -> SlotProgress:
     }
 
 
-async def fetch_llama_progress(client: ServerClient) -> SlotProgress:
-    return _get_progress(await _fetch_llama_slots(client))
+async def fetch_llama_progress(client: ServerClient) -> SlotProgress | None:
+    """Return None with `--no-slots`, or if a long step delays the answer."""
+    slots = await _fetch_llama_slots(client)
+    return _get_progress(slots) if slots else None
 
 
 async def poll_llama_slots(

@@ -35,11 +35,14 @@ SILENCE_TIMEOUT_S = 2.0
 STALL_TIMEOUT_S = 8.0
 AMBIGUOUS_SILENCE_TIMEOUT_S = 30.0
 """Wall seconds without any token after which a server that can be full gets no new requests."""
+GRACEFUL_STOP_STATUSES = (502, 503)
 GRACEFUL_STOP_TIMEOUT_S = 128.0
-"""Wall seconds in which a server that refuses connections can complete its silent requests."""
+"""Wall seconds in which a server that answers with those can complete its silent requests."""
 SOLE_SERVER_STALL_RATIO = 16
 """The calls of a cell's only server have nowhere to move, so it gets this many stall timeouts. A
 server with one slot and a slow prefill looks the same as one that hangs."""
+CONTEXT_ESTIMATE_MARGIN = 2
+"""An opaque request can hold this many times its estimated tokens."""
 
 logger = logging.getLogger(__name__)
 
@@ -118,16 +121,23 @@ class CircuitBreaker:
             try:
                 is_answered = await self._test_server()
             except ServerError as fault:
-                requests, timeout_s = self._engine.requests.by_attempt, self._stall_timeout_s
-                if fault.is_connection_refused() and any(r.is_opaque for r in requests.values()):
-                    timeout_s = max(timeout_s, GRACEFUL_STOP_TIMEOUT_S)
-                if not requests or self._is_stalled(timeout_s):
+                if not self._can_complete_requests(fault):
                     return fault
                 if not self._is_open:
                     logger.warning("%s gets no new requests: %s", self._engine.spec.name, fault)
                 is_answered, self._is_open = False, True
             self._host.update_engine(self._engine, partial(self._engine.set_faulty, self._is_open))
             check_result.set_result(is_answered)
+
+    def _can_complete_requests(self, fault: ServerError) -> bool:
+        """A graceful stop completes opaque requests, which are silent until then."""
+        requests, timeout_s = self._engine.requests.by_attempt, self._stall_timeout_s
+        if any(request.is_opaque for request in requests.values()):
+            if fault.is_connection_refused():
+                return True  # A crash would have closed their connections.
+            if fault.status in GRACEFUL_STOP_STATUSES:  # Or a proxy has lost its server.
+                timeout_s = max(timeout_s, GRACEFUL_STOP_TIMEOUT_S)
+        return bool(requests) and not self._is_stalled(timeout_s)
 
     async def _find_model_mismatch(self) -> ModelMismatchError | None:
         try:
@@ -175,13 +185,13 @@ class CircuitBreaker:
 
         A server that hangs in a step can still answer `/slots`, so only a change shows work.
         """
-        if self._info.kind != "llama.cpp" or not (
-            earlier := await fetch_llama_progress(self._client)
-        ):
+        if self._info.kind != "llama.cpp":
             return False
+        if not (earlier := await fetch_llama_progress(self._client)):
+            return earlier is None and await self._assume_busy_slot()
         started_at = self._host.clock.get_time()
         await asyncio.sleep(PROBE_INTERVAL_S)
-        latest = await fetch_llama_progress(self._client)
+        latest = await fetch_llama_progress(self._client) or {}
         previous, self._slot_progress = self._slot_progress, latest
         if previous == earlier == latest:
             return False
@@ -195,6 +205,26 @@ class CircuitBreaker:
             self._record_step_time((self._host.clock.get_time() - started_at) / step_count)
         interval_s = SILENCE_TIMEOUT_S if latest == earlier else CANARY_TIMEOUT_S
         self._healthy_until = asyncio.get_running_loop().time() + interval_s
+        return True
+
+    async def _assume_busy_slot(self) -> bool:
+        """Without `/slots`, probe only `/v1/models` while one request can fill the cache.
+
+        A hang then delays only that call, because a second one brings the canary back.
+        """
+        requests, now = self._engine.requests, self._host.clock.get_time()
+        if self._engine.count_attempts() > 1:
+            return False
+        context_tokens = self._info.context_tokens or math.inf
+        if CONTEXT_ESTIMATE_MARGIN * requests.estimate_sole_context_tokens() < context_tokens:
+            return False
+        try:
+            await fetch_model(self._client, self._info.model)
+        except ModelMismatchError:
+            raise
+        except ServerError:
+            return False
+        requests.record_work(now)
         return True
 
     async def _test_server(self) -> bool:
@@ -224,7 +254,8 @@ class CircuitBreaker:
         if is_working or is_ambiguous:
             self._healthy_until = asyncio.get_running_loop().time() + CANARY_TIMEOUT_S
         elif not requests.by_attempt or self._is_stalled(self._get_stall_timeout_s()):
-            raise StallError(f"no token for a test request in {CANARY_TIMEOUT_S:g} s")
+            message = f"no token for a test request in {CANARY_TIMEOUT_S:g} s"
+            raise StallError(message, result.rejection_status)
         is_suspect = is_ambiguous and self._is_stalled(AMBIGUOUS_SILENCE_TIMEOUT_S)
         self._is_open = is_suspect and requests.has_free_slot() and self._has_other_engines()
         return result.is_answered

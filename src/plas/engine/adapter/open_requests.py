@@ -185,6 +185,14 @@ class OpenRequests:
             return 1 + int(self._step_count - request.first_step), self._updated_at
         return request.attempt.count_decode_tokens(), request.received_at
 
+    def estimate_sole_context_tokens(self) -> int:
+        """Return the prompt and output tokens of the only request if that is opaque, or else 0."""
+        requests = list(self.by_attempt.values())
+        if len(requests) != 1 or not (request := requests[0]).is_opaque:
+            return 0
+        output_tokens = 0 if request.first_step is None else self.get_progress(request)[0]
+        return request.prompt_tokens + min(output_tokens, request.attempt.count_max_output_tokens())
+
     def remove_request(self, request: OpenRequest, output_segment: bytes, now: float) -> None:
         """`output_segment` is empty unless the output is complete."""
         dispatch = request.attempt.dispatch
