@@ -170,6 +170,16 @@ def test_tenant_marker_is_the_start_of_the_only_system_message(system_messages):
     assert first["content"].endswith("Be brief.") == bool(system_messages)
 
 
+def test_tenant_marker_keeps_the_parts_of_the_system_message():
+    parts = [{"type": "text", "text": text} for text in ("Limit: 10", "2 approvals")]
+    parts.append({"type": "image_url", "image_url": {"url": "data:image/png;base64,AA=="}})
+    conversation = build_conversation([{"role": "system", "content": parts}, USER])
+    body = build_body(conversation, salt="a", kind="generic", needs_tenant_marker=True)
+    marker, *other_parts = body["messages"][0]["content"]
+    assert other_parts == parts
+    assert marker["text"].startswith("[session ")
+
+
 def test_tenant_marker_starts_the_tools():
     conversation = build_conversation([{"role": "tools", "content": TOOLS}, USER])
     body = build_body(conversation, salt="a", kind="generic", needs_tenant_marker=True)

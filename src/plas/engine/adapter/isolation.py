@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from plas.engine.adapter.conversation import join_text, split_messages
+from plas.engine.adapter.conversation import split_messages
 from plas.engine.adapter.server_info import ServerInfo
 
 
@@ -46,7 +46,13 @@ def _insert_marker(body: dict[str, Any], marker: str) -> None:
         first_message, *later_messages = split_messages(messages[0])
         message = msgspec.json.decode(first_message)
         if message["role"] in ("system", "developer"):
-            message["content"] = f"{marker}\n{join_text(message.get('content'))}"
+            message["content"] = _prepend_text(f"{marker}\n", message.get("content") or "")
             messages[:1] = [message, *later_messages]
             return
     messages.insert(0, {"role": "system", "content": marker})
+
+
+def _prepend_text(text: str, content: str | list[dict[str, Any]]) -> str | list[dict[str, Any]]:
+    if isinstance(content, str):
+        return text + content
+    return [{"type": "text", "text": text}, *content]
