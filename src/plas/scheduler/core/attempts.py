@@ -26,7 +26,7 @@ from plas.protocol.engines import (
 from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
 from plas.protocol.settings import Limits
 from plas.scheduler.core.commits import CommitQueue, encode_record
-from plas.scheduler.core.hosts import EPOCH_SHIFT, HostLinks
+from plas.scheduler.core.hosts import EPOCH_SHIFT, HostLink, HostLinks
 from plas.scheduler.core.prompt_read import plan_prompt_reads
 from plas.scheduler.core.state import Attempt, CallPhase, EngineHandle, OpenCall, Program
 from plas.scheduler.core.transfers import ContextTransfers
@@ -206,6 +206,18 @@ class Attempts:
         if attempt.call is not None:
             attempt.call.attempt = None
         self._commits.mark_changed(program)
+
+    def expect_late_work(self, attempt: Attempt) -> None:
+        """Prepare `record_late_work` for an attempt that is settled before its engine reports."""
+        record = attempt.record
+        if (link := self._hosts.by_incarnation.get(record.incarnation)) is not None:
+            link.settled_attempts[record.attempt_id] = attempt.program.tenant, record.service_us
+
+    def record_late_work(self, link: HostLink, work: Work) -> None:
+        """Add the rest of a settled attempt's work to its tenant's usage."""
+        if work.attempt_id in link.settled_attempts:
+            tenant, counted_us = link.settled_attempts.pop(work.attempt_id)
+            self._usage.add_service(tenant, max(0, work.service_us - counted_us))
 
     def _load_prompt(self, call: OpenCall, dispatch: Dispatch) -> None:
         """Attach the text if the commit of `dispatch` has it, which saves a `GetPrompt`."""

@@ -150,8 +150,7 @@ class Lifecycle:
         program.open_calls.clear()
         self._tenant_limits.discard_active_program(program)
         program.pending_bytes = 0
-        for attempt in list(program.attempts.values()):
-            self._close_attempt(attempt, attempt.record.ceiling_us, None, now)
+        self._close_aborted_attempts(program, now)
         self._programs.retire_if_done(program, now)
 
     def hand_over_program(
@@ -164,8 +163,7 @@ class Lifecycle:
         self._abandoned.discard_program(program)
         for call in program.open_calls.values():
             self.runnable_calls.withdraw_call(call, now)
-        for attempt in list(program.attempts.values()):
-            self._close_attempt(attempt, attempt.record.ceiling_us, None, now)
+        self._close_aborted_attempts(program, now)
         self._tenant_limits.discard_active_program(program)
         self._programs.unload(program, now)
         return True
@@ -222,6 +220,12 @@ class Lifecycle:
         if self._capacity.is_context_absent(call.min_context_tokens):
             return True
         return self._hosts.find_max_context_tokens(limit_tokens) > call.min_context_tokens
+
+    def _close_aborted_attempts(self, program: Program, now: float) -> None:
+        """Charge their ceilings, because `program` leaves the shard before the engines report."""
+        for attempt in list(program.attempts.values()):
+            self._attempts.expect_late_work(attempt)
+            self._close_attempt(attempt, attempt.record.ceiling_us, None, now)
 
     def _close_attempt(
         self, attempt: Attempt, charge_us: int, report: Finished | None, now: float

@@ -144,6 +144,7 @@ class ReportHandler:
         self._hosts.add_command(link, Acknowledge(report.engine, report.attempt_id))
         attempt = link.attempts.get(report.attempt_id)
         if attempt is None:
+            self._attempts.record_late_work(link, report)
             return
         self._attempts.record_work(attempt, report)
         call, engine = attempt.call, attempt.engine
@@ -177,6 +178,8 @@ class ReportHandler:
             else:
                 self._stop_using(link.engines[index], now)
         received_ids = {report.attempt_id for report in snapshot.attempts}
+        for attempt_id in link.settled_attempts.keys() - received_ids:
+            del link.settled_attempts[attempt_id]
         undelivered = []
         for attempt_id, attempt in link.attempts.items():
             if attempt_id in received_ids:
