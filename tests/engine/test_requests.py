@@ -143,7 +143,8 @@ def test_any_prompt_is_encoded_or_reported_as_invalid(messages):
             item["role"] != "tools" and type(item["content"]) is str for item in messages
         )
     else:
-        assert body["messages"][0]["content"].startswith("[session ")
+        content = body["messages"][0]["content"]
+        assert (content if isinstance(content, str) else content[0]["text"]).startswith("[session ")
 
 
 def test_prompt_of_only_a_prefill_gets_a_tenant_marker():
