@@ -20,5 +20,6 @@ now waits one iteration of the loop, in which the transport reports that close.
 late. A plain HTTP request has no session and number by which a scheduler could order its copies. No check
 in the gateway can replace them: a pause can begin between any check and the write that follows it, and a cut link
 hides the client's close. A deadline would need synchronized clocks and the client's timeout.
+[Another entry](bug-isolated-gateway-resends-deletion.md) covers deletions across a longer cut.
 
 **Test.** tests/http/test_stalls.py. The limit has an expected failure in tests/gateway/test_late_requests.py.

@@ -189,6 +189,9 @@ class Owners:
             if operation.owner_epoch != queue.owner.epoch and _needs_fence(operation.request):
                 self.fail(operation, _build_owner_error())
                 continue
+            if _can_be_abandoned(operation):
+                self.fail(operation, _build_isolation_error(queue.cell))
+                continue
             was_sent = operation.request.request_id > 0
             self.resend_count += was_sent and queue.owner.connection is not None
             # The previous message can still be in the outbox of a connection.
@@ -205,6 +208,9 @@ class Owners:
         is_moved = address != (previous_queue.cell, request.shard)
         if is_moved and operation.map_version != self.slot_map.version and _needs_fence(request):
             self.fail(operation, _build_owner_error())
+            return
+        if _can_be_abandoned(operation):
+            self.fail(operation, _build_isolation_error(previous_queue.cell))
             return
         cell, request.shard = address
         del previous_queue.operations[operation]
@@ -390,6 +396,25 @@ def _needs_fence(request: Request | ShardRequest) -> bool:
     """
     is_long_poll = type(request) is not Submit and getattr(request, "wait", False)
     return getattr(request, "connection_id", None) is not None and not is_long_poll
+
+
+def _can_be_abandoned(operation: Operation) -> bool:
+    """Return whether `operation` is an unfenced change from before this gateway was cut off.
+
+    The cut can hide that its client has left, and has acted on another gateway's answer.
+    """
+    request = operation.request
+    return (
+        isinstance(request, calls.DeleteProgram | calls.FinishProgram | calls.CancelCall)
+        and request.connection_id is None
+        and (operation.unconfirmed_since or math.inf) <= operation.queue.owner.isolated_at
+    )
+
+
+def _build_isolation_error(cell: int) -> HttpError:
+    return _build_unavailable_error(
+        "outcome_unknown", f"this gateway was cut off from cell {cell}; resubmit the same request"
+    )
 
 
 def _build_owner_error() -> HttpError:

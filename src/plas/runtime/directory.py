@@ -50,6 +50,8 @@ class Owner(msgspec.Struct):
     has_store: bool = True
     restored_at_ms: int = 0
     commit_number: int = 0
+    isolated_at: float = -math.inf
+    """The event loop's time when this node's last connection to the cell ended in silence."""
 
 
 class MapRequest(msgspec.Struct):
@@ -310,7 +312,12 @@ class Directory:
 
     def _forget_connection(self, connection: rpc.Connection) -> None:
         self._clock_offsets_s.pop(connection, None)
+        is_isolated = connection.silent_ticks >= MAX_SILENT_TICKS and not any(
+            other and other.is_open for other in self._connections.values()
+        )
         for shard, owner in list(self._owners.items()):
+            if is_isolated:
+                owner.isolated_at = asyncio.get_running_loop().time()
             if owner.connection is connection:
                 owner.connection = None
                 self._on_owner_change(shard)

@@ -1,0 +1,56 @@
+"""A gateway that was cut off does not resend a change that its client can have given up."""
+
+import random
+from types import SimpleNamespace
+
+import pytest
+
+from tests.fault_simulation import test_stale_stores
+from tests.fault_simulation.fleet.event_loop import Process
+from tests.fault_simulation.fleet.history import Request
+from tests.fault_simulation.fleet.http_client import HttpClient
+
+start_fleet = test_stale_stores.start_fleet
+
+
+def start_single_request(fleet, method, suffix):
+    """Send one request for program `p` to the first gateway, and never close its connection."""
+    ports = fleet.list_gateway_ports()[:1]
+    deployment = SimpleNamespace(simulation=fleet.simulation, list_gateway_ports=lambda: ports)
+    client = HttpClient(deployment, "t", random.Random(0))
+    request = client._send_request(Request(method, f"/v1/programs/p{suffix}", {}, None))
+    return Process(fleet.simulation, "client").start(request).main_task
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+@pytest.mark.parametrize(
+    ("method", "suffix"), [("DELETE", ""), ("POST", "/finish"), ("POST", "/calls/c0/cancel")]
+)
+def test_change_is_not_resent_after_a_cut(start_fleet, method, suffix, has_takeover):
+    fleet = start_fleet()
+    simulation, gateway = fleet.simulation, fleet.list_processes("gateway")[0].name
+    for scheduler in fleet.list_processes("scheduler"):
+        simulation.sockets.blocked |= {(gateway, scheduler.name), (scheduler.name, gateway)}
+    late_request = start_single_request(fleet, method, suffix)
+    simulation.run_for(8)  # Both ends of each connection time out.
+    other_ports = fleet.list_gateway_ports()[1:]
+    fleet.list_gateway_ports = lambda: other_ports
+    if has_takeover:
+        fleet.stop(0, ["scheduler"])
+        fleet.start()
+    assert fleet.send_requests(method, suffix, ["p"]) == {"p": 404}
+    results = fleet.run_calls("c0", ["p"])
+    simulation.sockets.blocked.clear()
+    simulation.run_for(5)
+    assert fleet.send_requests("GET", "/calls/c0", ["p"]) == results
+    assert isinstance(fleet.run_calls("c1", ["p"])["p"], str)
+    assert late_request.result().error_code == "outcome_unknown"
+
+
+def test_deletion_waits_for_the_takeover_from_a_paused_scheduler(start_fleet):
+    fleet = start_fleet()
+    for scheduler in fleet.list_processes("scheduler"):
+        scheduler.pause(15)
+        request = start_single_request(fleet, "DELETE", "")
+        fleet.simulation.run_for(25)
+        assert request.result().status == 404
