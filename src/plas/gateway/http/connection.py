@@ -193,11 +193,15 @@ class HttpConnection(asyncio.Protocol):
 
     def reset(self) -> None:
         """Close with a TCP reset, which no client can take for the end of a response."""
-        with suppress(OSError):
-            no_linger = struct.pack("ii", 1, 0)
-            client_socket = self._transport.get_extra_info("socket")
-            client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, no_linger)
+        self.set_reset_on_close(True)
         self.abort()
+
+    def set_reset_on_close(self, is_enabled: bool) -> None:
+        """This also covers the kernel's close after a crash of the process."""
+        if (client_socket := self._transport.get_extra_info("socket")) is not None:
+            with suppress(OSError):
+                linger = struct.pack("ii", is_enabled, 0)
+                client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
 
     def _write_tls_output(self) -> None:
         while self._tls_output and not (self._is_blocked or self._transport.is_closing()):
@@ -290,6 +294,7 @@ class HttpConnection(asyncio.Protocol):
         self._deadline_tick = self.server.tick + LINGER_S
         if self._transport.is_closing():
             return
+        self.set_reset_on_close(False)
         if self._transport.can_write_eof():
             self._transport.write_eof()
         else:

@@ -57,6 +57,8 @@ class SocketExchange(Exchange):
         self.response_headers = headers = self.response_headers + headers
         if self.is_chunked:
             headers += b"Transfer-Encoding: chunked\r\n"
+        else:  # An orderly close would mark the stream as complete.
+            connection.set_reset_on_close(True)
         if not self.is_keep_alive:
             headers += b"Connection: close\r\n"
         self._unsent_start = b"%b%b%b\r\n" % (STATUS_LINES[200], _STREAM_HEADERS, headers)

@@ -1,0 +1,27 @@
+"""An HTTP/1.0 stream ends with its connection, so only a complete one may close in order."""
+
+import pytest
+
+from tests.http import test_server
+from tests.http.background import wait_until
+
+start_server = test_server.start_server
+
+
+@pytest.mark.parametrize("is_complete", [False, True])
+def test_close_is_a_reset_until_the_stream_has_ended(start_server, is_complete):
+    server = start_server()
+    client = server.connect()
+    client.sendall(b"GET /hold HTTP/1.0\r\n\r\n")
+    wait_until(lambda: server.held_exchanges)
+    [exchange] = server.held_exchanges
+    connection = exchange.connection
+    server.loop.call(exchange.start_stream)
+    server.loop.call(exchange.end_stream if is_complete else exchange.write, b"text")
+    server.loop.call(connection.abort)  # It closes the socket as the kernel does after a crash.
+    with client.makefile("rb") as response:
+        if is_complete:
+            assert response.read().endswith(b"text")
+        else:
+            with pytest.raises(ConnectionResetError):
+                response.read()
