@@ -1,9 +1,15 @@
 """The branches of a conversation, while a resize waits for one of its calls."""
 
+import asyncio
 import random
 
 import pytest
 
+from plas.gateway import owners
+from plas.gateway.moves import move_program
+from plas.protocol.moves import ImportProgram
+from plas.scheduler.resize import slot_guard
+from plas.scheduler.resize.slot_guard import SlotGuard
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.fleet.http_client import HttpClient
 from tests.fault_simulation.test_resize_continuity import (
@@ -39,12 +45,75 @@ def test_branch_of_a_finished_program_starts_a_successor(start_fleet, monkeypatc
     assert fleet.simulation.now - started_at < 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two shards could each admit a copy")
+def send_branch(fleet, messages):
+    body = {"model": "m", "messages": messages, "max_tokens": 8}
+    request = Request("POST", "/v1/chat/completions", {"x-call-id": "branch"}, body)
+    return HttpClient(fleet, "t", random.Random(0)).fetch(request)
+
+
 def test_branch_with_a_call_id_joins_the_program_that_runs_in_the_source(start_fleet, monkeypatch):
     fleet = start_fleet()
     conversations, program_ids = start_resize_during_calls(fleet, monkeypatch)
-    client = HttpClient(fleet, "t", random.Random(0))
-    for messages, program_id in zip(conversations, program_ids, strict=True):
-        body = {"model": "m", "messages": messages, "max_tokens": 8}
-        request = Request("POST", "/v1/chat/completions", {"x-call-id": "branch"}, body)
-        assert fleet.run_command(client.fetch(request)).headers["x-program-id"] == program_id
+
+    def send_branches():
+        replies = [fleet.run_command(send_branch(fleet, messages)) for messages in conversations]
+        assert [reply.headers["x-program-id"] for reply in replies] == program_ids
+        return [reply.body for reply in replies]
+
+    bodies = send_branches()
+    assert send_branches() == bodies
+    fleet.send_requests("POST", "/calls/long/cancel", program_ids)
+    fleet.resize(2)
+    assert send_branches() == bodies
+
+
+@pytest.mark.parametrize("source_state", ["intact", "restarted", "full"])
+def test_only_one_shard_admits_a_call_id(start_fleet, monkeypatch, source_state):
+    """The source reports the ID as absent for a request without its alias, then gets the branch."""
+    fleet = start_fleet()
+    conversations, _ = start_resize_during_calls(fleet, monkeypatch)
+    held_moves, held_move_counts = [], []
+
+    def reset_guard(guard, _move):
+        SlotGuard.__init__(guard, guard.address, guard.slot_maps)
+
+    async def move_and_hold(fetch, move):
+        async def fetch_after_release(cell, request):
+            if isinstance(request, ImportProgram) and not held_moves:
+                held_moves.append(move)
+                while move in held_moves:
+                    await asyncio.sleep(0.01)
+            return await fetch(cell, request)
+
+        return await move_program(fetch_after_release, move)
+
+    async def send_copies(messages):
+        held_moves.clear()
+        first = asyncio.ensure_future(send_branch(fleet, messages[:1]))
+        while not (held_moves or first.done()):
+            await asyncio.sleep(0.01)
+        held_move_counts.append(len(held_moves))
+        second = await send_branch(fleet, messages)
+        held_moves[:] = [None]
+        return sorted([(await first).status, second.status])
+
+    monkeypatch.setattr(owners, "move_program", move_and_hold)
+    if source_state == "restarted":
+        monkeypatch.setattr(SlotGuard, "cede_call", reset_guard)
+    elif source_state == "full":
+        monkeypatch.setattr(slot_guard, "MAX_CEDED_KEY_COUNT", 0)
+    for messages in conversations:
+        assert fleet.run_command(send_copies(messages)) == [200, 422]
+    assert any(held_move_counts)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ceded call keys are not logged")
+def test_branch_with_a_call_id_joins_its_program_after_a_takeover(start_fleet, monkeypatch):
+    find_redirect = SlotGuard.find_redirect
+
+    def find_redirect_as_new_owner(guard, *arguments, **options):
+        guard._untracked_version = guard.slot_maps.current.version
+        return find_redirect(guard, *arguments, **options)
+
+    monkeypatch.setattr(SlotGuard, "find_redirect", find_redirect_as_new_owner)
+    test_branch_with_a_call_id_joins_the_program_that_runs_in_the_source(start_fleet, monkeypatch)

@@ -345,7 +345,7 @@ class Submission(msgspec.Struct):
             deleted_error = convert_error(error, self.gateway.config.time_scale)
             return partial(check_parent_release, self, parent, deleted_error)
         if code in ROUTE_ERROR_CODES:
-            routes = self.gateway.owners.model_routes
+            routes, self.has_tried_source = self.gateway.owners.model_routes, False
             self.route_step = routes.select_next_step(
                 self.model, submit.route_step, code, error.obstacle
             )
@@ -367,12 +367,7 @@ class Submission(msgspec.Struct):
             return partial(self._continue_program, error.program_id)
         successor_id = build_successor_id(submit.program_id, self.call_digest)
         if code == "other_program":  # The alias names a program that a resize cannot move yet.
-            # The source and the target could each admit one copy of a call with a client's ID.
-            if (
-                not self.has_generated_id
-                or self.has_tried_source
-                or submit.program_id != successor_id
-            ):
+            if submit.is_lookup or self.has_tried_source or submit.program_id != successor_id:
                 return None
             self.has_tried_source = True
             return partial(self.resubmit, program_id=error.program_id, is_first_send=False)

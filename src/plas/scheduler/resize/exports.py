@@ -159,6 +159,7 @@ class Exporter:
                 return
             for abandonment in program.abandonments.values():
                 self._exported_retries[get_root(key), abandonment.retry_key] = key
+        self._guard.cede_call(request.move)
         self._read(peer, request, ReadProgram(key), partial(self._read_page, peer, request))
 
     def purge_program(self, peer: int, request: PurgeProgram) -> None:

@@ -1,10 +1,11 @@
 """Decides whether a shard may serve a program that a resize can have moved."""
 
-from plas.protocol.calls import Submit
+from plas.protocol.calls import Error, Submit
 from plas.protocol.moves import Move, MoveNeeded, Redirect
 from plas.protocol.slots import ShardAddress, SlotMapCache
 
 MAX_ABSENT_KEY_COUNT = 50_000
+MAX_CEDED_KEY_COUNT = 200_000
 
 
 class SlotGuard:
@@ -13,6 +14,11 @@ class SlotGuard:
         self.slot_maps = slot_maps
         self._absent_keys: set[tuple[int, str | tuple[bytes, ...]]] = set()
         """With their resize IDs, the program keys and call keys that their source shards lack."""
+        self._ceded_keys: set[bytes] = set()
+        """The call keys of this resize's exports, whose calls a target can have admitted since."""
+        self._ceded_resize_id = 0
+        self._untracked_version = slot_maps.current.version
+        """`_ceded_keys` is incomplete for a resize that began in this map version or before it."""
 
     def owns_slot(self, key: str) -> bool:
         return self.slot_maps.current.locate_key(key, self.address[0]) == self.address
@@ -40,6 +46,20 @@ class SlotGuard:
             self._absent_keys.clear()  # A forgotten key only repeats its move.
         self._absent_keys.add((resize_id, key))
 
+    def cede_call(self, move: Move) -> None:
+        """Record that the target of `move` will learn that this shard lacks its `call_keys`."""
+        if move.resize_id > self._ceded_resize_id:
+            self._ceded_resize_id, self._ceded_keys = move.resize_id, set()
+        if len(self._ceded_keys) < MAX_CEDED_KEY_COUNT:
+            self._ceded_keys.update(move.call_keys[:1])
+        else:
+            self._untracked_version = self.slot_maps.current.version
+
+    def _may_have_ceded(self, call_keys: tuple[bytes, ...]) -> bool:
+        resize = self.slot_maps.current.resize
+        is_tracked = resize is not None and resize.resize_id > self._untracked_version
+        return not is_tracked or call_keys[0] in self._ceded_keys
+
     def find_redirect(
         self,
         request_id: int,
@@ -49,12 +69,19 @@ class SlotGuard:
         is_live: bool,
         is_present: bool,
         submit: Submit | None = None,
-    ) -> Redirect | MoveNeeded | None:
+    ) -> Redirect | MoveNeeded | Error | None:
         """Return the reply to a request for `key`, unless this shard's state is authoritative.
 
         `call_keys` are missing from its call index. `is_present` tells whether it has the program.
         """
         if not self.owns_slot(key):
+            if (
+                is_live
+                and call_keys
+                and _is_branch_with_id(submit)
+                and self._may_have_ceded(call_keys)
+            ):
+                return Error(request_id, "program_finished", "the target can admit this call ID")
             return None if is_live else self.build_redirect(request_id)
         slot_map, absent_keys = self.slot_maps.current, self._absent_keys
         if (resize := slot_map.resize) is None:
@@ -76,3 +103,8 @@ class SlotGuard:
             submit is not None and submit.is_retry,
         )
         return MoveNeeded(request_id, move)
+
+
+def _is_branch_with_id(submit: Submit | None) -> bool:
+    """Return whether only a reply alias, which another copy can miss, has selected the program."""
+    return bool(submit and submit.alias and not (submit.is_session_alias or submit.retry_key))
