@@ -12,6 +12,7 @@ where 0.3.0 has stored it.
 
 **Cost.** One more lookup for such a call, possibly in another cell.
 
-**Limit.** A call of 0.3.0 still needs the item, because nothing else leads to its root.
+**Limit.** A call of 0.3.0 still needs the item if its last turn has referenced that response. Its root then hashes the deleted
+text, and nothing else leads to the root.
 
 **Test.** `test_repeat_outlives_a_reference_in_its_opening` in tests/gateway/test_resubmissions.py.

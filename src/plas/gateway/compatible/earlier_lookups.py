@@ -116,6 +116,8 @@ def list_other_roots(submission: "Submission", request: CompletionRequest) -> li
         openings = [request.translate_unresolved_opening()]
         if submission.submit.requires_program or openings[0]:
             openings.append(request.extract_outline())
+        if submission.gateway.owners.model_routes.table.may_have_earlier_calls:
+            openings.append(request.translate_earlier_opening())
         roots.update(map(submission.select_root, filter(None, openings)))
     return sorted(roots - {"", get_root(submission.submit.program_id)})
 

@@ -136,7 +136,10 @@ def _revert_to_version_2(path: str, fields: JsonObject) -> None:
 
 def _revert_to_version_1(path: str, fields: JsonObject) -> None:
     """Release 0.1.0."""
-    _remove_keys(fields, *UNSUPPORTED_FIELDS.keys() - {"n", "background", "conversation"})
+    ignored_fields = UNSUPPORTED_FIELDS.keys() - {"n", "background", "conversation"}
+    if path == CHAT_PATH:
+        ignored_fields.remove("max_completion_tokens")
+    _remove_keys(fields, *ignored_fields)
     if path == MESSAGES_PATH:
         _remove_keys(fields, "output_format")
         _remove_nested_keys(fields, "tools", "strict")

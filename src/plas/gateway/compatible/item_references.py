@@ -42,6 +42,8 @@ class ItemReferences:
         """The error unless the request repeats a call, and the root of the last deleted call."""
         self._missing: dict[_CallKey, tuple[str, ResponseId]] = {}
         """The ID of one referencing item, and the response, of each call that must be read."""
+        self._last_turn_keys: set[_CallKey] | None = None
+        """The calls that the first decoding has referenced."""
         self._resolved_bytes = 0
 
     def append_item(self, messages: MessageBuffer, item: InputItem) -> None:
@@ -64,8 +66,16 @@ class ItemReferences:
             self._count_bytes(len(resolved.content or resolved.arguments))
             append_item(messages, resolved)
 
+    def append_earlier_item(self, messages: MessageBuffer, item: InputItem) -> None:
+        """Release 0.3.0 derived a root before it had read the references outside the last turn."""
+        parts = decode_item_id(item.id or "") if item.type == "item_reference" else None
+        if parts is None or _build_call_key(parts[1]) in (self._last_turn_keys or ()):
+            self.append_item(messages, item)
+
     def check_complete(self) -> None:
         self._resolved_bytes = 0
+        if self._last_turn_keys is None:
+            self._last_turn_keys = set(self._missing)
         if self._missing:
             raise MissingInputError(self._read_outputs)
 

@@ -46,6 +46,8 @@ class CompletionRequest(msgspec.Struct, gc=False):
     """The roots that the unavailable part could have selected."""
     translate_unresolved_opening: Callable[[], Sequence[EncodedMessage]] = tuple
     """Returns the opening with the IDs of its references as their text, or () if it has none."""
+    translate_earlier_opening: Callable[[], Sequence[EncodedMessage]] = tuple
+    """Returns the outline without the references that release 0.3.0 has skipped, or ()."""
 
     def extract_outline(self) -> Sequence[EncodedMessage]:
         if self.translate_outline:

@@ -96,4 +96,7 @@ def _decode_request(
         rejection=references.error,
         other_roots=references.unavailable_roots,
         translate_unresolved_opening=translate_opening if translation_version > 3 else tuple,
+        translate_earlier_opening=lambda: (
+            translate_opening() and conversation.translate_outline(references.append_earlier_item)
+        ),
     )

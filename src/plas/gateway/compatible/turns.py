@@ -94,19 +94,21 @@ class Conversation(Generic[ItemT]):
         base = encode_messages(self.translate_items(0, last_start)) if is_whole else ()
         call.messages = [*call.messages, *base, *last_turn]
 
-    def translate_outline(self) -> list[EncodedMessage]:
+    def translate_outline(
+        self, append_item: Callable[[MessageBuffer, ItemT], None] | None = None
+    ) -> list[EncodedMessage]:
         """Return the prompt without the messages between its first and its previous input.
 
         Call this after `translate_prompt`. It raises `HttpError` if it needs unparsed history.
         """
-        messages = MessageBuffer()
+        messages, append_item = MessageBuffer(), append_item or self._format.append_item
         opening = expose_opening(self._items[: self._last_start])
         for index, item in enumerate(opening):
             if messages and messages[-1].role == "user":
-                self._format.append_item(messages, self._decode_item(self._last_start - 1))
+                append_item(messages, self._decode_item(self._last_start - 1))
                 break
             decoded_item = decode_json(self._format.decoder, item, self._format.array_name, index)
-            self._format.append_item(messages, decoded_item)
+            append_item(messages, decoded_item)
         return [*self._preamble, *encode_messages(messages.join_pieces()), *self._last_turn]
 
     def iterate_opening(self) -> Iterator[ItemT]:
