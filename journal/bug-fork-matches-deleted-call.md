@@ -14,4 +14,4 @@ that 0.4.0 has added.
 **Limit.** A fork of a parent from before 0.4.0 still gets 410. The tombstone has only a hash of the call ID, so
 admitting the call could run a deleted one again.
 
-**Test.** tests/gateway/test_forked_sessions.py.
+**Test.** tests/gateway/test_forked_sessions.py, which ends with an expected failure for the limit.

@@ -13,5 +13,14 @@ both would take the stored result from every correct repeat that has a budget. A
 would have computed for either, since its server never saw the budget. A tombstone without IDs must reject every ID,
 or a deleted call could run again.
 
+The same holds for a parent's model and for whether a request named a model: 0.3.0 stored neither. Forwarded fields are
+only in a keyed hash, which nobody can compute once its `secret` is replaced.
+
+**A follow-up with new instructions** has the hash of a copy of its parent's prompt in 0.2.0, so only its last message is
+compared. In a finished program that text is gone, and no fix is possible. For other programs, a prototype rebuilt the copy and
+compared its hash. On the store of 0.2.0 in tests/store/test_upgraded_translations.py, it rejected 4 correct repeats. The gateway
+infers from keyed digests whether 0.2.0 made a copy, and would have to rebuild it byte for byte. The prototype was discarded,
+because each wrong inference takes a result from a correct client, while the bug needs a reused ID.
+
 **Test.** `test_call_of_an_earlier_release_does_not_match_another_thinking_budget` in
 tests/gateway/test_known_issues.py, which is expected to fail.

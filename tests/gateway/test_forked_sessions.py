@@ -1,5 +1,7 @@
 """A session has its own call IDs, even if it continues a response of another session."""
 
+import select
+
 import pytest
 
 from plas.gateway.compatible.earlier_translations import restrict_body_mac
@@ -76,3 +78,21 @@ def test_deleted_call_is_a_repeat_only_if_an_earlier_release_had_the_parent(scri
     else:
         owner.send_error(owner.receive(calls.Submit), "program_deleted")
     assert request.read_json()[0] == (200 if has_checksum else 410)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tombstone has only the call ID")
+def test_fork_of_an_earlier_parent_can_use_the_id_of_an_unrelated_deleted_call(scripted):
+    body = {"input": "next", "previous_response_id": ResponseId("a", "1", True, True).encode()}
+    fork = scripted.send("POST", "/v1/responses", body, {"X-Session-Id": "b", "X-Call-Id": "2"})
+    owner = scripted.owner
+    while not select.select([fork.sock], [], [], 0.01)[0]:
+        while owner.has_request():
+            request = owner.receive(calls.Request)
+            if isinstance(request, calls.GetPrompt):
+                owner.send(calls.Prompt(request.request_id, [], has_body_checksum=False))
+            elif isinstance(request, calls.Submit) and request.is_lookup:
+                is_deleted = request.program_id == "a"
+                owner.send_error(request, "program_deleted" if is_deleted else "call_not_found")
+            else:
+                owner.send_call(request)
+    assert fork.read_json()[0] == 200

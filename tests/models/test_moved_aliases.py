@@ -152,3 +152,11 @@ def test_call_that_was_only_read_under_an_alias_is_found_after_a_new_call_under_
     fleet.reload(REPOINTED_ALIASES).check_returncode()
     submit_call(fleet, "p", "new", "agent").raise_for_status()
     assert fleet.http.get(path).status_code == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a served name asks only its model")
+def test_call_can_be_read_under_the_name_of_a_model_that_was_added_later(fleet):
+    fleet.start(names=["large"])
+    submit_call(fleet, "p", "c", "small").raise_for_status()
+    fleet.start(ALIASES)
+    assert fleet.http.get("/v1/programs/p/calls/c?model=small").status_code == 200
