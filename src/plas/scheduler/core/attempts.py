@@ -148,6 +148,10 @@ class Attempts:
         if engine.spec.is_server and self._has_store:
             self._load_prompt(call, dispatch)
 
+    def reserve_ids(self, attempt_ids: set[int]) -> None:
+        """Reuse none of them. After a rollback, they can be another owner's with the same epoch."""
+        self._last_attempt_id = max({self._last_attempt_id, *attempt_ids})
+
     def send_command(self, engine: EngineHandle, command: EngineCommand) -> None:
         self._command_host(engine.incarnation, command)
 

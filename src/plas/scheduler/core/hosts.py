@@ -92,8 +92,10 @@ class HostLinks:
         self._context_tokens = has_engines * self.find_max_context_tokens(UNKNOWN_CONTEXT_TOKENS)
 
     def handle_hello(self, peer: int, hello: Hello) -> None:
-        if hello.generation > self._last_generation:
+        if hello.generation >> EPOCH_SHIFT > self._last_generation >> EPOCH_SHIFT:
             return  # The host obeys a later owner.
+        # After an undetected rollback of the store, an earlier owner can have had this epoch.
+        self._last_generation = max(self._last_generation, hello.generation)
         link = self.get_or_create(hello.host, hello.incarnation)
         if link.peer == peer and hello.generation < link.generation:
             if link.received_count == 0:

@@ -165,6 +165,8 @@ class ReportHandler:
 
     def _reconcile(self, link: HostLink, snapshot: Snapshot, now: float) -> None:
         """Adopt what the host runs, and repeat whatever the last generation may have lost."""
+        received_ids = {report.attempt_id for report in snapshot.attempts}
+        self._attempts.reserve_ids(received_ids)
         indexes = {spec.engine for spec in snapshot.specs}
         for index in link.engines.keys() - indexes:
             self._stop_using(link.engines.pop(index), now)
@@ -177,7 +179,6 @@ class ReportHandler:
                 self._rebalanced_engines.append((link, link.engines[index]))
             else:
                 self._stop_using(link.engines[index], now)
-        received_ids = {report.attempt_id for report in snapshot.attempts}
         for attempt_id in link.settled_attempts.keys() - received_ids:
             del link.settled_attempts[attempt_id]
         undelivered = []
