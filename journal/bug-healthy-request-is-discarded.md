@@ -15,6 +15,7 @@ earlier. The others stay confirmed while those explain it.
 **Cost.** A hung request on a busy server again gets four times the duration of its `max_tokens`. The metrics are read
 every 5 s instead of 30 s. Counts name no request, so a healthy one without `max_tokens` still runs again if it was sent
 within 5 s of a missing one, if another one vanishes after it was counted, or if no complete metrics exist. Keeping it
-would keep a hung one for hours. Its retry gets four times the timeout.
+would keep a hung one for hours. Its retry gets four times the timeout. Removing the early timeout was tried: that case then
+passed, and 11 tests of hung requests failed.
 
 **Tests.** tests/engine/test_server_progress.py, with an expected failure for the open case.

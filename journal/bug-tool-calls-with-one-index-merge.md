@@ -10,7 +10,8 @@
 comes anywhere in the response, up to the first one with the second call's arguments.
 
 **Cost.** The calls still merge if every fragment up to that one has a new ID. No fix is possible for that: the deltas equal
-those of one call, and splitting them would make an agent run a call that the model did not make.
+those of one call, and splitting them would make an agent run a call that the model did not make. That was tried: a call
+with an empty first fragment became two.
 
 **Tests.** `test_tool_calls_with_one_index_are_separated_by_their_ids` (tests/engine/test_answers.py), and an expected
 failure in tests/engine/test_known_issues.py.
