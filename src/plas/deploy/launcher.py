@@ -24,6 +24,7 @@ from plas.deploy.data_directory import (
     write_atomically,
     write_json,
 )
+from plas.deploy.member.context import check_packages, find_member_programs
 from plas.deploy.readiness import (
     count_expected_engines,
     fetch_models,
@@ -173,6 +174,9 @@ class Launcher:
         plan = ClusterPlan(cluster.topology, cluster.identity, self._ports, previous)
         config = msgspec.structs.replace(config, cells=plan.cells)
         config.check_models()
+        if previous is not None and _list_replicated_cells(plan) - _list_replicated_cells(previous):
+            check_packages()  # A stored cell that cannot start would fail every later start.
+            find_member_programs()
         write_json(self._data_dir / IDENTITY_FILE, cluster.identity, sync=True)
         write_atomically(self._data_dir / CONFIG_FILE, encode_config(config), sync=True)
         self._written_at = time.monotonic()
@@ -335,3 +339,7 @@ def run_cluster(
     """Return once a stop signal has arrived or the process `parent_pid` has ended."""
     with PortReservations() as ports:
         Launcher(source, servers, ports, lock_fd, watch_for_stop(parent_pid)).run(clears_rollback)
+
+
+def _list_replicated_cells(plan: ClusterPlan) -> set[int]:
+    return {cell for cell, settings in enumerate(plan.cells) if settings.store_members}

@@ -38,12 +38,21 @@ def find_program(name: str) -> Path:
     return Path(path).resolve()
 
 
+def check_packages() -> None:
+    if missing := [package for package in MEMBER_PACKAGES if find_spec(package) is None]:
+        raise ConfigError(
+            f"the replicated store requires {missing}; install plas with the extra [postgres]"
+        )
+
+
+def find_member_programs() -> tuple[Path, Path]:
+    """Return PostgreSQL's `bin` directory and the path of etcd."""
+    return find_program("initdb").parent, find_program("etcd")
+
+
 class MemberContext:
     def __init__(self, config: ClusterConfig, cell: int, name: str, data_directory: Path) -> None:
-        if missing := [package for package in MEMBER_PACKAGES if find_spec(package) is None]:
-            raise ConfigError(
-                f"the replicated store requires {missing}; install plas with the extra [postgres]"
-            )
+        check_packages()
         self.config = config
         self.cell = cell
         self.members = {member.name: member for member in get_members(config, cell)}
@@ -53,8 +62,7 @@ class MemberContext:
         self.peers = [member for member in self.members.values() if member.name != name]
         self.inherited_fds: list[int] = []
         """Held by every reaper, so the directory stays locked until all servers have ended."""
-        self.postgres_bin_directory = find_program("initdb").parent
-        self.etcd_program = find_program("etcd")
+        self.postgres_bin_directory, self.etcd_program = find_member_programs()
         self.log_directory = data_directory.resolve() / "logs"
         self.postgres_directory = data_directory.resolve() / POSTGRES_SUBDIRECTORY
         self.state_directory = self.postgres_directory.parent
