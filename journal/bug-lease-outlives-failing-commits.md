@@ -12,7 +12,6 @@ A commit is repeated until its outcome is known, so the scheduler takes no shard
 
 **Cost.** With dropped packets, the takeover comes 2 s later than in 0.3.0. A slow upload that has to be repeated can cause a takeover.
 
-**Open.** Commits that are slow but progress move no shard while the heartbeats stay fast, as on a link of 30 KB/s that connections
-share fairly. 0.3.0 moved them, but with its single connection, one large request on a slow link stopped the whole cell.
+Commits that are slow but progress, as on a link of 30 KB/s, are covered by the [probe](bug-postgres-lease-outlives-commits.md).
 
-**Test.** tests/store/test_sqlite_lease_channel.py, with an expected failure for the open case.
+**Test.** tests/store/test_sqlite_lease_channel.py.

@@ -27,3 +27,27 @@ def test_no_commit_starts_while_an_earlier_one_is_repeated():
         assert pipeline.has_capacity()
 
     asyncio.run(run())
+
+
+def test_stalled_commit_of_a_lost_shard_does_not_delay_later_outcomes():
+    async def run():
+        lost_shard, owned_shard, outcomes = Mock(), Mock(), asyncio.Queue()
+
+        async def commit(batches):
+            if batches == ["stalled"]:
+                await asyncio.Event().wait()
+            return [Outcome(CommitStatus.COMMITTED)]
+
+        def apply_outcomes():
+            outcomes.put_nowait([shard for shard, _ in pipeline.take_outcomes()])
+
+        pipeline = CommitPipeline(Mock(commit=commit), apply_outcomes)
+        for batches in ({lost_shard: "stalled"}, {owned_shard: "small"}):
+            pipeline.backlog_bytes += 100
+            pipeline.start_commit(batches)
+        assert await outcomes.get() == []
+        pipeline.cancel_obsolete_commits([owned_shard])
+        assert await outcomes.get() == [owned_shard]
+        assert pipeline.backlog_bytes == 0
+
+    asyncio.run(run())

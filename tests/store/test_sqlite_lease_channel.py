@@ -1,7 +1,5 @@
 """A scheduler whose commits cannot reach a SQLite store does not renew its lease."""
 
-import asyncio
-
 import pytest
 
 from plas.protocol.rpc import Credentials
@@ -9,7 +7,6 @@ from plas.store.interface import SchedulerRow, StoreUnavailableError
 from plas.store.sqlite.client import SqliteClient
 from plas.store.sqlite.server import serve_sqlite
 from tests.store.servers import HOST, LAYOUT
-from tests.store.test_slow_transfers import serve_proxy
 from tests.store.writer import build_batch, open_and_acquire, retry_until_available
 
 pytestmark = pytest.mark.anyio
@@ -31,25 +28,3 @@ async def test_heartbeats_fail_with_a_repeated_commit(tmp_path):
                 await store.send_heartbeat(SCHEDULER)
         finally:
             await store.close()
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="heartbeats bypass commits that progress")
-async def test_round_trip_includes_a_backlog_of_small_commits(tmp_path):
-    is_fast = asyncio.Event()
-    async with (
-        serve_sqlite(tmp_path, f"{HOST}:0", CREDENTIALS, LAYOUT) as listener,
-        serve_proxy(listener.sockets[0].getsockname()[1], is_fast) as address,
-    ):
-        store = SqliteClient(address, CREDENTIALS)
-        try:
-            await open_and_acquire(store)
-            batches = [build_batch(1, prompts=bytes(100_000))]
-            commit = asyncio.create_task(retry_until_available(lambda: store.commit(batches)))
-            await asyncio.sleep(0)
-            await retry_until_available(lambda: store.send_heartbeat(SCHEDULER))
-            has_waited = commit.done()
-            is_fast.set()
-            await commit
-        finally:
-            await store.close()
-    assert has_waited

@@ -267,6 +267,9 @@ class Store(Protocol):
         Heartbeats also drive the removal of dropped prompts, and of logs before `log_start`.
         """
 
+    async def echo_payload(self, payload: bytes) -> None:
+        """Send `payload` to the store and back, without a wait for a disk or another operation."""
+
     async def purge_log(self, shard: int) -> int:
         """Remove some commits before `log_start`. Return the first number left, or 0 for none.
 

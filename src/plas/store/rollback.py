@@ -48,6 +48,7 @@ class RollbackDetector:
         self.read_pending_migration = store.read_pending_migration
         self.open = store.open
         self.are_keys_absent = store.are_keys_absent
+        self.echo_payload = store.echo_payload
         self.purge_log = store.purge_log
         self.remove_scheduler = store.remove_scheduler
         self.exchange_slot_map = store.exchange_slot_map

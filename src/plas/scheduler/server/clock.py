@@ -6,6 +6,11 @@ import time
 from plas.scheduler.core.capacity import RecentMaximum
 
 
+def read_wait_clock() -> float:
+    """This clock omits the thread's CPU time: moving a busy scheduler's shards moves its load."""
+    return time.monotonic() - time.thread_time()
+
+
 class WallClock:
     """Close to other machines' clocks, so that stored wait clocks carry over, but never jumping."""
 

@@ -110,6 +110,7 @@ class SchedulerServer:
         """`remaining_lease_s` is that of the former owner."""
         config = self._config
         self.drop_shard(index)
+        self._pipeline.cancel_obsolete_commits(self.shards.values())
         self.shards[index] = Shard(
             index,
             config.policy,
@@ -197,6 +198,9 @@ class SchedulerServer:
 
     def count_responsive_peers(self, role: PeerRole) -> int:
         return self._peers.count_responsive_peers(role)
+
+    def get_successor_deadline(self) -> float:
+        return self._pipeline.successor_deadline
 
     def close_connections(self) -> None:
         for connection in list(self._peers.ids):

@@ -10,8 +10,10 @@ from collections import deque
 
 from plas.protocol.rpc import split_address
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.scheduler.server.clock import read_wait_clock
 from plas.scheduler.server.driver import SchedulerServer
 from plas.scheduler.server.leases import LeaseTable
+from plas.scheduler.server.link_probe import LinkProbe
 from plas.scheduler.server.store_check import StoreCheck
 from plas.store.interface import Membership, SchedulerRow, ShardRow, Store, StoreUnavailableError
 
@@ -43,12 +45,15 @@ class Ownership:
         self._seed_count = seed_count
         self._leases = LeaseTable()
         self._round_trips_s: deque[float] = deque(maxlen=ROUND_TRIP_SAMPLE_COUNT)
+        self._min_round_trip_s = 0.0
+        self._link_probe = LinkProbe(store)
         self._acquisitions: dict[int, asyncio.Task[None]] = {}
 
     async def run(self) -> None:
         started_at = observed_at = time.monotonic()
         async with asyncio.TaskGroup() as tasks:
             offers = None
+            link_probes = tasks.create_task(self._link_probe.run())
             while True:
                 try:
                     membership = await self._send_heartbeat()
@@ -59,6 +64,7 @@ class Ownership:
                         offers = tasks.create_task(self._server.slot_maps.store_offers())
                 except StoreUnavailableError:
                     self._leases.observe_outage()
+                    self._link_probe.observe_outage()
                     if self.is_stopping:
                         break
                 else:
@@ -80,6 +86,7 @@ class Ownership:
                     for row in self._leases.list_removable():
                         await self.remove_scheduler(row.name, row.incarnation)
                 await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            link_probes.cancel()
             if offers is not None:
                 offers.cancel()
 
@@ -88,10 +95,10 @@ class Ownership:
             await self._store.remove_scheduler(name, incarnation)
 
     async def _send_heartbeat(self) -> Membership:
-        # This thread's own CPU time is left out: moving a busy scheduler's shards moves its load.
-        started_at = time.monotonic() - time.thread_time()
+        started_at = read_wait_clock()
         membership = await self._store.send_heartbeat(self._describe_self())
-        self._round_trips_s.append(time.monotonic() - time.thread_time() - started_at)
+        self._round_trips_s.append(read_wait_clock() - started_at)
+        self._link_probe.observe_heartbeat()
         self._server.restored_at_ms = membership.restored_at_ms
         if membership.map_version > self._server.slot_maps.current.version:
             await self._server.slot_maps.synchronize()
@@ -99,6 +106,18 @@ class Ownership:
 
     def _plan_owners(self) -> dict[int, int]:
         return self._leases.plan_owners(self._server.slot_maps.get_shard_count())
+
+    def _update_round_trip_s(self) -> float:
+        """Return the round trip to report, which does not fall just after a fenced commit.
+
+        That commit's upload can have caused the slow round trips. The new owner repeats it, and
+        would lose the shard in turn.
+        """
+        heartbeat_s = statistics.median_low(self._round_trips_s or [0])
+        round_trip_s = max(heartbeat_s, self._link_probe.get_round_trip_s())
+        if time.monotonic() >= self._server.get_successor_deadline():
+            self._min_round_trip_s = round_trip_s
+        return max(round_trip_s, self._min_round_trip_s)
 
     def _describe_self(self) -> SchedulerRow:
         return SchedulerRow(
@@ -108,7 +127,7 @@ class Ownership:
             self.is_stopping,
             gateway_count=self._server.count_responsive_peers("gateway"),
             host_count=self._server.count_responsive_peers("engine_host"),
-            round_trip_us=round(1e6 * statistics.median_low(self._round_trips_s or [0])),
+            round_trip_us=round(1e6 * self._update_round_trip_s()),
         )
 
     def _drop_lost_shards(self) -> None:

@@ -2,13 +2,14 @@
 
 import asyncio
 import logging
+import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 
 from plas.scheduler.core.lookups import PendingLookup
 from plas.scheduler.core.shard import Shard
-from plas.store.interface import Batch, Lookup, Outcome, Store, StoreUnavailableError
+from plas.store.interface import Batch, CommitStatus, Lookup, Outcome, Store, StoreUnavailableError
 
 # A commit spends most of its time waiting for the network, the disk and the standbys, in which the
 # store can already execute the next ones.
@@ -41,6 +42,8 @@ class CommitPipeline:
     def __init__(self, store: Store, on_task_end: Callable[[], None]) -> None:
         self.backlog_bytes = 0
         """The size of the accepted requests whose commit has not ended. The server adds to it."""
+        self.successor_deadline = 0.0
+        """By this time, a new owner with an equal link has repeated the fenced commits' uploads."""
         self._in_flight_bytes = 0
         self._repeated_count = 0
         self._store = store
@@ -85,9 +88,18 @@ class CommitPipeline:
         """Yield the outcomes of the oldest commits that have ended, or raise a commit's error."""
         while self._commits and self._commits[0][1].done():
             shards, task, size_bytes = self._commits.popleft()
-            self.backlog_bytes -= size_bytes
-            self._in_flight_bytes -= size_bytes
+            self._release_bytes(size_bytes)
             yield from zip(shards, task.result(), strict=True)
+
+    def cancel_obsolete_commits(self, owned_shards: Collection[Shard]) -> None:
+        """Cancel the commits without any of `owned_shards`, for which later ones would wait."""
+        for commit in list(self._commits):
+            shards, task, size_bytes = commit
+            if not any(shard in owned_shards for shard in shards) and task.cancel():
+                self._commits.remove(commit)
+                self._release_bytes(size_bytes)
+                # A later commit can have ended already.
+                task.add_done_callback(lambda _task: self._on_task_end())
 
     def cancel_tasks(self) -> None:
         for _, commit_task, _ in self._commits:
@@ -96,6 +108,10 @@ class CommitPipeline:
             lookup_task.cancel()
         self._commits.clear()
         self._lookups.clear()
+
+    def _release_bytes(self, size_bytes: int) -> None:
+        self.backlog_bytes -= size_bytes
+        self._in_flight_bytes -= size_bytes
 
     def _handle_task_end(self, task: asyncio.Task[object]) -> None:
         if not task.cancelled():
@@ -107,12 +123,20 @@ class CommitPipeline:
                 return await self._store.are_keys_absent(lookup)
         return False
 
+    async def _try_commit(self, batches: list[Batch]) -> list[Outcome]:
+        started_at = time.monotonic()
+        outcomes = await self._store.commit(batches)
+        if any(outcome.status is CommitStatus.FENCED for outcome in outcomes):
+            duration_s = time.monotonic() - started_at
+            self.successor_deadline = max(self.successor_deadline, time.monotonic() + duration_s)
+        return outcomes
+
     async def _commit_until_known(self, batches: list[Batch]) -> list[Outcome]:
         failure_count = 0
         try:
             while True:
                 try:
-                    return await self._store.commit(batches)
+                    return await self._try_commit(batches)
                 except StoreUnavailableError as error:
                     if failure_count % 100 == 0:
                         logger.warning("repeating a commit of unknown outcome: %s", error)

@@ -48,6 +48,7 @@ from plas.store.postgres.pool import OPERATION_TIMEOUT_S, PrimaryPool
 from plas.store.postgres.removed_shards import purge_removed_shard
 from plas.store.postgres.replication import check_postgres_version
 
+ECHO_TIMEOUT_S = 5.0
 TRIM_INTERVAL_S = 5.0
 # The log moves to its next segment after either of these. Three segments hold what a shard retains.
 MAX_SEGMENT_S = 240.0
@@ -194,6 +195,10 @@ class PostgresStore:
             rows = [r for r in membership.shards if r.is_maintained_by(scheduler.incarnation)]
             self._maintenance = asyncio.create_task(self._maintain_logs(rows))
         return membership
+
+    async def echo_payload(self, payload: bytes) -> None:
+        async with self._pool.use_connection(ECHO_TIMEOUT_S) as connection:
+            await connection.fetchval("SELECT $1::bytea", payload)
 
     async def purge_log(self, shard: int) -> int:
         """Unlike `trim_log`, this does not wait for the other shards of a segment."""

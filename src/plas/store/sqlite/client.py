@@ -24,6 +24,7 @@ from plas.store.interface import (
 from plas.store.sqlite.messages import (
     AcceptRestore,
     Commit,
+    EchoPayload,
     ExchangeSlotMap,
     Failure,
     FromStore,
@@ -59,6 +60,7 @@ class SqliteClient:
     def __init__(self, address: str, credentials: rpc.Credentials) -> None:
         self._data_channel = _Channel(address, credentials)
         self._lease_channel = _Channel(address, credentials)
+        self._echo_channel = _Channel(address, credentials)
         self._has_write_failed = False
         self._cleared_at_ms: int | None = None
 
@@ -78,6 +80,9 @@ class SqliteClient:
         membership = (await self._call(SendHeartbeat(scheduler))).membership
         assert membership is not None
         return membership
+
+    async def echo_payload(self, payload: bytes) -> None:
+        await self._echo_channel.run_operation(EchoPayload(payload))
 
     async def purge_log(self, shard: int) -> int:
         return (await self._call(PurgeLog(shard))).first_number
@@ -123,6 +128,7 @@ class SqliteClient:
     async def close(self) -> None:
         self._data_channel.close()
         self._lease_channel.close()
+        self._echo_channel.close()
         await asyncio.sleep(0)  # The transports close their sockets in the next iteration.
 
     async def _call_at_start(self, operation: Operation) -> Success:

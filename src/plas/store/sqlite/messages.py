@@ -38,6 +38,10 @@ class SendHeartbeat(Message):
     scheduler: SchedulerRow
 
 
+class EchoPayload(Message):
+    payload: bytes
+
+
 class PurgeLog(Message):
     shard: int
 
@@ -100,6 +104,7 @@ Operation = (
     | AcceptRestore
     | PurgeLog
     | ReadClearTime
+    | EchoPayload
 )
 
 
@@ -123,6 +128,7 @@ class Success(Message):
     are_keys_absent: bool = False
     first_number: int = 0
     cleared_at_ms: int = 0
+    payload: bytes = b""
 
 
 class Failure(Message):

@@ -24,6 +24,7 @@ from plas.store.sqlite.database import SqliteDatabase
 from plas.store.sqlite.messages import (
     AcceptRestore,
     Commit,
+    EchoPayload,
     ExchangeSlotMap,
     Failure,
     LookUpKeys,
@@ -90,6 +91,8 @@ class SqliteServer:
         for message in messages:
             if isinstance(message, Ping):
                 connection.send(message)
+            elif isinstance(message.operation, EchoPayload):
+                connection.send(Success(message.request_id, payload=message.operation.payload))
             elif isinstance(message.operation, LookUpKeys):  # It must not wait for a flush.
                 read = partial(_look_up_keys, message.request_id, message.operation.lookup)
                 self._tasks.create_task(self._send_read(connection, message.request_id, read))

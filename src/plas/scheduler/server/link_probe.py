@@ -1,0 +1,63 @@
+"""Measures whether the link to the store carries large messages, which no heartbeat shows."""
+
+import asyncio
+from collections import deque
+from contextlib import suppress
+
+from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.scheduler.server.clock import read_wait_clock
+from plas.store.interface import Store, StorePermanentError, StoreUnavailableError
+
+PROBE_BYTES = 16 << 10
+"""Exceeds a jumbo frame."""
+PROBE_INTERVAL_S = 1.0
+ROUND_TRIPS_PER_PROBE = 4
+"""After an idle period, TCP's slow start can need two round trips for each direction."""
+
+
+class LinkProbe:
+    """Every scheduler sends the same payload, with or without shards, so the durations compare.
+
+    Those of commits would not: a large request would move its shard from one owner to the next.
+    """
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._durations_s = deque([0.0, 0.0], maxlen=2)
+        self._has_heartbeat = asyncio.Event()
+        self._started_at: float | None = None
+        """The start of the first probe since the last answered one, or since an outage."""
+        self._heartbeat_count = 0
+        """The heartbeats that have succeeded since `_started_at`."""
+
+    async def run(self) -> None:
+        while True:
+            await self._has_heartbeat.wait()
+            if self._started_at is None:
+                self._started_at, self._heartbeat_count = read_wait_clock(), 0
+            with suppress(StoreUnavailableError, StorePermanentError):  # Heartbeats report these.
+                await self._store.echo_payload(bytes(PROBE_BYTES))
+                if self._started_at is not None:
+                    self._durations_s.append(read_wait_clock() - self._started_at)
+                self._started_at = None
+            has_failed = self._started_at is not None
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S if has_failed else PROBE_INTERVAL_S)
+
+    def observe_heartbeat(self) -> None:
+        self._heartbeat_count += 1
+        self._has_heartbeat.set()
+
+    def observe_outage(self) -> None:
+        self._started_at = None
+        self._has_heartbeat.clear()
+
+    def get_round_trip_s(self) -> float:
+        """Return the round trip that would explain the probes. One slow answer does not count."""
+        return max(min(self._durations_s), self._get_pending_s()) / ROUND_TRIPS_PER_PROBE
+
+    def _get_pending_s(self) -> float:
+        """Omit a stall of this process or of the store, which delays the heartbeats too."""
+        if self._started_at is None:
+            return 0.0
+        limit_s = (self._heartbeat_count + 0.5) * HEARTBEAT_INTERVAL_S
+        return min(read_wait_clock() - self._started_at, limit_s)
