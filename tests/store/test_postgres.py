@@ -152,20 +152,14 @@ async def test_log_reuses_segments_and_skips_a_locked_one(
     assert await trim_log() == [19, 20, 21]
 
 
-UNKNOWN_DUMP = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only application_name identifies a dump"
-)
-
-
-@pytest.mark.parametrize("application_name", ["pg_dump", pytest.param("other", marks=UNKNOWN_DUMP)])
 async def test_segment_stays_until_a_dump_has_locked_it(
-    postgres: PostgresServer, store: PostgresStore, application_name: str
+    postgres: PostgresServer, store: PostgresStore
 ) -> None:
     query = "SELECT number FROM plas_cell_0.log_0"
     await store.commit([build_batch(1)])
     async with store._pool.use_connection() as connection:
         await connection.execute("CALL trim_log(0, 0, 0)")
-        with psycopg.connect(postgres.url, application_name=application_name) as dump:
+        with psycopg.connect(postgres.url, application_name="pg_dump") as dump:
             dump.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
             dump.execute("SELECT")
             await store.commit([build_batch(2, log_start=2, replay_start=2)])

@@ -521,6 +521,19 @@ BEGIN
         AND application_name = 'pg_dump' AND backend_xmin IS NOT NULL);
 END $$;
 
+-- Fails each dump whose snapshot precedes this transaction, since it copies `dump_guard` by the
+-- column's former name. This covers a standby, and an `application_name` other than pg_dump.
+CREATE FUNCTION invalidate_dumps() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    LOCK dump_guard;
+    EXECUTE format(
+        'ALTER TABLE dump_guard RENAME %I TO %I',
+        (SELECT attname FROM pg_attribute WHERE attrelid = 'dump_guard'::regclass AND attnum = 1),
+        'log_changed_repeat_the_dump_' || left(gen_random_uuid()::text, 8));
+EXCEPTION WHEN insufficient_privilege OR raise_exception THEN
+    -- The role does not own the table, or an event trigger forbids DDL. The disk must not fill up.
+END $$;
+
 -- Truncates at most one segment of the shard's ring, and advances the ring's head. After that
 -- segment's lock it waits for none that a commit holds, so it cannot deadlock with one.
 CREATE PROCEDURE trim_log(
@@ -545,6 +558,7 @@ BEGIN
                 EXECUTE format('LOCK log_%s', i);
                 EXIT WHEN is_segment_needed(i);  -- A commit can have added a row before the lock.
                 EXIT WHEN is_dump_running();
+                PERFORM invalidate_dumps();
                 EXECUTE format('TRUNCATE log_%s', i);
             EXCEPTION WHEN lock_not_available THEN
             END;

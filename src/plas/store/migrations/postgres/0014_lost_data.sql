@@ -52,3 +52,6 @@ BEGIN
             VARIADIC names);
     END LOOP;
 END $$;
+
+-- It has no rows. See `invalidate_dumps`.
+CREATE TABLE dump_guard (log_changed_repeat_the_dump boolean);
