@@ -8,8 +8,10 @@ Found by a model, reviewing the resumption of etcd.
 
 **Fix.** The member decides only once each peer has sent a status after the crash, or has timed out.
 
-**Open.** A resumed etcd that crashes again before its first quorum loses its data, because that data can be the cause of the crash.
+A resumed etcd that crashed again before its first quorum also lost its data, because that data can be the cause of the crash. It
+now does so only if, 5 s later, a peer has a quorum that can admit it, or all three members can start a new cluster.
 
-**Cost.** A crashed etcd restarts up to 1.5 s later.
+**Cost.** A crashed etcd restarts up to 1.5 s later, and 5 s more after such a second crash.
 
-**Test.** `test_commits_continue_if_etcd_crashes_just_after_a_member_is_cut_off` in tests/store/election_simulation/test_clean_restarts.py.
+**Test.** `test_commits_continue_if_etcd_crashes_just_after_a_member_is_cut_off` and the two tests after it, in
+tests/store/election_simulation/test_clean_restarts.py.

@@ -117,3 +117,43 @@ def test_commits_continue_if_etcd_crashes_just_after_a_member_is_cut_off(name, d
         cluster.cut_links.clear()
 
     run_in_virtual_time(cluster.run(crash_etcd))
+
+
+def crash_etcd_repeatedly(etcd, crash_count):
+    """Crash it now, and at each resumption in its session, up to a total of `crash_count`."""
+    status, watch_quorum, crashes = etcd.status, etcd._watch_quorum, iter(range(1, crash_count))
+
+    async def crash_at_start(process):
+        if etcd.status is status and next(crashes, None):
+            etcd.crash()
+        await watch_quorum(process)
+
+    etcd._watch_quorum = crash_at_start
+    etcd.crash()
+
+
+@pytest.mark.parametrize("name", "ab")
+def test_commits_continue_after_repeated_crashes_of_etcd_while_a_member_is_down(name):
+    cluster = SimulatedCluster(0)
+
+    async def crash_etcd():
+        cluster.members["c"].kill()
+        crash_etcd_repeatedly(cluster.members[name].etcd, 3)
+        await assert_commits_continue(cluster, after_s=20)
+        assert cluster.members[name].etcd.status.has_quorum
+        cluster.members["c"].start()
+
+    run_in_virtual_time(cluster.run(crash_etcd))
+
+
+def test_etcd_that_cannot_resume_rejoins_if_only_a_link_is_cut():
+    cluster = SimulatedCluster(0)
+
+    async def crash_etcd():
+        cluster.cut_links.update(list_links("bc"))
+        crash_etcd_repeatedly(cluster.members["b"].etcd, 1000)
+        await assert_commits_continue(cluster, after_s=20)
+        assert cluster.members["b"].etcd.status.has_quorum
+        cluster.cut_links.clear()
+
+    run_in_virtual_time(cluster.run(crash_etcd))

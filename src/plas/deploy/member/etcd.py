@@ -27,6 +27,8 @@ from plas.runtime.ports import join_address
 JOIN_TIMEOUT_S = 5.0
 QUORUM_TIMEOUT_S = 20.0
 CHECK_INTERVAL_S = 0.25
+QUORUM_STATUS_DELAY_S = 5.0
+"""A status can show a lost quorum for two timeouts of `EtcdClient`, which this exceeds."""
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +53,8 @@ def _sync_files(data_directory: Path) -> None:
 
 
 class EtcdMember:
+    _resumed_session_id: str | None = None
+
     def __init__(self, context: MemberContext, peers: Peers, client: EtcdClient) -> None:
         self._context = context
         self._peers = peers
@@ -95,6 +99,7 @@ class EtcdMember:
         while self._compute_bootstrap_token() is None:
             await asyncio.sleep(CHECK_INTERVAL_S)
             if not self._context.is_disk_full():
+                self._resumed_session_id = self.status.session_id
                 return logger.warning("etcd has crashed while a member is lost; resuming it")
         raise MemberError("etcd has crashed; see logs/etcd.log")
 
@@ -160,8 +165,17 @@ class EtcdMember:
                 self._quorum_timeout_s, had_quorum = QUORUM_TIMEOUT_S, True
                 await self._serve_peers()
             await asyncio.sleep(CHECK_INTERVAL_S)
-        if process.returncode == 0 or not (had_quorum or self._context.is_disk_full()):
+        if process.returncode == 0 or not await self._can_resume(had_quorum):
             raise MemberError(f"etcd exited with code {process.returncode}; see logs/etcd.log")
+
+    async def _can_resume(self, had_quorum: bool) -> bool:
+        """The data can be the cause of an early crash, so it stays only if no quorum is left."""
+        if had_quorum or self._context.is_disk_full():
+            return True
+        if self._resumed_session_id != self.status.session_id:
+            return False
+        await asyncio.sleep(QUORUM_STATUS_DELAY_S)
+        return not any(peer.etcd.has_quorum for peer in self._peers.get_statuses())
 
     async def _has_quorum(self) -> bool:
         try:
