@@ -1,5 +1,8 @@
 """An external PostgreSQL has lost data only if none of its hosts can have a copy."""
 
+import os
+from pathlib import Path
+
 import asyncpg
 import pytest
 
@@ -107,17 +110,54 @@ async def test_expiry_does_not_skip_a_program_that_a_standby_can_read(postgres, 
         await store.commit([build_batch(3, reads=[ReadExpired(1 << 40, 2)])])
 
 
-@pytest.mark.xfail(strict=True, raises=StorePermanentError, reason="only a superuser can zero it")
-async def test_deletion_on_an_invalid_page_does_not_fail_its_commit(postgres, store):
-    await store.commit([build_batch(2, results=[(8, b"body")])])
-    postgres.execute(
-        "SET search_path = plas_cell_0",
-        """CREATE FUNCTION read_invalid_page() RETURNS trigger LANGUAGE plpgsql
-           AS 'BEGIN RAISE data_corrupted; END'""",
-        """CREATE TRIGGER damage BEFORE DELETE ON results
-           FOR EACH ROW EXECUTE FUNCTION read_invalid_page()""",
+def invalidate_page(postgres, relation, page_index=0):
+    """A copy under another file number has no cached pages."""
+    [(directory, path, file_number)] = postgres.execute(
+        f"""SELECT current_setting('data_directory'), pg_relation_filepath(oid), relfilenode
+            FROM pg_class WHERE relname = '{relation}'"""
     )
-    await store.commit([build_batch(3, dropped_results=[8])])
+    postgres.execute("CHECKPOINT")
+    path = Path(directory, path)
+    with path.open("r+b") as file:
+        file.seek(8192 * page_index)
+        file.write(b"\xff" * 24)
+    new_number = file_number + (1 << 30)
+    path.rename(path.with_name(str(new_number)))
+    postgres.execute(f"UPDATE pg_class SET relfilenode = {new_number} WHERE relname = '{relation}'")
+
+
+async def test_deletion_on_an_invalid_page_does_not_fail_its_commit(postgres, store):
+    results = [(result_id, os.urandom(3000)) for result_id in range(8, 14)]  # Two fill a page.
+    await store.commit([build_batch(2, results=results)])
+    for page_index in (0, 1):
+        invalidate_page(postgres, "results_0", page_index)
+    batch = build_batch(3, dropped_results=[8, 9, 10, 12], reads=[ReadResults([12, 13])])
+    [outcome] = await store.commit([batch])
+    assert outcome.reads == [ReadResult(values=[results[-1][1]])]
+    await assert_read_fails(store, 4, ReadResults([11]), "invalid page")
+    postgres.execute("SET zero_damaged_pages = on", "VACUUM FULL plas_cell_0.results_0")
+    assert postgres.execute("SELECT id FROM plas_cell_0.results") == [(13,)]
+
+
+async def test_deletion_is_not_omitted_if_a_standby_has_the_row(postgres, store, standby_url):
+    invalidate_page(postgres, "results_0")
+    store._pool.host_urls.append(standby_url)
+    with pytest.raises(StorePermanentError, match="promote"):
+        await store.commit([build_batch(2, dropped_results=LOST_READ.result_ids)])
+
+
+async def test_deletion_is_not_omitted_if_only_the_index_is_damaged(postgres, store):
+    await store.commit([build_batch(2, results=[(8, b"body")])])
+    [(index,)] = postgres.execute("SELECT indexname FROM pg_indexes WHERE tablename = 'results_0'")
+    invalidate_page(postgres, index, 1)
+    with pytest.raises(StorePermanentError, match="invalid page"):
+        await store.commit([build_batch(3, dropped_results=[8])])
+
+
+@pytest.mark.xfail(strict=True, raises=StorePermanentError, reason="only a superuser can zero it")
+async def test_write_on_an_invalid_page_does_not_fail_its_commit(postgres, store):
+    invalidate_page(postgres, "results_0")
+    await store.commit([build_batch(2, results=[(8, b"body")])])
 
 
 @pytest.mark.xfail(strict=True, raises=StorePermanentError, reason="the hosts' reports differ")

@@ -144,6 +144,16 @@ class PostgresStore:
                 )
 
     async def commit(self, batches: list[Batch]) -> list[Outcome]:
+        while True:
+            try:
+                return await self._try_commit(batches)
+            except StorePermanentError as error:
+                remaining = [await self._losses.omit_lost_deletions(b, error) for b in batches]
+                if remaining == batches:
+                    raise
+                batches = remaining
+
+    async def _try_commit(self, batches: list[Batch]) -> list[Outcome]:
         ordered = sorted(batches, key=lambda batch: batch.shard)
         async with self._use_schema_for_transfer("commit") as connection:
             if time.monotonic() >= self._archive_deadline:

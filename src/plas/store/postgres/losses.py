@@ -6,13 +6,27 @@ import time
 import asyncpg
 import msgspec
 
-from plas.store.interface import MAX_READ_BYTES, Read, StorePermanentError, StoreUnavailableError
+from plas.store.interface import (
+    MAX_READ_BYTES,
+    Batch,
+    Read,
+    ReadResults,
+    StorePermanentError,
+    StoreUnavailableError,
+)
 from plas.store.postgres.pool import PrimaryPool
 
 DIAGNOSIS_INTERVAL_S = 600.0
 """A diagnosis scans a table, and delays its shard's commits."""
 
 _READ_QUERY = "SELECT count(*) FROM perform_read($1, $2, $3)"
+# The message names the damaged file. A row would outlast the repair of an index or a TOAST table.
+_UNDELETABLE_RESULTS_QUERY = r"""
+SELECT ARRAY(
+    SELECT id FROM unnest($2::bigint[]) AS id,
+        try_read($1, jsonb_build_array('results', ARRAY[id]), 0) AS failure
+    WHERE failure.key = $3 AND $3 ~ (pg_relation_filepath('results_' || get_group($1)) || '\M'))
+"""
 
 logger = logging.getLogger(__name__)
 
@@ -35,6 +49,23 @@ class LossDiagnosis:
             await self._start_repair(arguments)
         logger.error("requests that need lost data fail: %s", message)
         self._deadlines[message] = time.monotonic() + DIAGNOSIS_INTERVAL_S
+
+    async def omit_lost_deletions(self, batch: Batch, error: StorePermanentError) -> Batch:
+        """Return `batch` without its deletions of results on the invalid page that caused `error`.
+
+        No query can read or delete those rows, and the page's repair removes them.
+        """
+        if not (batch.dropped_results and isinstance(error.__cause__, asyncpg.DataCorruptedError)):
+            return batch
+        message = error.__cause__.args[0]
+        async with self._pool.use_connection() as connection:
+            lost_ids = await connection.fetchval(
+                _UNDELETABLE_RESULTS_QUERY, batch.shard, batch.dropped_results, message
+            )
+        if lost_ids:
+            await self.confirm_loss(batch.shard, ReadResults(lost_ids), message)
+        result_ids = [id_ for id_ in batch.dropped_results if id_ not in lost_ids]
+        return msgspec.structs.replace(batch, dropped_results=result_ids)
 
     async def _is_loss_replicated(self, arguments: tuple[int, str, int], message: str) -> bool:
         """A handover for each row of a lost page would copy the database as many times."""
