@@ -13,7 +13,12 @@ the second acquisition is the last. A refused connection still ends a lease at o
 thread would save the second acquisition, but its contention for the GIL looks like a slow link.
 
 The commit that ends this grace also renews its owner's lease, because it can precede the owner's
-next heartbeat. Schedulers with about 5% of a core can still exchange a shard without any pause.
+next heartbeat.
+
+**Open:** Schedulers with about 5% of a core can still exchange a shard without any pause. An expected
+failure simulates one way: each owner stalls again after its first commit. A longer grace, or a lease
+that grows with each false takeover, would also delay the failover after repeated pauses, so neither
+was built.
 
 **Cost:** Until the shard's next commit, the pause or partition of a peer is noticed that much later.
 

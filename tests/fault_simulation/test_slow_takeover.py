@@ -60,3 +60,22 @@ def test_pauses_during_two_takeovers_do_not_delay_the_next_failover(start_fleet,
     if len(owners) < 3:
         pytest.fail("both paused takeovers must have begun")
     assert len(owners) == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second stall resembles a pause")
+def test_shard_settles_if_each_owner_stalls_again_after_its_first_commit(start_fleet, monkeypatch):
+    """With little CPU time, the backlog of a takeover also blocks the event loop for a lease."""
+    fleet, replay_s = start_fleet(), 2 * LEASE_S
+    simulation = fleet.simulation
+
+    def schedule_stalls(owner_count):
+        if owner_count == 1:
+            return 0
+        owner = simulation.running_process
+        simulation.call_at(simulation.now + replay_s + 0.3, owner.pause, LEASE_S * 1.5)
+        return replay_s
+
+    owners = record_owners(fleet, monkeypatch, schedule_stalls)
+    owners[0].pause(LEASE_S * 1.5)
+    simulation.run_for(60)
+    assert len(owners) <= 4
