@@ -194,3 +194,20 @@ def test_commits_continue_after_a_crash_during_a_promotion_while_another_member_
         cluster.members["c"].start()
 
     run_in_virtual_time(cluster.run(crash_primary_and_candidate))
+
+
+@pytest.mark.xfail(strict=True, reason="A deposed primary has no vote until it has caught up")
+def test_commits_continue_if_the_primary_is_lost_just_after_its_predecessor_returns():
+    cluster = SimulatedCluster(1)  # Half of the seeds show it.
+
+    async def lose_successor():
+        cluster.cut_links.update(list_links("ab") + list_links("ac"))
+        await asyncio.sleep(10)
+        [successor] = [m for m in map(cluster.members.get, "bc") if m.database.is_primary]
+        cluster.cut_links.clear()
+        await asyncio.sleep(0.5)
+        successor.kill()
+        await assert_commits_continue(cluster, after_s=60)
+        successor.start()
+
+    run_in_virtual_time(cluster.run(lose_successor))
