@@ -4,7 +4,7 @@ import pytest
 
 from plas.deploy import backup
 from plas.scheduler.core.call_index import CallIndex
-from plas.scheduler.core.shard import Shard
+from plas.scheduler.core.retention import Retention
 from plas.scheduler.resize.slot_guard import SlotGuard
 from plas.store.sqlite.database import SqliteDatabase
 from tests.fault_simulation.fleet.scenario import FleetScenario
@@ -25,8 +25,26 @@ def test_fleet_seed_replays_exactly():
     assert [agent.history for agent in first.agents] == [agent.history for agent in second.agents]
 
 
+class CommitQueueProxy:
+    def __init__(self, commits):
+        self._commits = commits
+
+    def __getattr__(self, name):
+        return getattr(self._commits, name)
+
+    def has_uncommitted_change(self, _key):
+        return False
+
+
 def ignore_commits_in_flight(monkeypatch):
-    monkeypatch.setattr(Shard, "has_uncommitted_change", lambda *_: False)
+    """Only retention ignores them. The loader uses the same `CommitQueue`."""
+    initialize = Retention.__init__
+
+    def initialize_with_proxy(retention, *arguments, **options):
+        initialize(retention, *arguments, **options)
+        retention._commits = CommitQueueProxy(retention._commits)
+
+    monkeypatch.setattr(Retention, "__init__", initialize_with_proxy)
 
 
 def expire_during_resizes(monkeypatch):
