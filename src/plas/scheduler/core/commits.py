@@ -85,6 +85,11 @@ class Transaction(msgspec.Struct):
     def is_empty(self) -> bool:
         return not (self.programs or self.replies or self.commands)
 
+    def changes_program(self, key: str) -> bool:
+        rows = self.moved_rows
+        is_moved = rows is not None and (key in rows.programs or key in rows.dropped_keys)
+        return is_moved or key in self.programs
+
 
 class TombstoneRange(msgspec.Struct):
     """Every row of one tenant up to `last_key` is a tombstone."""
@@ -119,7 +124,7 @@ class CommitQueue:
 
     def has_uncommitted_change(self, key: str) -> bool:
         """Return whether a row that a completed commit has read for `key` can be out of date."""
-        return any(key in item.programs for item in (*self.in_flight, self.transaction))
+        return any(item.changes_program(key) for item in (*self.in_flight, self.transaction))
 
     def add_call_keys(self, program_key: str, call_keys: list[bytes]) -> None:
         self.transaction.call_keys.setdefault(program_key, []).extend(call_keys)
