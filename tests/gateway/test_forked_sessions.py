@@ -96,3 +96,38 @@ def test_fork_of_an_earlier_parent_can_use_the_id_of_an_unrelated_deleted_call(s
             else:
                 owner.send_call(request)
     assert fork.read_json()[0] == 200
+
+
+@pytest.mark.parametrize("headers", [{}, {"X-Session-Id": "shared-by-branches"}])
+def test_call_id_is_reused_if_only_the_cache_key_of_the_parent_differs(http, headers):
+    def start_branch(name):
+        items = [{"content": f"opening {headers}"}, {"content": name}]
+        body = {"input": items, "prompt_cache_key": name}
+        return http.post("/v1/responses", json=body, headers={"X-Call-Id": "1"}).json()["id"]
+
+    def send_follow_up(parent_id):
+        body = {"input": "continue", "previous_response_id": parent_id}
+        return http.post("/v1/responses", json=body, headers=headers | {"X-Call-Id": "2"})
+
+    first_id, second_id = map(start_branch, ("first", "second"))
+    responses = list(map(send_follow_up, (first_id, second_id, first_id)))
+    assert [response.status_code for response in responses] == [200, 422, 200]
+    assert responses[0].json() == responses[2].json()
+
+
+@pytest.mark.parametrize("instructions", [None, "new"])
+@pytest.mark.parametrize("session_exists", [False, True])
+def test_resubmission_of_a_generated_id_does_not_fork(http, instructions, session_exists):
+    def send_turn(headers, **body):
+        return http.post("/v1/responses", json=body, headers=headers).raise_for_status()
+
+    parent_headers, headers = (
+        {"X-Session-Id": f"{name}-{instructions}-{session_exists}"} for name in ("old", "new")
+    )
+    parent_id = send_turn(parent_headers, input="one").json()["id"]
+    if session_exists:
+        send_turn(headers, input="other")
+    body = {"input": "two", "previous_response_id": parent_id, "instructions": instructions}
+    first = send_turn(headers, **body)
+    repeat = send_turn(headers | {"X-Call-Id": first.headers["X-Call-Id"]}, **body)
+    assert repeat.json() == first.json()

@@ -22,10 +22,15 @@ EncodedMessage = bytes | memoryview | msgspec.Raw
 _NONCE = bytes(12)
 
 
-def bind_body_mac(body_mac: bytes, text: str) -> bytes:
-    """Return a `Submit.body_mac` whose keyed hash and unkeyed checksum both also cover `text`."""
-    bound_mac = bytearray(body_mac)
-    for span in (slice(KEY_ID_BYTES, KEY_ID_BYTES + KEY_BYTES), slice(-CHECKSUM_BYTES, None)):
+def bind_body_mac(body_mac: bytes, text: str, *, binds_keyed_hash: bool) -> bytes:
+    """Return a `Submit.body_mac` whose unkeyed checksum also covers `text`.
+
+    Without `binds_keyed_hash`, it still matches a call from before 0.4.0, which has no checksum.
+    """
+    bound_mac, spans = bytearray(body_mac), [slice(-CHECKSUM_BYTES, None)]
+    if binds_keyed_hash:
+        spans.append(slice(KEY_ID_BYTES, KEY_ID_BYTES + KEY_BYTES))
+    for span in spans:
         bound_mac[span] = sha256(body_mac[span] + text.encode()).digest()[: len(body_mac[span])]
     return bytes(bound_mac)
 

@@ -18,8 +18,8 @@ COMPLETION_PATHS = (MESSAGES_PATH, RESPONSES_PATH, CHAT_PATH)
 
 # Surrogates stand for bytes that are not UTF-8.
 _find_invalid_character = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]").search
-_BOUND_CALL_ID = re.compile(
-    f"{GENERATED_CALL_ID_PREFIX}[0-9a-f]{{20}}-({DERIVED_ID_PREFIX}[0-9a-f]{{16}})"
+_GENERATED_CALL_ID = re.compile(
+    f"{GENERATED_CALL_ID_PREFIX}[0-9a-f]{{20}}(?:-({DERIVED_ID_PREFIX}[0-9a-f]{{16}}))?"
 )
 
 
@@ -58,6 +58,10 @@ def generate_call_id() -> str:
     return GENERATED_CALL_ID_PREFIX + os.urandom(10).hex()
 
 
+def is_generated_call_id(call_id: str) -> bool:
+    return _GENERATED_CALL_ID.fullmatch(call_id) is not None
+
+
 def bind_call_id(call_id: str, root: str) -> str:
     """Return a form of the generated `call_id` from which `find_bound_root` recovers `root`."""
     bound_id = f"{call_id.partition(DERIVED_ID_PREFIX)[0].rstrip('-')}-{root}"
@@ -65,4 +69,4 @@ def bind_call_id(call_id: str, root: str) -> str:
 
 
 def find_bound_root(call_id: str) -> str | None:
-    return match[1] if (match := _BOUND_CALL_ID.fullmatch(call_id)) else None
+    return match[1] if (match := _GENERATED_CALL_ID.fullmatch(call_id)) else None

@@ -51,6 +51,7 @@ from plas.gateway.identifiers import (
     find_bound_root,
     find_header_id,
     generate_call_id,
+    is_generated_call_id,
     is_sdk_retry,
 )
 from plas.gateway.model_routes import ROUTE_ERROR_CODES
@@ -266,8 +267,10 @@ class Submission(msgspec.Struct):
         if parent.is_inferred and self.explicit_program_id is None:
             self._mark_inferred(call)
         submit = self.submit
-        if fork_root:  # The parent's call ID identifies it only within its own root.
-            submit.body_mac = bind_body_mac(submit.body_mac, get_root(parent.program_id))
+        if self.translation_version > 3:  # The parent's call ID is unique only in its program.
+            submit.body_mac = bind_body_mac(
+                submit.body_mac, parent.program_id, binds_keyed_hash=bool(fork_root)
+            )
         if parent.new_instructions and self.translation_version > 1:
             mac, end = submit.body_mac, KEY_ID_BYTES + KEY_BYTES
             digest = sha256(mac[:end] + parent.new_instructions.encode()).digest()
@@ -291,7 +294,9 @@ class Submission(msgspec.Struct):
 
     def _find_fork_root(self, parent: Parent) -> str | None:
         """Return the request's session if it has other call IDs than the program of `parent`."""
-        if self.has_generated_id or self.earlier_body or not (self.session and parent.is_inferred):
+        if self.earlier_body or not (self.session and parent.is_inferred):
+            return None
+        if is_generated_call_id(self.call_id):  # This also holds for a resubmission with that ID.
             return None
         return None if self.session.root == get_root(parent.program_id) else self.session.root
 
