@@ -134,3 +134,13 @@ def test_keep_alive_after_output_does_not_replace_the_clients_response(channel):
     renderer.render_preview(TextDelta(0, 0, "a", channel, "id", "run"))
     event = json.loads(renderer.render_keep_alive().partition(b"data: ")[2])
     assert (event.get("response"), event["output_index"], event["delta"]) == (None, 0, "")
+
+
+def test_cut_tool_call_is_incomplete_if_text_follows_it():
+    arguments, renderer = '{"path": "/srv', create_response_renderer()
+    renderer.render_preview(TextDelta(0, 0, arguments, 0, "id", "run"))
+    tool_calls = msgspec.json.encode([ToolCall("id", FunctionCall("run", arguments))])
+    call = build_call(text="\n", tool_calls=tool_calls, finish_reason="length")
+    event = json.loads(renderer.render_stream_end(call).rpartition(b"data: ")[2])
+    item = event["response"]["output"][0]
+    assert (item["arguments"], item["status"]) == (arguments, "incomplete")

@@ -90,6 +90,8 @@ class ResponseRenderer(Renderer):
         self._input_readers: dict[int, InputReader] = {}
         self._verbatim_channels: set[int] = set()
         """The custom tool calls whose input is their whole arguments."""
+        self._incomplete_channel: int | None = None
+        """The last tool call, once the response is known to be `incomplete`."""
         self._item_offset = 0
         """Where the last item starts in the text of its channel."""
 
@@ -123,6 +125,8 @@ class ResponseRenderer(Renderer):
         self._verbatim_channels = self._find_cut_inputs(call)
         if not self._verbatim_channels.isdisjoint(self._input_readers):
             raise build_divergence_error()
+        if call.finish_reason in _INCOMPLETE_REASONS and call.tool_calls:
+            self._incomplete_channel = len(decode_tool_calls(call.tool_calls)) - 1
         return super().render_stream_end(call)
 
     def render_keep_alive(self) -> bytes:
@@ -209,7 +213,8 @@ class ResponseRenderer(Renderer):
         return events + self._render_item_event("content_part.added", content_index=0, part=part)
 
     def _add_item(self, channel: int, item: OutputItem) -> bytes:
-        events = self._finish_item("completed")
+        is_incomplete = self._channel == self._incomplete_channel
+        events = self._finish_item("incomplete" if is_incomplete else "completed")
         index = self._item_indexes[channel] = len(self._response.output)
         self._response.output.append(item)
         return events + self._render_event("output_item.added", output_index=index, item=item)
