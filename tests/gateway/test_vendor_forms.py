@@ -103,3 +103,29 @@ def test_overflow_that_a_server_detects_has_the_vendors_wording(scripted, cause)
     status, body = request.read_json()
     assert status == 400
     assert re.match(r"prompt is too long: 5000 tokens > 4095 maximum", body["error"]["message"])
+
+
+@pytest.mark.parametrize(
+    ("entry", "expected"),
+    [
+        (LOOKUP, ["lookup"]),
+        ({"type": "function", "name": "crm"}, ["crm"]),
+        ({"type": "namespace", "name": "crm"}, ["crm__lookup", "crm__delete"]),
+        (LOOKUP | {"namespace": "crm"}, ["crm__lookup"]),
+        (DELETE, ["crm__delete"]),
+    ],
+)
+def test_allowed_tool_does_not_allow_others_with_its_name(scripted, entry, expected):
+    namespace = build_namespace("crm") | {"tools": [LOOKUP, DELETE]}
+    body = {"input": [USER], "tools": [LOOKUP, LOOKUP | {"name": "crm"}, namespace]}
+    body["tool_choice"] = {"type": "allowed_tools", "tools": [entry]}
+    tools = translate_request(scripted, "responses", body)[0][0]["content"]
+    assert [tool["function"]["name"] for tool in tools] == expected
+
+
+@pytest.mark.parametrize(("max_tokens", "max_completion_tokens"), [(2, -1), (-1, 2), (9, 2)])
+def test_unlimited_token_field_keeps_the_other_limit(scripted, max_tokens, max_completion_tokens):
+    limits = {"max_tokens": max_tokens, "max_completion_tokens": max_completion_tokens}
+    request = scripted.send("POST", "/v1/chat/completions", {"messages": [USER]} | limits)
+    scripted.owner.send_call(submit := scripted.owner.receive(calls.Submit))
+    assert (request.read_json()[0], submit.sampling.max_tokens) == (200, 2)

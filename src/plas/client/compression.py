@@ -21,6 +21,7 @@ class CallEncoder:
     def encode_call(self, request: CallRequest) -> tuple[bytes, CompressedSpan | None]:
         """Return `Request.body` and `Request.compressed_span`."""
         messages = _encode_json(request.messages)
+        _reject_binary_text(request.messages)
         fields = _encode_json(msgspec.structs.replace(request, messages=()))
         suffix = fields.removeprefix(BODY_PREFIX + b"[]")
         if len(messages) >= MIN_COMPRESSED_BYTES:
@@ -28,6 +29,19 @@ class CallEncoder:
             if len(frame) < len(messages) <= MAX_COMPRESSION_RATIO * len(frame):
                 return BODY_PREFIX + suffix, CompressedSpan(len(BODY_PREFIX), frame)
         return BODY_PREFIX + messages + suffix, None
+
+
+def _reject_binary_text(items: object) -> None:
+    """Raise `TypeError` if a message or content part has bytes as its text.
+
+    msgspec encodes bytes as base64, which is correct only for fields such as `file_data`.
+    """
+    for item in items if isinstance(items, (list, tuple)) else ():
+        if isinstance(item, dict):
+            text = item.get("content") or item.get("text")
+            if isinstance(text, (bytes, bytearray, memoryview)):
+                raise TypeError(f"the text of a message must be str, not {type(text).__name__}")
+            _reject_binary_text(text)
 
 
 def decompress_request(request: Request) -> Request:

@@ -137,3 +137,15 @@ def _encode_tool_call(tool_call: ToolCall) -> bytes:
     except (msgspec.DecodeError, RecursionError):
         arguments = function.arguments.encode()
     return function.name.encode() + arguments
+
+
+def extend_content(
+    content: str | list[dict[str, Any]] | None, text: str
+) -> str | list[dict[str, Any]]:
+    """Return the `content` of a message with `text` appended."""
+    if not content or isinstance(content, str):
+        return f"{content or ''}{text}"
+    *earlier_parts, last_part = content
+    if isinstance(last_part.get("text"), str):
+        return [*earlier_parts, last_part | {"text": last_part["text"] + text}]
+    return [*content, {"type": "text", "text": text}]

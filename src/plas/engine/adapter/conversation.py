@@ -16,6 +16,7 @@ from plas.protocol.chat import (
     decode_details,
     decode_tool_calls,
     decompress_content,
+    extend_content,
 )
 
 # What a chat template can add: a default system prompt with instructions for tools, and markers
@@ -143,13 +144,8 @@ def _join_continuation(messages: list[msgspec.Raw]) -> None:
     prefill = msgspec.json.decode(earlier_messages.pop()) if earlier_messages else {}
     if prefill.get("role") != "assistant" or prefill.get("tool_calls"):
         return
-    output, content = msgspec.json.decode(encoded_output), prefill.get("content") or ""
-    if isinstance(content, str):
-        content += output["content"]
-    elif isinstance(content[-1].get("text"), str):
-        content[-1]["text"] += output["content"]
-    else:
-        content.append({"type": "text", "text": output["content"]})
+    output = msgspec.json.decode(encoded_output)
+    content = extend_content(prefill.get("content"), output["content"])
     joined = msgspec.json.encode(prefill | output | {"content": content})
     messages[-2:] = [*earlier_messages, msgspec.Raw(joined)]
 

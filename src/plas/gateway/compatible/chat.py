@@ -227,10 +227,10 @@ def decode_chat_request(
     body, extensions = _request_decoder.decode(data, translation_version)
     if body.user is not None:
         extensions["user"] = body.user
-    if 0 in (body.max_completion_tokens, body.max_tokens):
+    limits = (body.max_completion_tokens, body.max_tokens)
+    if 0 in limits:
         raise build_request_error("`max_tokens` and `max_completion_tokens` must not be 0")
-    max_tokens = body.max_completion_tokens or body.max_tokens
-    body.max_tokens = None if max_tokens == NO_TOKEN_LIMIT else max_tokens
+    body.max_tokens = next((limit for limit in limits if limit not in (None, NO_TOKEN_LIMIT)), None)
     body.ignore_eos = bool(body.ignore_eos)
     if isinstance(body.tool_choice, ChatToolChoice):
         _apply_tool_choice(body, body.tool_choice)

@@ -22,8 +22,15 @@ from plas.gateway.prompts import (
     decode_message,
     encode_messages,
 )
-from plas.protocol.calls import PromptPart
-from plas.protocol.chat import TOOLS_ROLE, ChatMessage, decode_tool_calls, decompress_content
+from plas.protocol.calls import Call, PromptPart
+from plas.protocol.chat import (
+    TOOLS_ROLE,
+    ChatMessage,
+    decode_details,
+    decode_tool_calls,
+    decompress_content,
+    extend_content,
+)
 
 RESPONSE_ID_PREFIX = "resp_"
 
@@ -175,6 +182,18 @@ def find_tools_message(parts: list[PromptPart]) -> bytes:
     return NO_TOOLS_MESSAGE
 
 
+def _append_output(messages: list[ChatMessage], output: Call) -> None:
+    """Append `output` as a message, or merge it into the assistant message that it continues."""
+    has_prefill = messages and messages[-1].role == "assistant" and not messages[-1].tool_calls
+    if not (has_prefill and decode_details(output.details, 0).is_continuation):
+        messages.append(ChatMessage("assistant"))
+    message = messages[-1]
+    message.content = extend_content(message.content, output.text)
+    message.tool_calls = decode_tool_calls(output.tool_calls) or None
+    if output.reasoning:
+        append_reasoning(messages, output.reasoning)
+
+
 def _copy_prompt(
     call: CallInput, new_instructions: str, old_instructions_length: int, parts: list[PromptPart]
 ) -> CallInput:
@@ -185,11 +204,8 @@ def _copy_prompt(
             _messages_decoder, content, "prompt of `previous_response_id`"
         )
         messages += (message for message in stored_messages if message.role != TOOLS_ROLE)
-        if output := part.output:
-            tool_calls = decode_tool_calls(output.tool_calls) or None
-            messages.append(ChatMessage("assistant", output.text, tool_calls))
-            if output.reasoning:
-                append_reasoning(messages, output.reasoning)
+        if part.output:
+            _append_output(messages, part.output)
     if new_instructions:
         system_text = messages[0].content if messages[0].role == "system" else None
         if old_instructions_length and isinstance(system_text, str):

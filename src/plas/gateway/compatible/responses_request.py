@@ -225,13 +225,27 @@ def collect_tools(
             all_tools.append((name, by_name[name]))
     choice = request.tool_choice
     if isinstance(choice, FunctionChoice) and choice.type == "allowed_tools":
-        names = {str(entry.get("name") or entry.get("type")) for entry in choice.tools or ()}
-        return [
-            (name, tool)
-            for name, tool in by_name.items()
-            if not names.isdisjoint((name, tool.namespace, tool.definition.name))
-        ]
+        return _select_allowed_tools(by_name, choice.tools or [])
     return all_tools if translation_version == 1 else list(by_name.items())
+
+
+def _select_allowed_tools(
+    tools: dict[str, OfferedTool], entries: list[JsonObject]
+) -> list[tuple[str, OfferedTool]]:
+    """An entry's name matches members of namespaces only if it is not a key of `tools`."""
+    names, namespaces = set(), set()
+    for entry in entries:
+        name = str(entry.get("name") or entry.get("type"))
+        if entry.get("type") == "namespace":
+            namespaces.add(name)
+        else:
+            names.add(_qualify_name(entry.get("namespace"), name))
+    member_names = names - tools.keys()
+    return [
+        (name, tool)
+        for name, tool in tools.items()
+        if name in names or tool.namespace in namespaces or tool.definition.name in member_names
+    ]
 
 
 def translate_request(
