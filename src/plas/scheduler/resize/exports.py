@@ -38,6 +38,8 @@ from plas.store.interface import (
 )
 
 PAGE_BYTES = 4 << 20
+PAGE_CALL_COUNT = 1000
+"""One commit reads or writes all rows of a page, and the later commits wait for it."""
 LISTED_KEY_COUNT = 2000
 
 
@@ -220,7 +222,7 @@ class Exporter:
         result_ids: list[int] = []
         prompt_bytes = result_bytes = 0
         for position in range(request.offset, record.call_count):
-            if prompt_bytes + result_bytes >= PAGE_BYTES:
+            if prompt_bytes + result_bytes >= PAGE_BYTES or page.call_count >= PAGE_CALL_COUNT:
                 page.status = "incomplete"
                 break
             call: CallRecord | CallSummary
