@@ -8,8 +8,12 @@ each with a `--clear-rollback`, the fleet had one cell, and the programs of the 
 **Cause.** The restore raises the version of its slot map above all others. The position files then offer that map to the
 original stores, for which it looks like a later shrink.
 
-**Fix.** Open, and not attempted for lack of time. A raised map could record the version that it was raised from.
+**Fix.** A map records the versions that each restore has skipped, so a map with such a version is known not to precede it.
+After a clear, if only position files or running nodes have the restore's map, the deciding cell raises the stores' map above it,
+and the other cleared cells wait for that. A stop does not store such a map in the deciding cell, or in a cell that it omits.
+Every first stop remains, so the original store still serves only after the operator's clear.
 
-**Cost.** The operator must delete the restored cell's position files when undoing the restore. Nothing is lost then.
+**Cost.** Two integers in the map for each restore. The restore's map still prevails if any store keeps it, or if the operator
+forces a waiting cell with a second clear before the deciding cell has raised the map.
 
-**Test.** tests/fault_simulation/test_undone_restore.py. Its case with position files is an expected failure.
+**Test.** tests/fault_simulation/test_undone_restore.py.

@@ -81,6 +81,12 @@ class SlotMap(Message):
     model_table: ModelTable = ModelTable()
     resized_slot_count: int = 0
     """The number of slots when the last resize ended. Their shards have all stored its map."""
+    skipped_versions: list[tuple[int, int]] = []
+    """For each restore in this map's history, the versions before and after it raised the map."""
+
+    def has_skipped(self, other: "SlotMap") -> bool:
+        """Return whether `other` is no predecessor, but of a history that a restore abandoned."""
+        return any(start < other.version < end for start, end in self.skipped_versions)
 
     def get_deciding_cell(self) -> int:
         """Return the cell whose store decides the next version."""

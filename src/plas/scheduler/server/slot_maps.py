@@ -168,12 +168,25 @@ class StoredSlotMap(SlotMapCache):
         """The store takes a map with which its clear causes no second stop."""
         self.offer(later_map)
         kept = max(self.current, self.offered, key=lambda item: item.version)
-        if any(position.commit_number for position in self._store.list_positions()):
+        if self._may_undo_restore(kept):
+            kept = self.current
+        elif any(position.commit_number for position in self._store.list_positions()):
             kept = _plan_stopped_map(self.current, kept, self._cell)
         problem = f"the store of cell {self._cell} is older than {missed_change}"
         body, shard_count = msgspec.msgpack.encode(kept), kept.get_shard_count(self._cell)
         missed_map = None if kept is self.current else SlotMapRow(kept.version, body, shard_count)
         await self._store.stop_cell(problem, missed_map=missed_map)
+
+    def _may_undo_restore(self, offered: SlotMap) -> bool:
+        """Return whether `offered` can be the map of a restore that no store has any more.
+
+        The stored map must then outlast the stop. After the clear, `StoreCheck` asks the stores.
+        """
+        return (
+            self.stores_offers
+            and offered.has_skipped(self.current)
+            and (self._cell not in offered.cells or self._cell == self.current.get_deciding_cell())
+        )
 
     async def _exchange_map(self, offered: SlotMap) -> None:
         slot_map, body = self.current, self._stored_body

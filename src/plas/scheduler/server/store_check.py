@@ -39,8 +39,11 @@ def is_resized(config: ClusterConfig) -> bool:
     )
 
 
-def _raise_version(slot_map: SlotMap, restored_at_ms: int) -> SlotMap:
-    return replace(slot_map, version=max(slot_map.version, restored_at_ms))
+def _raise_version(slot_map: SlotMap, version: int) -> SlotMap:
+    if version <= slot_map.version:
+        return slot_map
+    skipped_versions = [*slot_map.skipped_versions, (slot_map.version, version)]
+    return replace(slot_map, version=version, skipped_versions=skipped_versions)
 
 
 class StoreCheck:
@@ -121,6 +124,8 @@ class StoreCheck:
             return self._wait("has been restored")
         if latest.get_deciding_cell() == self._cell:
             latest = self._decide_map(lost_cells, restored_at_ms)
+        elif self._slot_maps.offered.has_skipped(latest) and not is_forced:
+            return self._wait("predates a restore that the deciding cell has not undone")
         await self._slot_maps.adopt_map(latest, allows_lost_slots=True, lost_cells=lost_cells)
         await self._store.accept_restore()
         logger.info("accepted the restored store, with slot map version %d", latest.version)
@@ -174,6 +179,9 @@ class StoreCheck:
     def _decide_map(self, lost_cells: set[int], restored_at_ms: int) -> SlotMap:
         latest = self._answered_maps.current
         reverted = plan_reverted_map(self._slot_maps.current, latest, self._cell, lost_cells)
+        if (offered := self._slot_maps.offered).has_skipped(latest):
+            # An earlier restore is being undone: no store that has answered still has its map.
+            return _raise_version(reverted or latest, max(restored_at_ms, offered.version + 1))
         if reverted is None and self._has_serving_cell():
             return latest
         return _raise_version(reverted or latest, restored_at_ms)
