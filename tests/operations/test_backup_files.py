@@ -9,6 +9,7 @@ import httpx
 import pytest
 
 from plas.deploy import sqlite_backup
+from plas.deploy.backup_directory import copy_verified, write_manifest
 from plas.deploy.local import LocalCluster
 from plas.store.sqlite.server import DATABASE_FILE_NAME
 from tests.engine.helpers import TIMEOUT_S
@@ -69,3 +70,14 @@ def test_deleted_tenant_leaves_no_text_and_no_tombstone(start_cluster, table):
     cluster.stop()
     with closing(sqlite3.connect(cluster.data_dir / "store-0" / DATABASE_FILE_NAME)) as store:
         assert store.execute(f"SELECT count(*) FROM {table}").fetchall() == [(0,)]
+
+
+def test_restore_of_a_read_only_backup_is_writable(tmp_path):
+    backup_dir, copy_dir = tmp_path / "backup", tmp_path / "copy"
+    (backup_dir / "store-0").mkdir(parents=True)
+    (backup_dir / "store-0" / DATABASE_FILE_NAME).touch()
+    write_manifest(backup_dir)
+    for path in backup_dir.rglob("*"):
+        path.chmod(0o500 if path.is_dir() else 0o400)
+    copy_verified(backup_dir, copy_dir)
+    assert [path.stat().st_mode & 0o777 for path in sorted(copy_dir.rglob("*"))] == [0o700, 0o600]

@@ -2,6 +2,7 @@
 
 import hashlib
 import shutil
+import stat
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -61,6 +62,8 @@ def copy_verified(backup_dir: Path, directory: Path) -> None:
     ignore = shutil.ignore_patterns(MANIFEST_FILE, FILE_SYSTEM_ENTRY)
     shutil.copytree(backup_dir, directory, ignore=ignore, dirs_exist_ok=True)
     directory.chmod(0o700)
+    for path in directory.rglob("*"):  # The backup can be read-only.
+        path.chmod(path.stat().st_mode | stat.S_IWUSR)
     verify_backup(backup_dir, directory)
     for control_path in list(directory.glob("**/global/pg_control")):
         control_path.parents[1].chmod(0o700)  # PostgreSQL rejects a directory that others can read.
