@@ -1,0 +1,21 @@
+"""A reload that adds a cell without a database changes nothing."""
+
+from plas.deploy.local import LocalCluster
+from tests.operations.helpers import run_plas, write_settings
+from tests.store.postgres_server import PostgresServer
+
+
+def test_new_model_is_rejected_until_its_database_exists(tmp_path):
+    settings_path = write_settings(tmp_path, "[models.a]\n")
+    with PostgresServer(tmp_path) as postgres:
+        postgres.execute("CREATE DATABASE postgres0")
+        options = ("--engines", 1, "--store", postgres.url + "{cell}", "--config", settings_path)
+        with LocalCluster(tmp_path / "cluster", *options) as cluster:
+            write_settings(tmp_path, "[models.a]\n[models.b]\n")
+            result = run_plas("reload", "--data-dir", cluster.data_dir)
+        write_settings(tmp_path, "[models.a]\n")
+        with LocalCluster(tmp_path / "cluster", *options) as cluster:
+            assert result.returncode == 2 and '"postgres1" does not exist' in result.stderr
+            postgres.execute("CREATE DATABASE postgres1")
+            write_settings(tmp_path, "[models.a]\n[models.b]\n")
+            run_plas("reload", "--data-dir", cluster.data_dir).check_returncode()
