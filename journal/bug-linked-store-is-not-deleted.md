@@ -6,8 +6,10 @@
 
 **Cause.** `shutil.rmtree` rejects a symbolic link.
 
-**Fix.** Open. Following the link is not enough, because its target can also hold files that are not the store's.
+**Fix.** In a link's target or a mount point, the resize takes the directory's lock and deletes only the SQLite database, or a member's
+`member` directory and Patroni log. It then removes the link, so no later resize touches that disk. It also no longer takes
+an operator's directory such as `store-1-old` for a member's.
 
-**Cost.** The operator must delete the store and the link.
+**Cost.** The lock file, the version file and etcd's log remain there.
 
-**Test.** The expected failure in tests/operations/test_linked_store.py.
+**Test.** tests/operations/test_linked_store.py.

@@ -6,16 +6,25 @@ from pathlib import Path
 
 import uvloop
 
-from plas.deploy.data_directory import CONFIG_FILE, read_json, write_json
+from plas.deploy.data_directory import (
+    CONFIG_FILE,
+    POSTGRES_SUBDIRECTORY,
+    lock_cluster,
+    read_json,
+    write_json,
+)
 from plas.runtime.config import ConfigError, load_config
 from plas.store.connect import POSTGRES_SCHEMES, derive_fleet_tag
 from plas.store.interface import StorePermanentError, StoreUnavailableError
 from plas.store.postgres.client import get_schema_name
 from plas.store.postgres.pool import PrimaryPool
+from plas.store.sqlite.server import DATABASE_FILE_NAME
 
 DROP_TIMEOUT_S = 60.0
 URLS_FILE = "retired-stores.json"
 """By retired cell, the PostgreSQL URL that still has its schema."""
+SQLITE_ENTRIES = [DATABASE_FILE_NAME + suffix for suffix in ("", "-wal", "-shm")]
+MEMBER_ENTRIES = [POSTGRES_SUBDIRECTORY.parent.name, "logs/patroni.log"]
 
 
 def record_store_urls(data_dir: Path, cells: Set[int]) -> None:
@@ -31,13 +40,29 @@ def record_store_urls(data_dir: Path, cells: Set[int]) -> None:
 
 def delete_stores(data_dir: Path, cells: Set[int]) -> None:
     for cell in cells:
-        for path in (*data_dir.glob(f"store-{cell}"), *data_dir.glob(f"store-{cell}-*")):
-            shutil.rmtree(path)
+        _delete_store(data_dir / f"store-{cell}", SQLITE_ENTRIES)
+        for path in data_dir.glob(f"store-{cell}-[0-9]"):
+            _delete_store(path, MEMBER_ENTRIES)
     for cell, url in _read_store_urls(data_dir).items():
         if cell in cells:
             fleet_tag = derive_fleet_tag(load_config(data_dir / CONFIG_FILE), cell)
             uvloop.run(_drop_schema(url, get_schema_name(cell), fleet_tag))
     (data_dir / URLS_FILE).unlink(missing_ok=True)
+
+
+def _delete_store(directory: Path, data_entries: list[str]) -> None:
+    """A link's target or a mount point can hold other files, so it loses only `data_entries`."""
+    if directory.exists() and (directory.is_symlink() or directory.is_mount()):
+        with lock_cluster(directory):  # A store that runs can have reused the disk.
+            for path in (directory / name for name in data_entries):
+                if path.is_dir():
+                    shutil.rmtree(path)
+                else:
+                    path.unlink(missing_ok=True)
+    elif directory.exists():
+        shutil.rmtree(directory)
+    if directory.is_symlink():
+        directory.unlink()
 
 
 def _read_store_urls(data_dir: Path) -> dict[int, str]:
