@@ -10,6 +10,6 @@
 `member` directory and Patroni log. It then removes the link, so no later resize touches that disk. It also no longer takes
 an operator's directory such as `store-1-old` for a member's.
 
-**Cost.** The lock file, the version file and etcd's log remain there.
+**Cost.** The lock file and etcd's log remain there.
 
 **Test.** tests/operations/test_linked_store.py.

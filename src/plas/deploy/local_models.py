@@ -1,8 +1,8 @@
 """Gives each model of `plas up` its own cells, and each server to the cells of its model."""
 
+import dataclasses
 import logging
 from collections.abc import Mapping
-from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -17,7 +17,7 @@ SERVER_SIZE_ERROR = "with --server-url, the number of cells and engines cannot c
 logger = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class ModelOptions:
     """What the operator has stated, and what the servers report."""
 
@@ -36,7 +36,7 @@ def assign_models(
     A directory of an earlier release does not record its model. Its cells keep the name "" until
     the running cluster has reported the stored one.
     """
-    cells = identity.cell_sizes
+    cells, options = identity.cell_sizes, _omit_absent_models(identity, options)
     identity.accepts_any_name &= not is_new
     if options.server_urls:
         _check_server_cells(cells)
@@ -100,6 +100,18 @@ def check_server_resize(previous: list[CellSize], planned: list[CellSize]) -> No
     """Raise `ConfigError` if a resize changes the number of engines, which are real servers."""
     if len({sum(cell.target_engine_count for cell in cells) for cells in (previous, planned)}) > 1:
         raise ConfigError(SERVER_SIZE_ERROR)
+
+
+def _omit_absent_models(identity: Identity, options: ModelOptions) -> ModelOptions:
+    """Ignore the table of each model that was both added and retired after a restored backup."""
+    stored_names = {cell.model for cell in identity.cell_sizes if cell.shard_count}
+    listed = options.listed_models
+    names = {name for name, model in listed.items() if model.retired} - stored_names
+    if identity.is_restored and "" not in stored_names:  # An unnamed cell can have any of them.
+        identity.absent_models = sorted(names)
+    names.intersection_update(identity.absent_models)
+    models = {name: model for name, model in listed.items() if name not in names}
+    return dataclasses.replace(options, listed_models=models)
 
 
 def _allow_any_name(identity: Identity, urls: list[str], unidentified_urls: list[str]) -> None:
