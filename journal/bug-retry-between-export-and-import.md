@@ -9,11 +9,10 @@ of 80 calls ran twice.
 last page. A retry in between began a new program.
 
 **Fix.** The source keeps the retry keys of an exported program until its purge. It answers a matching move with
-`retried`, and the gateway completes that program's move before the request's own.
+`retried`, and the gateway completes that program's move before the request's own. The keys were at first only in
+memory, so the call still ran again after a takeover of the source. The log now has them too.
 
 **Cost.** Until the purge, each equal request reads one more page.
 
-**Limit.** Those keys are only in memory. The call still runs again if the source changes its owner in that interval.
-
-**Test.** The `export` cases of `test_retry_joins_its_call` in `tests/fault_simulation/test_retried_calls.py`. Those
-with a takeover after the export are expected failures.
+**Test.** The `export` cases of `test_retry_joins_its_call` in `tests/fault_simulation/test_retried_calls.py`, and
+`tests/scheduler/test_exported_retries.py`.

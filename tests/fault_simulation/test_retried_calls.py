@@ -52,13 +52,7 @@ def check_single_runs(fleet, clients):
         ("resize", True),
         ("unfinished resize", False),
         ("export", False),
-        pytest.param(
-            "export and takeover",
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="exported retry keys are not logged"
-            ),
-        ),
+        ("export and takeover", False),
     ],
 )
 def test_retry_joins_its_call(start_fleet, monkeypatch, event, has_program_id, output_tokens):

@@ -258,8 +258,17 @@ class Shard:
         self._guard = guard
         if guard is not None:
             self._demand_transfer = DemandTransfer(guard, policy)
+            assert self._log is not None
             self._exporter = Exporter(
-                guard, commits, call_index, programs, lifecycle, aliases, abandoned, self.log_purge
+                guard,
+                commits,
+                call_index,
+                programs,
+                lifecycle,
+                aliases,
+                abandoned,
+                self.log_purge,
+                self._log.exported_retries,
             )
             self._importer = Importer(guard, commits, programs, takeover.take_over_program)
         self._retention = Retention(

@@ -244,6 +244,8 @@ class CommitRecord(Record, Generic[State]):
     """The owner's model time. The times of all live programs are on that clock."""
     policy_state: bytes = b""
     """`Policy.save_state`, every few seconds and in the first commit of a compaction."""
+    exported_retries: dict[str, list[bytes]] = {}
+    """The changes of `ExportedRetries`, and all of it in the first commit of a compaction."""
 
 
 class ImportRecord(msgspec.Struct, array_like=True):

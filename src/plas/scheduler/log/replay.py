@@ -40,6 +40,7 @@ class Replay:
         self.shard: ShardRecord | None = None
         self.written_at: float | None = None
         self.policy_state = b""
+        self.exported_retries: dict[str, list[bytes]] = {}
         self.usage: dict[UsageKey, UsageRecord] = {}
         programs: dict[str, _LoggedProgram] = {}
         for record in map(_decode_commit_record, records):
@@ -47,6 +48,7 @@ class Replay:
             self.shard = record.shard or self.shard
             self.written_at = record.written_at
             self.policy_state = record.policy_state or self.policy_state
+            self.exported_retries |= record.exported_retries
             for usage in record.usage:
                 self.usage[usage.origin, usage.tenant] = usage
             for entry in record.changes + record.snapshots:

@@ -15,6 +15,7 @@ from plas.scheduler.core.commits import RESULT_INDEX_BITS, Transaction, encode_r
 from plas.scheduler.core.history import iterate_newest_first
 from plas.scheduler.core.state import OpenCall, Program
 from plas.scheduler.log.compaction import Compaction, CompactionKey, LogLimits
+from plas.scheduler.log.exported_retries import ExportedRetries
 from plas.scheduler.log.records import (
     PACKED_LOCATION,
     CallRecord,
@@ -63,6 +64,7 @@ class LogWriter:
             now,
         )
         self._compaction.purge_number = replay.shard.purge_number if replay.shard else 0
+        self.exported_retries = ExportedRetries(replay.exported_retries)
         self._shard = shard
         self._time_scale = time_scale
         self._epoch = acquisition.epoch
@@ -142,6 +144,7 @@ class LogWriter:
             transaction.moved_rows.archived_prompts if transaction.moved_rows else (),
             transaction.started_at,
             policy_state,
+            self.exported_retries.take_changes(has_started),
         )
         self._shard_record = shard_record
         batch.record = encode_record(commit_record)

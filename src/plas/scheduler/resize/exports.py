@@ -22,6 +22,7 @@ from plas.scheduler.core.history import decode_summary
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs, decode_snapshot
 from plas.scheduler.core.reads import PendingRead
+from plas.scheduler.log.exported_retries import ExportedRetries
 from plas.scheduler.log.purge import LogPurge
 from plas.scheduler.log.records import CallRecord, CallSummary
 from plas.scheduler.resize.slot_guard import SlotGuard
@@ -59,6 +60,7 @@ class Exporter:
         aliases: Aliases,
         abandoned: AbandonedCalls,
         log_purge: LogPurge,
+        exported_retries: ExportedRetries,
     ) -> None:
         self._guard = guard
         self._commits = commits
@@ -70,8 +72,7 @@ class Exporter:
         self._log_purge = log_purge
         self._continuable_keys: set[str] = set()
         """The inferred programs that were live until their export, and have not been purged."""
-        self._exported_retries: dict[tuple[str, bytes], str] = {}
-        """By root and retry key, the programs with an abandoned call, from export to purge."""
+        self._exported_retries = exported_retries
 
     def list_programs(self, peer: int, request: ListPrograms) -> None:
         prefix = "" if request.tenant is None else build_program_key(request.tenant, "")
@@ -113,7 +114,7 @@ class Exporter:
             if key := key or self._find_retried_program(move):
                 outcome = MoveOutcome(request.request_id, "other_program", key=key)
                 self._commits.add_reply(peer, outcome)
-            elif key := self._exported_retries.get((get_root(move.key), move.retry_key), ""):
+            elif key := self._exported_retries.find_program(move.key, move.retry_key):
                 # Only the target knows whether that call is still unclaimed.
                 self._commits.add_reply(peer, MoveOutcome(request.request_id, "retried", key=key))
             else:
@@ -159,8 +160,8 @@ class Exporter:
             if not self._lifecycle.hand_over_program(program, self._guard.build_redirect, now):
                 self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
                 return
-            for abandonment in program.abandonments.values():
-                self._exported_retries[get_root(key), abandonment.retry_key] = key
+            if retry_keys := [record.retry_key for record in program.abandonments.values()]:
+                self._exported_retries.set_retry_keys(key, retry_keys)
         self._guard.cede_call(request.move)
         self._read(peer, request, ReadProgram(key), partial(self._read_page, peer, request))
 
@@ -177,15 +178,13 @@ class Exporter:
         """Delete the stored program that `row` has, with no tombstone."""
         self._programs.dormant.discard(key)
         self._continuable_keys.discard(key)
+        self._exported_retries.set_retry_keys(key, [])
         self._log_purge.record_deletion(split_program_key(key)[0])
         rows = self._commits.get_moved_rows()
         for stored in row.programs:
             rows.dropped_keys.append(key)
             if stored.status == ProgramStatus.DORMANT:
-                snapshot = decode_snapshot(stored.state)
-                for abandonment in snapshot.record.abandonments:
-                    self._exported_retries.pop((get_root(key), abandonment.retry_key), None)
-                for summary in map(decode_summary, snapshot.summaries):
+                for summary in map(decode_summary, decode_snapshot(stored.state).summaries):
                     rows.dropped_results.append(summary.result_id)
 
     def _read(
