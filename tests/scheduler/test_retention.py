@@ -150,20 +150,40 @@ def test_result_is_retained_from_the_end_of_a_scheduler_pause(build_harness, idl
     assert harness.send(calls.GetCall, "c0")[0].code == "program_deleted"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its row has only the time of its end"
-)
-@pytest.mark.parametrize("has_restart", [False, True])
-def test_finished_program_is_retained_through_a_gap_in_time(harness, has_restart):
+def stall_store(harness, duration_s, is_pipeline_full):
+    commit, harness.commit = harness.commit, lambda: None
+    harness.shard.expire_programs(int(harness.now - RETENTION_S))
+    batch = None if is_pipeline_full else harness.take_batch()
+    advance_with_retention(harness, duration_s)
+    if batch is not None:
+        [outcome] = harness.database.commit([batch])
+        harness.shard.complete_batch(outcome.reads, harness.now)
+    harness.commit = commit
+
+
+@pytest.mark.parametrize("fault", ["pause", "restart", "store", "full_pipeline"])
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_outages_do_not_count_for_a_stored_program(build_harness, fault, is_finished):
+    harness = build_harness(idle_timeout_s=1)
     harness.submit("c0")
     harness.host.complete_next()
-    harness.send(calls.FinishProgram)
-    advance_with_retention(harness, 2)
-    harness.now += 2 * RETENTION_S
-    if has_restart:
-        harness.restart()
-    advance_with_retention(harness, 2)
+    if is_finished:
+        harness.send(calls.FinishProgram)
+    for _ in range(2):
+        advance_with_retention(harness, 3)
+        assert not harness.shard.programs.live
+        if fault in ("store", "full_pipeline"):
+            stall_store(harness, 2 * RETENTION_S, is_pipeline_full=fault == "full_pipeline")
+        else:
+            harness.now += 2 * RETENTION_S
+        if fault == "restart":
+            harness.restart()
+    advance_with_retention(harness, 3)
+    harness.restart()
+    advance_with_retention(harness, RETENTION_S - 14)
     assert isinstance(harness.send(calls.GetCall, "c0")[0], calls.CallState)
+    advance_with_retention(harness, 7)
+    assert harness.send(calls.GetCall, "c0")[0].code == "program_deleted"
 
 
 def test_cancelled_attempt_on_the_last_host_does_not_keep_its_program(harness):

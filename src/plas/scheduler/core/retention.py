@@ -5,6 +5,7 @@ from itertools import islice
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.loader import ProgramLoader
+from plas.scheduler.core.outages import OutageHistory
 from plas.scheduler.core.programs import Programs, restore_dormant_program
 from plas.scheduler.core.reads import PendingRead
 from plas.scheduler.core.stalls import StallDetector
@@ -24,6 +25,7 @@ class Retention:
         lifecycle: Lifecycle,
         loader: ProgramLoader,
         stalls: StallDetector,
+        outages: OutageHistory,
         guard: SlotGuard | None,
         exporter: Exporter | None,
         time_scale: float,
@@ -33,6 +35,7 @@ class Retention:
         self._lifecycle = lifecycle
         self._loader = loader
         self._stalls = stalls
+        self._outages = outages
         self._guard = guard
         self._exporter = exporter
         self._time_scale = time_scale
@@ -41,7 +44,9 @@ class Retention:
         if not self._is_resizing():
             active_before = (updated_before_unix_s + clock_lead_s) * self._time_scale
             self._expire_idle_programs(active_before, now)
-        read = ReadExpired(updated_before_unix_s, EXPIRY_BATCH_SIZE)
+        cutoff = self._outages.adjust_cutoff(updated_before_unix_s + clock_lead_s)
+        self._outages.discard_outages(ended_before=cutoff)
+        read = ReadExpired(int(cutoff) - clock_lead_s, EXPIRY_BATCH_SIZE)
 
         def delete_programs(result: ReadResult, now: float) -> None:
             if not self._is_resizing() and self._delete_stored_programs(result, now):

@@ -43,6 +43,7 @@ from plas.scheduler.core.hosts import EPOCH_SHIFT, HostLinks
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.loader import ProgramLoader
 from plas.scheduler.core.lookups import Lookups, PendingLookup
+from plas.scheduler.core.outages import OutageHistory
 from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.reports import ReportHandler
 from plas.scheduler.core.requests import RequestHandler
@@ -109,10 +110,13 @@ class Shard:
         self._ticked_at = now
         self._holds_calls_until = now + ATTACH_GRACE_S * time_scale
         self._commits = commits = CommitQueue(self.commit_number)
-        self._stalls = StallDetector(commits, time_scale)
+        self._outages = OutageHistory()
+        self._stalls = StallDetector(commits, self._outages, time_scale)
         self.limits = limits = copy(limits)
         self.hosts = hosts = HostLinks(index, self.epoch, commits)
         replay = Replay(acquisition.records if acquisition else ())
+        if self.commit_number:
+            self._outages.restore_state(replay, now / time_scale)
         if replay.shard is not None:
             usage_origin, hosts.model = replay.shard.usage_origin, replay.shard.model
             hosts.had_servers = replay.shard.had_servers
@@ -277,6 +281,7 @@ class Shard:
             lifecycle=lifecycle,
             loader=self._loader,
             stalls=self._stalls,
+            outages=self._outages,
             guard=guard,
             exporter=self._exporter if guard else None,
             time_scale=time_scale,
@@ -399,7 +404,8 @@ class Shard:
     def expire_programs(self, updated_before_unix_s: int, clock_lead_s: int = 0) -> None:
         """Delete some of the idle and dormant programs last changed before the given time.
 
-        The shard's clock is `clock_lead_s` ahead of the clock of that time.
+        The shard's clock is `clock_lead_s` ahead of the clock of that time. Later outages of the
+        shard move that time back by their duration.
         """
         self._retention.expire_programs(updated_before_unix_s, clock_lead_s, self._ticked_at)
 
@@ -448,6 +454,7 @@ class Shard:
             context_lost_at=self._capacity.context_tokens.get_superseded_time(),
             commit_stalled_at=self._stalls.stalled_at,
             time_scale=self._time_scale,
+            outages=self._outages.intervals,
         )
         return log.build_batch(transaction, self.programs.live, shard_record, wall_time)
 
@@ -458,6 +465,7 @@ class Shard:
         self.counters.commits += 1
         self._lookups.observe_commit(transaction)
         self.statistics.record_commit_end(now)
+        self._stalls.record_commit_end(now)
         if self._commits.in_flight:
             self.statistics.commit_started_at = self._commits.in_flight[0].started_at
         self._commits.reads.requeue(transaction.reads[len(results) :])

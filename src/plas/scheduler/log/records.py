@@ -226,6 +226,8 @@ class ShardRecord(Record):
     """By role, the most schedulers and gateways that have run in the cell at once."""
     time_scale: float = 1.0
     """That of the writer, whose model times the log holds."""
+    outages: tuple[tuple[float, float], ...] = ()
+    """The `OutageHistory.intervals`."""
 
 
 class CommitRecord(Record, Generic[State]):
