@@ -7,7 +7,8 @@ and its texts were joined without a separator.
 
 **Cause.** The marker was put before the message's text, which replaced its content.
 
-**Fix.** Content with parts gets the marker as a further part.
+**Fix.** The marker starts the first part if that is text, and is otherwise a further part. Always adding a part hid the
+system prompt from a template that renders only the first one, as a model found on vLLM.
 
 **Cost.** A server that accepts only a string there rejects the request, as it does without API keys.
 

@@ -171,14 +171,16 @@ def test_tenant_marker_is_the_start_of_the_only_system_message(system_messages):
     assert first["content"].endswith("Be brief.") == bool(system_messages)
 
 
-def test_tenant_marker_keeps_the_parts_of_the_system_message():
+@pytest.mark.parametrize("image_index", [0, 2])
+def test_tenant_marker_keeps_the_parts_of_the_system_message(image_index):
     parts = [{"type": "text", "text": text} for text in ("Limit: 10", "2 approvals")]
-    parts.append({"type": "image_url", "image_url": {"url": "data:image/png;base64,AA=="}})
+    parts.insert(image_index, {"type": "image_url", "image_url": {"url": "data:,"}})
     conversation = build_conversation([{"role": "system", "content": parts}, USER])
     body = build_body(conversation, salt="a", kind="generic", needs_tenant_marker=True)
-    marker, *other_parts = body["messages"][0]["content"]
-    assert other_parts == parts
-    assert marker["text"].startswith("[session ")
+    content = body["messages"][0]["content"]
+    marker, content[0]["text"] = content[0]["text"].split("\n")
+    assert content == (parts if image_index else [{"type": "text", "text": ""}, *parts])
+    assert marker.startswith("[session ")
 
 
 def test_tenant_marker_starts_the_tools():

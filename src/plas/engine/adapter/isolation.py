@@ -53,6 +53,10 @@ def _insert_marker(body: dict[str, Any], marker: str) -> None:
 
 
 def _prepend_text(text: str, content: str | list[dict[str, Any]]) -> str | list[dict[str, Any]]:
+    """A template can render only the first part, so that keeps its own text."""
     if isinstance(content, str):
         return text + content
+    match content:
+        case [{"type": "text", "text": str(first_text)} as first_part, *later_parts]:
+            return [{**first_part, "text": text + first_text}, *later_parts]
     return [{"type": "text", "text": text}, *content]
