@@ -51,7 +51,7 @@ def build_connection_error(cause):
     return error
 
 
-def measure_time_to_fault(canary_error):
+def measure_time_to_fault(canary_error, shard_engine_count=2, cell_engine_count=3):
     """Return the seconds for which an unstreamed request stays open while every canary fails."""
 
     async def fail_canary():
@@ -60,6 +60,8 @@ def measure_time_to_fault(canary_error):
 
     async def wait_for_fault():
         host = Mock(clock=Mock(get_time=lambda: harness.now, time_scale=1.0))
+        host.count_shard_engines.return_value = shard_engine_count
+        host.count_cell_engines.return_value = cell_engine_count
         fields = {"info": harness.info, "model": Mock(), "stall_timeout_s": 8.0}
         breaker = health.CircuitBreaker(host, harness.engine, Mock(), **fields)
         breaker._wait_for_check_trigger, breaker._test_server = AsyncMock(), fail_canary
@@ -85,6 +87,17 @@ def test_unstreamed_request_outlasts_a_graceful_stop_of_its_server(canary_error,
     assert measure_time_to_fault(canary_error) == expected_s
 
 
+@pytest.mark.parametrize(("cell_engine_count", "expected_s"), [(3, [140, 20]), (1, [640, 140])])
+def test_stopping_server_does_not_block_a_shard_that_can_get_another(cell_engine_count, expected_s):
+    errors = build_connection_error(ConnectionRefusedError), ServerError("no upstream", 502)
+    assert [measure_time_to_fault(error, 1, cell_engine_count) for error in errors] == expected_s
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its shard still counts it")
+def test_server_that_refuses_connections_does_not_block_its_shard():
+    assert measure_time_to_fault(build_connection_error(ConnectionRefusedError), 1) == 20
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a proxy can have lost its server")
 def test_unstreamed_request_outlasts_a_long_stop_with_errors():
     assert measure_time_to_fault(ServerError("draining", 503)) > 200
@@ -100,6 +113,7 @@ def test_canary_that_gets_503_until_its_timeout_counts_as_a_graceful_stop(monkey
     host = Mock(
         clock=Mock(get_time=lambda: harness.now, time_scale=1.0), count_cell_engines=lambda: 2
     )
+    host.count_shard_engines.return_value = 2
 
     async def wait_for_fault():
         fields = {"info": harness.info, "model": Mock(), "stall_timeout_s": 8.0}

@@ -132,10 +132,15 @@ class CircuitBreaker:
     def _can_complete_requests(self, fault: ServerError) -> bool:
         """A graceful stop completes opaque requests, which are silent until then."""
         requests, timeout_s = self._engine.requests.by_attempt, self._stall_timeout_s
-        if any(request.is_opaque for request in requests.values()):
-            if fault.is_connection_refused():
+        is_refused = fault.is_connection_refused()
+        can_be_stopping = is_refused or fault.status in GRACEFUL_STOP_STATUSES
+        if can_be_stopping and any(request.is_opaque for request in requests.values()):
+            # A shard gets a server from another one only once its last has left.
+            is_last = self._host.count_shard_engines(self._engine) <= 1
+            blocks_shard = is_last and self._has_other_engines()
+            if is_refused and not blocks_shard:
                 return True  # A crash would have closed their connections.
-            if fault.status in GRACEFUL_STOP_STATUSES:  # Or a proxy has lost its server.
+            if is_refused or not blocks_shard:  # A proxy can also have lost its server.
                 timeout_s = max(timeout_s, GRACEFUL_STOP_TIMEOUT_S)
         return bool(requests) and not self._is_stalled(timeout_s)
 

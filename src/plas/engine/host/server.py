@@ -150,6 +150,12 @@ class EngineHost:
         local_count = len(self._group_by_engine) - len(self._guests.server_by_guest)
         return max(announced_count, local_count)  # Announcements lag.
 
+    def count_shard_engines(self, engine: Engine) -> int:
+        """Return the number of engines in the shard of `engine`."""
+        group, owners = self._group_by_engine[engine.spec.engine], self._directory.owners
+        announced_count = owners[group.shard].engine_count if group.shard < len(owners) else 0
+        return max(announced_count, len(group.list_movable_engines()))
+
     def get_cell_model(self) -> str:
         """Return the name of the cell's model, or "" if it is not known yet."""
         slot_map, cell = self._slot_maps.current, self._cell
