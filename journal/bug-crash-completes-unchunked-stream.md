@@ -13,4 +13,7 @@ stream after a SIGKILL of the gateway, and raised nothing.
 
 **Limit.** A crash after the stream's last write still closes in order, even if a slow reader has left output in the gateway.
 
-**Test.** tests/http/test_unchunked_streams.py.
+**Open.** Under TLS, nginx takes the reset for a clean end, as a model found. Only a rejection of such streams would prevent
+that. It was not built, because it would stop every stream of such a deployment at its upgrade.
+
+**Test.** tests/http/test_unchunked_streams.py, with an expected failure for TLS.

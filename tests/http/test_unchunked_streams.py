@@ -4,6 +4,7 @@ import pytest
 
 from tests.http import test_server
 from tests.http.background import wait_until
+from tests.http.test_tls_output import listen_with_tls
 
 start_server = test_server.start_server
 
@@ -25,3 +26,17 @@ def test_close_is_a_reset_until_the_stream_has_ended(start_server, is_complete):
         else:
             with pytest.raises(ConnectionResetError):
                 response.read()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HTTP/1.0 has no chunks")
+def test_tls_stream_is_not_delimited_by_a_close(start_server, tmp_path):
+    """Under TLS, nginx takes even a reset for the end of such a stream."""
+    server = start_server()
+    with listen_with_tls(server, tmp_path)() as client:
+        client.sendall(b"GET /hold HTTP/1.0\r\n\r\n")
+        wait_until(lambda: server.held_exchanges)
+        [exchange] = server.held_exchanges
+        server.loop.call(exchange.start_stream)
+        server.loop.call(exchange.write, b"text")
+        response = client.recv(4096)
+    assert b"chunked" in response or not response.startswith(b"HTTP/1.1 200")
