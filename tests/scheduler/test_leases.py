@@ -170,3 +170,12 @@ def test_commit_that_ends_a_replay_grace_renews_the_lease_of_its_owner():
         live_counts.append(len(table.list_live()))
     assert live_counts[:LEASE_POLL_COUNT] == [2] * LEASE_POLL_COUNT
     assert live_counts[-1] == 1
+
+
+def test_scheduler_with_a_slow_link_takes_the_shards_of_a_partitioned_one():
+    table = LeaseTable()
+    observe_peer_counts(table, [(1, 1), (1, 1)])
+    slow_row, partitioned_row = table.membership.schedulers
+    slow_row.round_trip_us, partitioned_row.round_trip_us = 6_000_000, 1000
+    observe_peer_counts(table, [(1, 1), (0, 1)], 2 * DEBOUNCE_POLL_COUNT)
+    assert table.plan_owners(2) == {0: 1, 1: 1}

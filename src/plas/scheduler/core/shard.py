@@ -409,9 +409,6 @@ class Shard:
         """
         self._retention.expire_programs(updated_before_unix_s, clock_lead_s, self._ticked_at)
 
-    def has_uncommitted_change(self, key: str) -> bool:
-        return self._commits.has_uncommitted_change(key)
-
     def take_lookup(self) -> PendingLookup | None:
         """Return keys for `Store.are_keys_absent`. The driver must call `complete_lookup`."""
         return self._lookups.start_lookup(self.commit_number)

@@ -171,9 +171,9 @@ class LeaseTable:
             for r in self._list_candidates()
             if self._heartbeat_ages_s[r.incarnation] <= SUSPICION_S
         ]
-        changed = (
-            find_partitioned(rows) | find_slow(self._list_candidates())
-        ) ^ self._degraded_incarnations
+        partitioned = find_partitioned(rows)
+        slow = find_slow([r for r in self._list_candidates() if r.incarnation not in partitioned])
+        changed = (partitioned | slow) ^ self._degraded_incarnations
         previous_s, self._transitions_s = self._transitions_s, {}
         for incarnation in changed:
             duration_s = previous_s.get(incarnation, 0.0) + elapsed_s
