@@ -12,5 +12,6 @@ unmeasured server, or one with a fast prefill, does more in that time.
 A context overflow is not, because it precedes the prefill.
 
 **Cost.** A rejection that takes longer than a step can cost a whole uncached prompt. Priority and `/v1/usage` omit that.
+52 replies of 429, after 50 ms each, raised one program's `service_us` from 3.3 s to 204 s.
 
 **Test.** `test_failed_request_is_charged_the_work_of_a_server_that_is_faster_than_estimated` (tests/engine/test_answers.py).

@@ -83,6 +83,15 @@ def test_shard_leaves_a_scheduler_with_little_bandwidth_once(fleet, monkeypatch)
     assert read_owners(fleet) == [(other_name, other_epoch)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the idle link passes the probe")
+def test_shard_stays_away_from_a_link_that_is_slow_only_under_load(fleet, monkeypatch):
+    [(owner_name, _)] = read_owners(fleet)
+    limit_bandwidth(fleet, monkeypatch, [fleet.processes[owner_name]], 100_000, 300_000)
+    submit_large_calls(fleet)
+    fleet.simulation.run_for(30)
+    assert read_owners(fleet)[0][0] != owner_name
+
+
 @pytest.mark.parametrize("bytes_per_s", [5000, 30_000, 100_000])
 def test_no_shard_moves_if_every_scheduler_has_little_bandwidth(fleet, monkeypatch, bytes_per_s):
     owners = read_owners(fleet)

@@ -108,3 +108,18 @@ async def test_dump_fails_after_a_truncation_by_a_role_that_owns_no_table(
     postgres, non_owner_store
 ):
     await check_dump_across_truncation(non_owner_store, postgres.url)
+
+
+@pytest.mark.parametrize("code", ["undefined_table", "feature_not_supported", "check_violation"])
+async def test_failing_event_trigger_does_not_block_a_truncation(postgres, store, code):
+    postgres.execute(
+        f"""CREATE FUNCTION public.reject_ddl() RETURNS event_trigger LANGUAGE plpgsql
+            AS 'BEGIN RAISE {code}; END'""",
+        "CREATE EVENT TRIGGER audit ON ddl_command_start EXECUTE FUNCTION public.reject_ddl()",
+    )
+    try:
+        await store.commit([build_batch(2, log_start=2, replay_start=2)])
+        await trim_log(store)
+    finally:
+        postgres.execute("DROP EVENT TRIGGER audit", "DROP FUNCTION public.reject_ddl")
+    assert postgres.execute("SELECT number FROM plas_cell_0.log") == [(2,)]

@@ -530,8 +530,10 @@ BEGIN
         'ALTER TABLE dump_guard RENAME %I TO %I',
         (SELECT attname FROM pg_attribute WHERE attrelid = 'dump_guard'::regclass AND attnum = 1),
         'log_changed_repeat_the_dump_' || left(gen_random_uuid()::text, 8));
-EXCEPTION WHEN insufficient_privilege OR raise_exception THEN
-    -- The role does not own the table, or an event trigger forbids DDL. The disk must not fill up.
+EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+    RAISE;
+WHEN OTHERS THEN
+    -- The role does not own the table, or an event trigger has failed. The disk must not fill up.
 END $$;
 
 -- Truncates at most one segment of the shard's ring, and advances the ring's head. After that
