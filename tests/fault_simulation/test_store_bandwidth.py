@@ -84,12 +84,14 @@ def test_shard_leaves_a_scheduler_with_little_bandwidth_once(fleet, monkeypatch)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the idle link passes the probe")
-def test_shard_stays_away_from_a_link_that_is_slow_only_under_load(fleet, monkeypatch):
-    [(owner_name, _)] = read_owners(fleet)
-    limit_bandwidth(fleet, monkeypatch, [fleet.processes[owner_name]], 100_000, 300_000)
+def test_no_shard_returns_to_a_link_that_is_slow_only_under_load(fleet, monkeypatch):
+    fleet.resize(1, 2)
+    fleet.simulation.run_for(10)
+    owner_name, _ = read_owners(fleet)[0]
+    limit_bandwidth(fleet, monkeypatch, [fleet.processes[owner_name]], 100_000)
     submit_large_calls(fleet)
     fleet.simulation.run_for(30)
-    assert read_owners(fleet)[0][0] != owner_name
+    assert owner_name not in dict(read_owners(fleet)), read_owners(fleet)
 
 
 @pytest.mark.parametrize("bytes_per_s", [5000, 30_000, 100_000])
