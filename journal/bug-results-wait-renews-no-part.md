@@ -11,4 +11,4 @@ gave 410.
 
 **Cost.** None.
 
-**Test.** tests/scheduler/test_retired_part_renewal.py.
+**Test.** tests/gateway/test_part_renewer.py.

@@ -11,14 +11,9 @@ rollback, each new call got 410. The tombstone also answered for an equal call I
 retention. A new program in place of the tombstone would repeat sequence numbers, and backups rely on tombstones to omit
 deleted text. So a part that a client has deleted with `?model=` still gets 410 after a rollback.
 
-One call can outlast `retention_s`, so a gateway also renews the retired parts of each program for whose call a client
-waits, four times per `retention_s` and at least every 30 s.
-
-**Open.** A part still expires during calls for which no client waits, during short calls under a name that its model never
-accepted, and if its model is served (tests/models/test_part_retention.py). A complete fix needs the schedulers to ask
-every other model before an expiry, so that one cell's outage would stop retention in all. That was not attempted.
+Gateways [renew parts](bug-active-program-loses-part.md) during long calls and calls under other names.
 
 **Cost.** A small log entry per call in the retired cell, whose results remain for as long as the program is active.
 
 **Test.** `test_active_programs_part_in_a_retired_model_is_retained` (tests/scheduler/test_retention.py), and
-tests/scheduler/test_retired_part_renewal.py.
+tests/scheduler/test_part_renewal.py.

@@ -1,11 +1,7 @@
 """A program outlives the deletion of its part in one model."""
 
-import time
-from itertools import count, takewhile
-
 import pytest
 
-from tests.engine.helpers import TIMEOUT_S
 from tests.models.fleet import ALIASES
 from tests.models.test_rollouts import RETIRED, submit_call
 
@@ -21,14 +17,3 @@ def test_program_continues_after_a_rollback_to_its_deleted_part(fleet):
     fleet.http.delete("/v1/programs/p?model=large").raise_for_status()
     fleet.reload(ROLLED_BACK).check_returncode()
     assert submit_call(fleet, "p", "c2").status_code != 410
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each part has its own idle time")
-def test_part_is_retained_while_its_program_calls_another_model(fleet):
-    fleet.start(ALIASES, options=("--retention-s", 3))
-    submit_call(fleet, "p", "first", "large").raise_for_status()
-    deadline = time.monotonic() + TIMEOUT_S
-    for index in takewhile(lambda _: time.monotonic() < deadline, count()):
-        submit_call(fleet, "p", f"c{index}", "small")
-        assert fleet.http.get("/v1/programs/p/calls/first?model=large").status_code != 410
-        time.sleep(0.2)

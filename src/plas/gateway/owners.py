@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections import defaultdict
+from collections.abc import Callable
 from contextlib import suppress
 from copy import copy
 from functools import partial
@@ -48,6 +49,8 @@ class Owners:
         self.buffered_bytes = 0
         self.resend_count = 0
         self.reply_count = 0
+        self.on_named_call: Callable[[int, Request], None] | None = None
+        """Gets the cell and each `Submit` that counts as the activity of a named program."""
 
     @property
     def slot_map(self) -> SlotMap:
@@ -324,6 +327,9 @@ class Owners:
         if operation is None:
             return
         try:
+            request = operation.request
+            if type(request) is Submit and self.on_named_call and _is_named_call(request, reply):
+                self.on_named_call(operation.queue.cell, request)
             if type(reply) is calls.TextDelta:
                 operation.handle_progress(reply)
             elif type(reply) is calls.Admitted:
@@ -387,6 +393,12 @@ class Owners:
         self.cancel(operation)
         submit()
         return True
+
+
+def _is_named_call(request: Submit, reply: AnyReply | CommandFrame) -> bool:
+    is_deferred = type(reply) is calls.Error and reply.code == "shard_at_capacity"
+    is_accepted = type(reply) is calls.Admitted or type(reply) is calls.CallState
+    return (is_accepted or is_deferred) and not (request.is_inferred or request.is_lookup)
 
 
 def _needs_fence(request: Request | ShardRequest) -> bool:

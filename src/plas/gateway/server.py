@@ -21,7 +21,7 @@ from plas.gateway.native import NativeApi
 from plas.gateway.openapi import build_openapi_document
 from plas.gateway.operations.routes import add_operations_routes
 from plas.gateway.owners import UNAVAILABLE_RETRY_AFTER_S
-from plas.gateway.retired_parts import renew_retired_parts
+from plas.gateway.part_renewal import PartRenewer
 from plas.protocol.multiplex import MULTIPLEX_PATH
 from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
@@ -103,7 +103,7 @@ async def serve(
     services = (
         gateway.owners.cells.run(),
         _drain(gateway, drain_requested),
-        renew_retired_parts(gateway),
+        PartRenewer(gateway, drain_requested).run(),
         *monitors,
     )
     tasks = list(map(asyncio.create_task, services))

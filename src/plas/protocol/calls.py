@@ -194,7 +194,7 @@ class GetProgram(Request):
     connection_id: ConnectionId | None = None
     required_model_name: str = ""
     renews_retention: bool = False
-    """A client waits for a call of this program in another model."""
+    """The program is active in another model."""
 
 
 class FinishProgram(Request):

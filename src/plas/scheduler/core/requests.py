@@ -220,7 +220,12 @@ class RequestHandler:
     def _get_program(self, peer: int, request: calls.Request, program: Program, now: float) -> None:
         is_renewal = type(request) is calls.GetProgram and request.renews_retention
         if is_renewal and not (program.is_finished or program.is_inferred):
-            self._programs.renew_retention(program, now)
+            if program.is_live:
+                self._programs.renew_retention(program, now)
+            else:  # Its row gets the current time. As a live program, it would use capacity.
+                submission.reserve_snapshot(self._commits, program)
+                self._programs.unload(program, now)
+                self._commits.transaction.idle_durations_s.pop(program.key, None)
         scan_length = OPEN_CALL_SCAN_LENGTH * len(program.open_calls)
         submission.reserve_scan(self._commits, program, scan_length)
         state = calls.ProgramState(
