@@ -10,6 +10,9 @@
 `member` directory and Patroni log. It then removes the link, so no later resize touches that disk. It also no longer takes
 an operator's directory such as `store-1-old` for a member's.
 
+A model then showed that a leftover link could lead a later resize to another cluster's store. A link is therefore followed only
+for a cell that has run until this resize. For another cell, the resize logs the path and removes only the link.
+
 **Cost.** The lock file and etcd's log remain there.
 
 **Test.** tests/operations/test_linked_store.py.

@@ -22,7 +22,7 @@ def test_only_the_retired_store_behind_a_link_is_deleted(tmp_path, link_name, st
         path.touch()
     (tmp_path / link_name).symlink_to(disk)
     for _ in range(2):
-        delete_stores(tmp_path, {1})
+        delete_stores(tmp_path, {1}, stopped_cells={1})
     assert [name for name in store_names + other_names if (disk / name).exists()] == other_names
     assert not (tmp_path / link_name).is_symlink()
 
@@ -34,5 +34,14 @@ def test_running_store_behind_the_link_of_a_retired_one_is_kept(tmp_path, monkey
     with data_directory.lock_cluster(database_path.parent):
         database_path.touch()
         with pytest.raises(ConfigError, match="is in use"):
-            delete_stores(tmp_path, {1})
+            delete_stores(tmp_path, {1}, stopped_cells={1})
     assert database_path.exists()
+
+
+def test_link_of_a_cell_that_has_not_run_since_its_retirement_is_not_followed(tmp_path):
+    database_path = tmp_path / "disk" / "store.sqlite"
+    database_path.parent.mkdir()
+    database_path.touch()
+    (tmp_path / "store-1").symlink_to(database_path.parent)
+    delete_stores(tmp_path, {1})
+    assert database_path.exists() and not (tmp_path / "store-1").is_symlink()

@@ -5,7 +5,7 @@ import fcntl
 import logging
 from collections.abc import Callable
 from contextlib import suppress
-from itertools import pairwise
+from itertools import chain, pairwise
 from pathlib import Path
 
 import psutil
@@ -115,11 +115,11 @@ def resize_local_cluster(
         engine_counts = {cell: size.target_engine_count for cell, size in enumerate(sizes)}
         slot_map, moved_count = uvloop.run(_move_data(data_dir, launcher, engine_counts))
         retired_cells = {cell for cell, size in enumerate(sizes) if not size.shard_count}
-        processes = _find_store_processes(launcher, retired_cells)
+        processes = {cell: _find_store_processes(launcher, {cell}) for cell in retired_cells}
         record_store_urls(data_dir, retired_cells)
         logger.info("stopping the removed processes")
         _update_sizes(data_dir, lambda current: finish_cell_sizes(current, slot_map))
-        _remove_stores(data_dir, retired_cells, processes)
+        _remove_stores(data_dir, processes)
     return moved_count
 
 
@@ -180,9 +180,10 @@ def _find_store_processes(launcher: psutil.Process, cells: set[int]) -> list[psu
     return processes
 
 
-def _remove_stores(data_dir: Path, cells: set[int], processes: list[psutil.Process]) -> None:
-    """Delete the stores of retired `cells` once their `processes` have stopped."""
-    _, running = psutil.wait_procs(processes, STOP_TIMEOUT_S)
+def _remove_stores(data_dir: Path, processes: dict[int, list[psutil.Process]]) -> None:
+    """Delete the store of each retired cell in `processes` once its processes have stopped."""
+    cells = processes.keys()
+    _, running = psutil.wait_procs(list(chain(*processes.values())), STOP_TIMEOUT_S)
     if running:
         raise ConfigError(f"the stores of cells {sorted(cells)} have not stopped; resize again")
-    delete_stores(data_dir, cells)
+    delete_stores(data_dir, cells, {cell for cell in cells if processes[cell]})

@@ -1,5 +1,6 @@
 """Deletes the stores of the cells that a resize of `plas up` has retired. Their logs hold text."""
 
+import logging
 import shutil
 from collections.abc import Set
 from pathlib import Path
@@ -26,6 +27,8 @@ URLS_FILE = "retired-stores.json"
 SQLITE_ENTRIES = [DATABASE_FILE_NAME + suffix for suffix in ("", "-wal", "-shm")]
 MEMBER_ENTRIES = [POSTGRES_SUBDIRECTORY.parent.name, "logs/patroni.log"]
 
+logger = logging.getLogger(__name__)
+
 
 def record_store_urls(data_dir: Path, cells: Set[int]) -> None:
     """Call this while `cells` run. Afterwards, a repeated resize finds their URLs nowhere else."""
@@ -38,11 +41,12 @@ def record_store_urls(data_dir: Path, cells: Set[int]) -> None:
         (data_dir / URLS_FILE).chmod(0o600)  # A URL can have a password.
 
 
-def delete_stores(data_dir: Path, cells: Set[int]) -> None:
+def delete_stores(data_dir: Path, cells: Set[int], stopped_cells: Set[int] = frozenset()) -> None:
+    """`stopped_cells` have run until now. The disks of the others can have been reused since."""
     for cell in cells:
-        _delete_store(data_dir / f"store-{cell}", SQLITE_ENTRIES)
+        _delete_store(data_dir / f"store-{cell}", SQLITE_ENTRIES if cell in stopped_cells else [])
         for path in data_dir.glob(f"store-{cell}-[0-9]"):
-            _delete_store(path, MEMBER_ENTRIES)
+            _delete_store(path, MEMBER_ENTRIES if cell in stopped_cells else [])
     for cell, url in _read_store_urls(data_dir).items():
         if cell in cells:
             fleet_tag = derive_fleet_tag(load_config(data_dir / CONFIG_FILE), cell)
@@ -52,7 +56,10 @@ def delete_stores(data_dir: Path, cells: Set[int]) -> None:
 
 def _delete_store(directory: Path, data_entries: list[str]) -> None:
     """A link's target or a mount point can hold other files, so it loses only `data_entries`."""
-    if directory.exists() and (directory.is_symlink() or directory.is_mount()):
+    is_external = directory.is_symlink() or directory.is_mount()
+    if is_external and not (data_entries and directory.exists()):
+        logger.warning("not deleting %s, which can have a retired store", directory.resolve())
+    elif is_external:
         with lock_cluster(directory):  # A store that runs can have reused the disk.
             for path in (directory / name for name in data_entries):
                 if path.is_dir():
