@@ -7,7 +7,8 @@
 
 **Cause.** The cell was written to `identity.json` before anything had connected to its URL.
 
-**Fix.** A reload or resize first connects to each new URL, and changes nothing if PostgreSQL rejects it.
+**Fix.** A start, reload or resize first connects to each new cell's database, and changes nothing if PostgreSQL rejects it or
+the role cannot create the schema.
 
 **Cost.** The database must exist before that command. A server that does not answer within 1 s is not checked.
 

@@ -1,4 +1,6 @@
-"""A reload that adds a cell without a database changes nothing."""
+"""A reload or start that adds a cell without a database changes nothing."""
+
+import pytest
 
 from plas.deploy.local import LocalCluster
 from tests.operations.helpers import run_plas, write_settings
@@ -19,3 +21,22 @@ def test_new_model_is_rejected_until_its_database_exists(tmp_path):
             postgres.execute("CREATE DATABASE postgres1")
             write_settings(tmp_path, "[models.a]\n[models.b]\n")
             run_plas("reload", "--data-dir", cluster.data_dir).check_returncode()
+
+
+@pytest.mark.parametrize("has_database", [False, True])
+def test_start_with_an_unusable_database_stores_no_cell(tmp_path, has_database):
+    settings_path = write_settings(tmp_path, "[models.a]\n")
+    with PostgresServer(tmp_path) as postgres:
+        postgres.execute("CREATE ROLE limited", "CREATE DATABASE postgres0 OWNER limited")
+        if has_database:
+            postgres.execute(
+                "CREATE DATABASE postgres1", "ALTER DATABASE postgres1 SET role = limited"
+            )
+        options = ("--engines", 1, "--store", postgres.url + "{cell}", "--config", settings_path)
+        with LocalCluster(tmp_path / "cluster", *options) as cluster:
+            write_settings(tmp_path, "[models.a]\n[models.b]\n")
+        result = run_plas("up", "--data-dir", cluster.data_dir, "--port", 0, *options)
+        write_settings(tmp_path, "[models.a]\n")
+        with LocalCluster(tmp_path / "cluster", *options):
+            assert result.returncode == 2
+            assert ("privilege CREATE" if has_database else "does not exist") in result.stderr

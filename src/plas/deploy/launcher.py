@@ -8,7 +8,6 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, Protocol
 
@@ -25,7 +24,7 @@ from plas.deploy.data_directory import (
     write_atomically,
     write_json,
 )
-from plas.deploy.member.context import check_packages, find_member_programs
+from plas.deploy.new_stores import check_new_stores
 from plas.deploy.readiness import (
     count_expected_engines,
     fetch_models,
@@ -48,9 +47,7 @@ from plas.runtime.config import ClusterConfig, ConfigError, LocalSettings
 from plas.runtime.ports import PortReservations, join_address
 from plas.runtime.reload import write_reload_status
 from plas.runtime.security import check_certificate, check_listen_address
-from plas.store.connect import POSTGRES_SCHEMES, clear_rollback
-from plas.store.interface import StorePermanentError, StoreUnavailableError
-from plas.store.postgres.pool import PrimaryPool
+from plas.store.connect import clear_rollback
 
 POLL_INTERVAL_S = 0.05
 SERVER_ENROLMENT_TIMEOUT_S = 5.0
@@ -177,12 +174,7 @@ class Launcher:
         plan = ClusterPlan(cluster.topology, cluster.identity, self._ports, previous)
         config = msgspec.structs.replace(config, cells=plan.cells)
         config.check_models()
-        if previous is not None and _list_replicated_cells(plan) - _list_replicated_cells(previous):
-            check_packages()  # A stored cell that cannot start would fail every later start.
-            find_member_programs()
-        if previous is not None:
-            for url in _list_external_urls(plan) - _list_external_urls(previous):
-                uvloop.run(_check_database(url))
+        check_new_stores(plan.cells, previous.cells if previous else [])
         write_json(self._data_dir / IDENTITY_FILE, cluster.identity, sync=True)
         write_atomically(self._data_dir / CONFIG_FILE, encode_config(config), sync=True)
         self._written_at = time.monotonic()
@@ -345,23 +337,3 @@ def run_cluster(
     """Return once a stop signal has arrived or the process `parent_pid` has ended."""
     with PortReservations() as ports:
         Launcher(source, servers, ports, lock_fd, watch_for_stop(parent_pid)).run(clears_rollback)
-
-
-async def _check_database(url: str) -> None:
-    """Raise `ConfigError` if PostgreSQL rejects `url`, which would fail every later start."""
-    pool = PrimaryPool(url, "public", None)
-    try:
-        with suppress(StoreUnavailableError):  # A scheduler waits for the end of an outage.
-            await pool.wait_for_primary()
-    except StorePermanentError as error:
-        raise ConfigError(f"a new cell {error}") from error
-    finally:
-        await pool.close()
-
-
-def _list_external_urls(plan: ClusterPlan) -> set[str]:
-    return {cell.store for cell in plan.cells if cell.store.startswith(POSTGRES_SCHEMES)}
-
-
-def _list_replicated_cells(plan: ClusterPlan) -> set[int]:
-    return {cell for cell, settings in enumerate(plan.cells) if settings.store_members}
