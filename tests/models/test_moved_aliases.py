@@ -160,3 +160,22 @@ def test_call_can_be_read_under_the_name_of_a_model_that_was_added_later(fleet):
     submit_call(fleet, "p", "c", "small").raise_for_status()
     fleet.start(ALIASES)
     assert fleet.http.get("/v1/programs/p/calls/c?model=small").status_code == 200
+
+
+def test_copied_follow_up_of_a_finished_program_is_repeated_under_an_alias(fleet):
+    def create_response(call_id, **fields):
+        body = {"input": call_id, "max_output_tokens": 16, **fields}
+        headers = {"X-Program-Id": "p", "X-Call-Id": call_id}
+        return (
+            fleet.http.post("/v1/responses", json=body, headers=headers).raise_for_status().json()
+        )
+
+    fleet.start(ALIASES)
+    fields = {
+        "previous_response_id": create_response("a", model="agent")["id"],
+        "instructions": "new",
+    }
+    expected = create_response("b", model="large", **fields)
+    fleet.http.post("/v1/programs/p/finish").raise_for_status()
+    assert fleet.reload(RETIRED).returncode == 0
+    assert create_response("b", model="agent", **fields)["output"] == expected["output"]

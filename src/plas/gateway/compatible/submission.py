@@ -61,7 +61,7 @@ from plas.gateway.tool_call_ids import decode_program_tag, find_program_tag
 from plas.protocol import calls
 from plas.protocol.call_keys import compute_call_digest, get_root
 from plas.protocol.calls import Submit, Wait
-from plas.protocol.models import RouteMode, RouteStep
+from plas.protocol.models import RouteMode, RouteObstacle, RouteStep
 
 FULL_PROGRAM_RETRY_AFTER_S = 1.0
 
@@ -279,7 +279,10 @@ class Submission(msgspec.Struct):
             self._send_submit()
             return
         # A result can outlive the text of its parent, which only an admission therefore reads.
-        if submit.route_step is not None and submit.route_step.mode == RouteMode.JOIN:
+        step = submit.route_step
+        if step and (
+            step.mode == RouteMode.JOIN or step.obstacle == RouteObstacle.CALL_POSSIBLY_DELETED
+        ):
             send = partial(self._send_instead, submit)
         elif fork_root and not self.has_tried_parent_program:
             send = partial(look_up_in_parent_program, self)
