@@ -42,3 +42,9 @@ def test_unknown_field_of_a_native_tool_is_rejected(http, fields, path):
 def test_sdk_does_not_encode_text_as_base64(content):
     with pytest.raises(TypeError, match="must be str, not bytes"):
         CallEncoder().encode_call(CallRequest([USER | {"content": content}]))
+
+
+def test_sdk_does_not_encode_tool_arguments_as_base64():
+    tool_call = {"id": "a", "function": {"name": "f", "arguments": b"{}"}}
+    with pytest.raises(TypeError, match="must be str, not bytes"):
+        CallEncoder().encode_call(CallRequest([{"role": "assistant", "tool_calls": [tool_call]}]))

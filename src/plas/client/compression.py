@@ -32,16 +32,17 @@ class CallEncoder:
 
 
 def _reject_binary_text(items: object) -> None:
-    """Raise `TypeError` if a message or content part has bytes as its text.
+    """Raise `TypeError` if a message, content part or tool call has bytes as its text.
 
     msgspec encodes bytes as base64, which is correct only for fields such as `file_data`.
     """
     for item in items if isinstance(items, (list, tuple)) else ():
         if isinstance(item, dict):
-            text = item.get("content") or item.get("text")
+            text = item.get("content") or item.get("text") or item.get("arguments")
             if isinstance(text, (bytes, bytearray, memoryview)):
                 raise TypeError(f"the text of a message must be str, not {type(text).__name__}")
             _reject_binary_text(text)
+            _reject_binary_text(item.get("tool_calls") or [item.get("function")])
 
 
 def decompress_request(request: Request) -> Request:
