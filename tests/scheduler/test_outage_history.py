@@ -4,7 +4,10 @@ import random
 
 import pytest
 
+from plas.scheduler.core.commits import encode_record
 from plas.scheduler.core.outages import MAX_OUTAGE_COUNT, OutageHistory
+from plas.scheduler.log.records import CommitRecord, ShardRecord
+from plas.scheduler.log.replay import Replay
 
 
 @pytest.mark.parametrize("outage_count", [MAX_OUTAGE_COUNT, 5 * MAX_OUTAGE_COUNT])
@@ -32,3 +35,10 @@ def test_corrected_step_of_the_clock_does_not_stop_retention():
     history.record_outage(1_000_010, now=120)
     assert history.adjust_cutoff(115) == 95
     assert history.adjust_cutoff(125) == 125
+
+
+def test_log_without_a_time_scale_has_the_present_one():
+    record = encode_record(CommitRecord([], [], shard=ShardRecord(1, "model"), written_at=1000.0))
+    history = OutageHistory()
+    history.restore_state(Replay([record]), now=150, time_scale=10)
+    assert history.intervals == ((100, 150),)

@@ -12,13 +12,13 @@ class OutageHistory:
         self.intervals: tuple[tuple[float, float], ...] = ()
         """The start and end of each outage. They are disjoint and in ascending order."""
 
-    def restore_state(self, replay: Replay, now: float) -> None:
+    def restore_state(self, replay: Replay, now: float, time_scale: float) -> None:
         """Add the time since the former owner's last commit, including any step of the clock.
 
         A log from before 0.3.0 lacks that commit's time, so every retention period restarts.
         """
         self.intervals = replay.shard.outages if replay.shard else ()
-        time_scale = replay.shard.time_scale if replay.shard else 1.0
+        time_scale = (replay.shard and replay.shard.time_scale) or time_scale
         self.record_outage((replay.written_at or 0.0) / time_scale, now)
 
     def record_outage(self, started_at: float, now: float) -> None:

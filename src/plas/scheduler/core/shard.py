@@ -116,7 +116,7 @@ class Shard:
         self.hosts = hosts = HostLinks(index, self.epoch, commits)
         replay = Replay(acquisition.records if acquisition else ())
         if self.commit_number:
-            self._outages.restore_state(replay, now / time_scale)
+            self._outages.restore_state(replay, now / time_scale, time_scale)
         if replay.shard is not None:
             usage_origin, hosts.model = replay.shard.usage_origin, replay.shard.model
             hosts.had_servers = replay.shard.had_servers

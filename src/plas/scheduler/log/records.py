@@ -224,8 +224,8 @@ class ShardRecord(Record):
     """The `Compaction.purge_number`, so that the next owner completes a purge."""
     peak_node_counts: dict[str, int] = {}
     """By role, the most schedulers and gateways that have run in the cell at once."""
-    time_scale: float = 1.0
-    """That of the writer, whose model times the log holds."""
+    time_scale: float = 0.0
+    """That of the writer, whose model times the log holds. It is 0 before release 0.4.0."""
     outages: tuple[tuple[float, float], ...] = ()
     """The `OutageHistory.intervals`."""
 
