@@ -1,5 +1,7 @@
 """A program stores each model name under which one of its calls was acknowledged."""
 
+from itertools import product
+
 import pytest
 
 from plas.protocol import calls
@@ -53,3 +55,13 @@ def test_call_of_an_earlier_release_does_not_match_another_name_of_its_part(harn
     [program] = harness.shard.programs.live.values()
     program.open_calls["first"].record.model_name_hash = b""
     assert find_match(harness, "first", "second") == NameMatch.PART
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="further names are not recorded")
+def test_call_does_not_match_another_name_after_many_resubmissions(harness):
+    model = ModelEntry(harness.host.spec.model, aliases=("first", "second"))
+    harness.shard.apply_model_table(table := ModelTable(1, (model,)), 0, harness.now)
+    for index, name in product(range(MAX_RESUBMISSION_COUNT), model.aliases):
+        harness.submit(f"c{index}", route_step=table.build_route(name)[0])
+    harness.submit("other", route_step=table.build_route("first")[0])
+    assert find_match(harness, "other", "second") == NameMatch.PART
