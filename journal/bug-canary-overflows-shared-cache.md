@@ -17,3 +17,4 @@ or at the request's timeout. With several calls and no `/slots`, and after an er
 hung server would otherwise collect calls.
 
 **Test.** tests/engine/test_silent_llama_cpp.py.
+The case of several calls and no `/slots` is an expected failure there.

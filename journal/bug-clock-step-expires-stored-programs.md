@@ -20,3 +20,5 @@ up to that step of the outage before its restart still counts.
 
 **Test.** `test_outages_do_not_count_for_a_stored_program` (tests/scheduler/test_retention.py), and
 tests/scheduler/test_outage_history.py.
+Each limit has an expected failure: tests/fault_simulation/test_retention_outages.py, and
+`test_outage_after_a_backward_clock_step_does_not_count`.

@@ -15,3 +15,4 @@ result arrives.
 the first stream, and as `incomplete` in a repeat.
 
 **Test.** `test_cut_tool_call_is_incomplete_if_text_follows_it` (tests/gateway/test_rendering.py).
+`test_complete_tool_call_before_cut_text_has_the_same_status_in_a_repeat` is expected to fail.

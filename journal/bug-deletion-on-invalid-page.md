@@ -17,3 +17,4 @@ So does one of another table. A write on an invalid page needs a superuser's rep
 
 **Test.** `test_deletion_on_an_invalid_page_does_not_fail_its_commit` in tests/store/test_postgres_external_losses.py, which now
 damages a real page instead of raising the error in a trigger. The write is an expected failure.
+So is a deletion on an invalid index or TOAST page.

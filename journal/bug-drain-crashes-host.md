@@ -14,3 +14,4 @@ engine has moved is dropped: the new shard could have taken it for the answer to
 **Cost.** Such a count ends in a retryable error after its timeout.
 
 **Test.** `test_event_of_a_drained_server_sets_no_timer_in_its_former_group` (tests/engine/test_group.py).
+The dropped count is an expected failure in tests/engine/test_moved_counts.py.

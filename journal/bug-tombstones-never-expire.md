@@ -23,3 +23,4 @@ deletion frees none of this space. Only an admitted call creates these rows, so 
 new tombstones, and the alert for a full disk gives notice.
 
 **Test.** The expected failure "tombstones remain" in `tests/operations/test_backup_files.py`.
+`test_index_rows_of_an_expired_program_expire` (tests/scheduler/test_retention.py) is also expected to fail.

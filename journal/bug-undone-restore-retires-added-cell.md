@@ -14,6 +14,9 @@ and the other cleared cells wait for that. A stop does not store such a map in t
 Every first stop remains, so the original store still serves only after the operator's clear.
 
 **Cost.** Two integers in the map for each restore. The restore's map still prevails if any store keeps it, or if the operator
-forces a waiting cell with a second clear before the deciding cell has raised the map.
+forces a waiting cell with a second clear before the deciding cell has raised the map, and also clears its next stop first.
+The added cell then stops, and its clear loses its programs. In the simulation, the second clear alone lost nothing, nor did
+forcing the added cell.
 
 **Test.** tests/fault_simulation/test_undone_restore.py.
+Both remaining cases are expected failures there.

@@ -14,7 +14,7 @@ from plas.engine.adapter.gauges import poll_llama_slots
 from plas.engine.adapter.open_requests import TOKEN_TIMEOUT_S
 from plas.protocol.segments import pack_segment
 from tests.engine.helpers import TIMEOUT_S
-from tests.engine.server_harness import Harness
+from tests.engine.server_harness import CONTEXT_TOKENS, Harness
 from tests.engine.test_server_progress import UNLIMITED
 
 
@@ -73,6 +73,15 @@ def test_server_without_the_slots_endpoint_gets_no_canary_beside_one_large_reque
 ):
     canary, _ = check_silent_server(monkeypatch, state, 1, prompt_sizes, [probe_result])
     assert canary.called == expects_canary
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hung server would collect calls")
+def test_server_without_the_slots_endpoint_gets_no_canary_beside_several_requests(monkeypatch):
+    prompt_sizes = [CONTEXT_TOKENS // 2 - 100] * 2
+    canary, _ = check_silent_server(
+        monkeypatch, "disabled", prompt_sizes=prompt_sizes, probe_results=[None]
+    )
+    assert not canary.called
 
 
 @pytest.mark.parametrize("state", ["decoding", "counting the prompt", "hung"])

@@ -6,7 +6,9 @@ from contextlib import suppress
 import msgspec
 import pytest
 
+from plas.gateway.compatible.earlier_translations import restrict_body_mac
 from plas.gateway.compatible.responses_chain import ResponseId
+from plas.gateway.hashing import KeyedHash
 from plas.gateway.identifiers import DERIVED_ID_PREFIX
 from plas.gateway.large_bodies import MIN_VALUE_LIMIT
 from plas.gateway.tool_call_ids import find_program_tag, tag_tool_call_id
@@ -114,3 +116,40 @@ def test_copied_follow_up_of_an_earlier_release_does_not_match_another_temperatu
     )
     with pytest.raises(RequestError, match="another body"):
         find_submitted_call(build_earlier_program(first), second)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 did not hash that program")
+def test_follow_up_of_an_earlier_release_does_not_match_a_parent_in_another_program(scripted):
+    def send_follow_up(branch):
+        program_id = f"{DERIVED_ID_PREFIX}{'a' * 16}{SUCCESSOR_SEPARATOR}{branch * 16}"
+        parent_id = ResponseId(program_id, "parent", is_inferred=True, is_stored=True).encode()
+        body = {"input": "a", "previous_response_id": parent_id}
+        return receive_submit(scripted, "/v1/responses", body, {"X-Call-Id": "c"})
+
+    first, second = map(send_follow_up, "bc")
+    summary = CallSummary(
+        "c", 1, "completed", first.body_hash, 0, first.parent, True, b"", b"", 0, (0, 0, 0)
+    )
+    summary.body_mac, summary.digest = restrict_body_mac(first.body_mac, 3), b""
+    program = Program(
+        "key", "default", "p", 0.0, 0.0, history={"c": msgspec.msgpack.encode(summary)}
+    )
+    matched_call = None
+    with suppress(RequestError):
+        matched_call = find_submitted_call(program, second)
+    assert matched_call is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a response ID holds keyed digests")
+def test_repeat_under_a_new_secret_has_the_same_response_id(scripted):
+    def fetch_response_id():
+        body = {"input": "a", "instructions": "b"}
+        request = scripted.send(
+            "POST", "/v1/responses", body, {"X-Program-Id": "p", "X-Call-Id": "c"}
+        )
+        scripted.owner.send_call(scripted.owner.receive(calls.Submit))
+        return request.read_json()[1]["id"]
+
+    [first_id] = {fetch_response_id(), fetch_response_id()}
+    scripted.gateway.prompts.hash = KeyedHash("another secret")
+    assert fetch_response_id() == first_id

@@ -144,3 +144,21 @@ def test_cut_tool_call_is_incomplete_if_text_follows_it():
     event = json.loads(renderer.render_stream_end(call).rpartition(b"data: ")[2])
     item = event["response"]["output"][0]
     assert (item["arguments"], item["status"]) == (arguments, "incomplete")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the text has already ended the item")
+def test_complete_tool_call_before_cut_text_has_the_same_status_in_a_repeat():
+    def render_status(*previews):
+        renderer = create_response_renderer()
+        for preview in previews:
+            renderer.render_preview(preview)
+        event = json.loads(renderer.render_stream_end(call).rpartition(b"data: ")[2])
+        [item] = [item for item in event["response"]["output"] if item["type"] == "function_call"]
+        return item["status"]
+
+    tool_calls = msgspec.json.encode(TOOL_CALLS[:1])
+    call = build_call(text="text", tool_calls=tool_calls, finish_reason="length")
+    first_status = render_status(
+        TextDelta(0, 0, TEXTS[0], 0, "id0", "run"), TextDelta(0, 0, "text")
+    )
+    assert render_status() == first_status

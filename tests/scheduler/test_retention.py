@@ -186,6 +186,38 @@ def test_outages_do_not_count_for_a_stored_program(build_harness, fault, is_fini
     assert harness.send(calls.GetCall, "c0")[0].code == "program_deleted"
 
 
+HIDES_OUTAGE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the last commit's time is ahead by the step"
+)
+
+
+@pytest.mark.parametrize("step_s", [0, pytest.param(2 * RETENTION_S, marks=HIDES_OUTAGE)])
+def test_outage_after_a_backward_clock_step_does_not_count(build_harness, step_s):
+    harness = build_harness(idle_timeout_s=1)
+    harness.database._clock = lambda: harness.now - step_s  # The shard's clock is monotonic.
+    harness.submit("c0")
+    harness.host.complete_next()
+    harness.advance(3, harness.host)
+    harness.now += 2 * RETENTION_S - step_s  # The next owner's clock starts at Unix time.
+    harness.database._clock = lambda: harness.now
+    harness.restart()
+    advance_with_retention(harness, 3)
+    assert isinstance(harness.send(calls.GetCall, "c0")[0], calls.CallState)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deleted call ID always gets 410")
+def test_index_rows_of_an_expired_program_expire(build_harness):
+    def count_index_rows():
+        return harness.database._connection.execute("SELECT count(*) FROM call_index").fetchone()[0]
+
+    harness = build_harness(idle_timeout_s=1)
+    harness.submit("c0", is_inferred=True)
+    harness.host.complete_next()
+    advance_with_retention(harness, 10 * RETENTION_S)
+    assert harness.send(calls.GetCall, "c0")[0].code == "program_deleted"
+    assert count_index_rows() == 0
+
+
 def test_cancelled_attempt_on_the_last_host_does_not_keep_its_program(harness):
     harness.submit("c0")
     harness.fail_over()

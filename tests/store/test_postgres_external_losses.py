@@ -1,6 +1,7 @@
 """An external PostgreSQL has lost data only if none of its hosts can have a copy."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
 
 import asyncpg
@@ -152,6 +153,22 @@ async def test_deletion_is_not_omitted_if_only_the_index_is_damaged(postgres, st
     invalidate_page(postgres, index, 1)
     with pytest.raises(StorePermanentError, match="invalid page"):
         await store.commit([build_batch(3, dropped_results=[8])])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row would outlast the repair")
+@pytest.mark.parametrize("page_type", ["index", "toast"])
+async def test_deletion_on_an_invalid_index_or_toast_page_commits(postgres, store, page_type):
+    await store.commit([build_batch(2, results=[(8, os.urandom(20_000))])])
+    [(index, toast_table)] = postgres.execute(
+        """SELECT indexname, toast.relname FROM pg_indexes, pg_class heap, pg_class toast
+           WHERE tablename = 'results_0' AND heap.relname = tablename
+           AND toast.oid = heap.reltoastrelid"""
+    )
+    invalidate_page(postgres, *((index, 1) if page_type == "index" else (toast_table, 0)))
+    outcomes = []
+    with suppress(StorePermanentError):
+        outcomes = await store.commit([build_batch(3, dropped_results=[8])])
+    assert outcomes
 
 
 @pytest.mark.xfail(strict=True, raises=StorePermanentError, reason="only a superuser can zero it")

@@ -13,6 +13,10 @@ from tests.store.test_upgrade import start_upgraded_cluster
 from tests.store.test_upgraded_call_ids import count_calls
 from tests.store.upgrade.translations import CASES, LAST_TEXT, get_output
 
+HAS_OTHER_ID = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="gateways encode an ID only in the current format"
+)
+
 
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
 def test_same_body_gets_the_result_and_another_body_is_rejected(tmp_path, release):
@@ -30,6 +34,20 @@ def test_same_body_gets_the_result_and_another_body_is_rejected(tmp_path, releas
                 failures.append((request["headers"]["X-Call-Id"], "another body", status))
         assert failures == []
         assert count_calls(client) == call_count
+
+
+@pytest.mark.parametrize("release", [pytest.param("0.1.0", marks=HAS_OTHER_ID), "0.3.0"])
+def test_repeat_of_a_response_has_its_id(tmp_path, release):
+    """The stored follow-ups name the IDs that `release` returned for their parents."""
+    with start_upgraded_cluster(
+        tmp_path, "sqlite", "--engines", 4, fixture_prefix=f"translations-{release}-"
+    ) as (client, list_calls):
+        requests = [call["request"] for call in list_calls("live")]
+        repeat_ids = {client.request(**request).json().get("id") for request in requests}
+    bodies = [msgspec.json.decode(request["content"]) for request in requests]
+    parent_ids = {body.get("previous_response_id") for body in bodies} - {None}
+    assert parent_ids
+    assert not parent_ids - repeat_ids
 
 
 def corrupt_value(value, rng):
