@@ -13,6 +13,8 @@ interval (`retention_s`/4, at most 20 minutes) until the calling part has had no
 client's wait makes a gateway look for an open call too. Each shard has its own queue of renewals, which survives its
 outage. A renewal rewrites a dormant part's row, and ignores an absent, finished or deleted part. This replaces the scan
 for retired parts. The renewal on the route through a retired model remains, because it survives a gateway's crash.
+A model then found that parts expired during another model's outage. So a submission also counts while it is unanswered, or
+if it gets 429.
 
 **Open.** A gateway has this state only in memory, for 100,000 parts and 20,000 queued requests per shard. If it stops
 or exceeds them, other parts count from their last renewal, until the program's next call or wait. A complete fix needs

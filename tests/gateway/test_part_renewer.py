@@ -8,7 +8,9 @@ import pytest
 
 from plas.gateway import part_renewal
 from plas.gateway.http.exchange import HttpError
+from plas.gateway.owners import _is_named_call
 from plas.protocol import calls
+from plas.protocol.engines import Sampling
 
 pytestmark = pytest.mark.anyio
 INTERVAL_S = 10
@@ -83,3 +85,21 @@ async def test_outage_delays_only_the_renewal_in_its_own_cell(monkeypatch):
     owners.failed_cells.clear()
     await owners.advance_time(10)
     assert owners.renewal_counts == {1: 1, 2: 2}
+
+
+def build_submit(**fields):
+    return calls.Submit(0, 0, "t", "p", "c", 0, b"", b"", Sampling(1), **fields)
+
+
+@pytest.mark.parametrize("fields", [{}, {"is_inferred": True}, {"is_lookup": True}])
+async def test_named_call_that_waits_for_a_failed_shard_causes_renewals(fields):
+    owners, queue = FakeOwners(), SimpleNamespace(cell=1)
+    request = build_submit(**fields)
+    owners.operations = [SimpleNamespace(request=request, is_admitted=False, queue=queue)]
+    await owners.advance_time(10)
+    assert owners.renewal_counts == ({} if fields else {0: 9, 2: 9})
+
+
+@pytest.mark.parametrize("code", ["program_rejected", "shard_at_capacity", "program_finished"])
+def test_only_a_rejection_that_is_retried_counts_as_activity(code):
+    assert _is_named_call(build_submit(), calls.Error(0, code, "")) == (code != "program_finished")

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from copy import copy
 from functools import partial
+from typing import TypeGuard
 
 from msgspec.structs import replace
 
@@ -395,10 +396,15 @@ class Owners:
         return True
 
 
+def is_named_submission(request: Request | ShardRequest) -> TypeGuard[Submit]:
+    return type(request) is Submit and not (request.is_inferred or request.is_lookup)
+
+
 def _is_named_call(request: Submit, reply: AnyReply | CommandFrame) -> bool:
-    is_deferred = type(reply) is calls.Error and reply.code == "shard_at_capacity"
+    retried_codes = ("shard_at_capacity", "program_rejected")
+    is_deferred = type(reply) is calls.Error and reply.code in retried_codes
     is_accepted = type(reply) is calls.Admitted or type(reply) is calls.CallState
-    return (is_accepted or is_deferred) and not (request.is_inferred or request.is_lookup)
+    return (is_accepted or is_deferred) and is_named_submission(request)
 
 
 def _needs_fence(request: Request | ShardRequest) -> bool:

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import HttpError
+from plas.gateway.owners import is_named_submission
 from plas.protocol.calls import GetCall, GetProgram, GetResults, ProgramState, Request
 from plas.protocol.slots import ShardAddress
 
@@ -127,9 +128,11 @@ class PartRenewer:
         return activity
 
     def _track_awaited_parts(self) -> None:
-        """Look for open calls that another gateway has submitted, which can have stopped since."""
+        """Look for unanswered submissions, and for open calls that a stopped gateway has left."""
         for operation in self._owners.cells.iterate_operations():
             request = operation.request
+            if is_named_submission(request):
+                self.record_call(operation.queue.cell, request)
             if operation.is_admitted or not isinstance(request, GetCall | GetResults):
                 continue
             part = self._build_part(operation.queue.cell, request)
