@@ -10,6 +10,7 @@
 **Fix.** A start, reload or resize first connects to each new cell's database, and changes nothing if PostgreSQL rejects it or
 the role cannot create the schema.
 
-**Cost.** The database must exist before that command. A server that does not answer within 1 s is not checked.
+**Cost.** The database must exist before that command. A server that does not answer within 1 s is not checked, nor are its
+durability settings. A start takes about 2 s longer at a round trip of 100 ms.
 
 **Test.** tests/operations/test_missing_database.py.

@@ -23,15 +23,22 @@ def test_new_model_is_rejected_until_its_database_exists(tmp_path):
             run_plas("reload", "--data-dir", cluster.data_dir).check_returncode()
 
 
-@pytest.mark.parametrize("has_database", [False, True])
-def test_start_with_an_unusable_database_stores_no_cell(tmp_path, has_database):
+@pytest.mark.parametrize(
+    ("statements", "message"),
+    [
+        (["CREATE DATABASE other"], "does not exist"),
+        (
+            ["CREATE DATABASE postgres1", "ALTER DATABASE postgres1 SET role = limited"],
+            "privilege CREATE",
+        ),
+        (["CREATE DATABASE postgres1 ENCODING LATIN1 LOCALE 'C' TEMPLATE template0"], "LATIN1"),
+    ],
+)
+def test_start_with_an_unusable_database_stores_no_cell(tmp_path, statements, message):
     settings_path = write_settings(tmp_path, "[models.a]\n")
     with PostgresServer(tmp_path) as postgres:
         postgres.execute("CREATE ROLE limited", "CREATE DATABASE postgres0 OWNER limited")
-        if has_database:
-            postgres.execute(
-                "CREATE DATABASE postgres1", "ALTER DATABASE postgres1 SET role = limited"
-            )
+        postgres.execute(*statements)
         options = ("--engines", 1, "--store", postgres.url + "{cell}", "--config", settings_path)
         with LocalCluster(tmp_path / "cluster", *options) as cluster:
             write_settings(tmp_path, "[models.a]\n[models.b]\n")
@@ -39,4 +46,4 @@ def test_start_with_an_unusable_database_stores_no_cell(tmp_path, has_database):
         write_settings(tmp_path, "[models.a]\n")
         with LocalCluster(tmp_path / "cluster", *options):
             assert result.returncode == 2
-            assert ("privilege CREATE" if has_database else "does not exist") in result.stderr
+            assert message in result.stderr

@@ -10,10 +10,10 @@ from plas.deploy.member.context import check_packages, find_member_programs
 from plas.runtime.config import CellSettings, ConfigError
 from plas.store.connect import POSTGRES_SCHEMES
 from plas.store.interface import StorePermanentError, StoreUnavailableError
-from plas.store.postgres.client import get_schema_name
+from plas.store.postgres.client import check_server, get_schema_name
 from plas.store.postgres.pool import PrimaryPool
 
-_SCHEMA_QUERY = """SELECT to_regnamespace($1) IS NOT NULL
+_SCHEMA_QUERY = """SELECT to_regclass('layout') IS NOT NULL
     OR has_database_privilege(current_database(), 'CREATE')"""
 
 
@@ -40,11 +40,12 @@ async def _check_databases(urls: dict[int, str]) -> None:
 
 
 async def _check_database(cell: int, url: str) -> None:
-    pool = PrimaryPool(url, schema := get_schema_name(cell), None)
+    pool = PrimaryPool(url, get_schema_name(cell), None)
     try:
         with suppress(StoreUnavailableError):  # A scheduler waits for the end of an outage.
             async with pool.use_connection() as connection:
-                is_usable = await connection.fetchval(_SCHEMA_QUERY, schema)
+                await check_server(connection)
+                is_usable = await connection.fetchval(_SCHEMA_QUERY)
             if not is_usable:
                 raise ConfigError(f"cell {cell} lacks the privilege CREATE on its database")
     except StorePermanentError as error:

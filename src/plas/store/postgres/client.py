@@ -86,6 +86,15 @@ def get_schema_name(cell: int) -> str:
     return f"plas_cell_{cell}"
 
 
+async def check_server(connection: asyncpg.Connection) -> None:
+    """Raise `StorePermanentError` for an unsupported version or encoding."""
+    check_postgres_version(int(await connection.fetchval("SHOW server_version_num")))
+    # In another encoding, one client's program ID could cause a permanent error.
+    encoding = await connection.fetchval("SHOW server_encoding")
+    if encoding not in ("UTF8", "SQL_ASCII"):
+        raise StorePermanentError(f"the database has encoding {encoding}, expected UTF8")
+
+
 class PostgresStore:
     """Keeps each cell in a schema of its own, so several cells can share a database."""
 
@@ -117,11 +126,7 @@ class PostgresStore:
         self._layout = layout
         # The duration of a migration grows with the store.
         async with self._pool.use_connection(timeout_s=None) as connection:
-            check_postgres_version(int(await connection.fetchval("SHOW server_version_num")))
-            # In another encoding, one client's program ID could cause a permanent error.
-            encoding = await connection.fetchval("SHOW server_encoding")
-            if encoding not in ("UTF8", "SQL_ASCII"):
-                raise StorePermanentError(f"the database has encoding {encoding}, expected UTF8")
+            await check_server(connection)
             await migrate_schema(connection, self._schema, layout)
             if risk := await connection.fetchval("SELECT find_durability_risk()"):
                 raise StorePermanentError(f"cannot use this PostgreSQL server: {risk}")
