@@ -38,3 +38,16 @@ A third series compared 55c4fb9:
 | Chat | 55c4fb9 | 1,132, 1,006, 1,054 | 18.2, 14.5, 15.5 |
 
 Both medians of the CPU time rose by 2%, and the ranges overlap. The cluster's peak memory rose by 13%.
+
+The last series compared da38186. The runs on PostgreSQL had `--store postgres --api native` and no `--no-finish`.
+
+| API and store | Release | CPU per call, µs | Median latency, ms |
+|---|---|---|---|
+| Native, SQLite | 0.3.0 | 965, 1,006, 902 | 14.5, 15.6, 13.5 |
+| Native, SQLite | da38186 | 1,044, 1,025, 1,053 | 16.7, 16.0, 16.6 |
+| Chat, SQLite | 0.3.0 | 1,168, 1,071, 1,041 | 21.7, 16.7, 15.9 |
+| Chat, SQLite | da38186 | 1,120, 1,131, 1,123 | 17.6, 19.3, 18.0 |
+| Native, PostgreSQL | 0.3.0 | 1,700, 1,593, 1,537 | 28.2, 32.5, 39.6 |
+| Native, PostgreSQL | da38186 | 1,694, 1,774, 1,670 | 51.3, 45.0, 24.4 |
+
+The medians of the CPU time rose by 8%, 5% and 6%. On PostgreSQL, the latency varies too much for three runs to settle it.
