@@ -18,7 +18,8 @@ other models, as it already did for a request without `model`. This replaces the
 
 **Cost.** In a fleet with named models, 10 bytes per summary and 8 per call of a tombstone, and a write for a resubmission under
 a further name. One more round trip for a read that can reach several models. A read under a moved alias that neither of two
-equal call IDs has used gets 400, as in 0.3.0.
+equal call IDs has used gets 400, as in 0.3.0. So does a read under another alias beside a tombstone of 0.3.0. After a
+rollback, the read of a call that omitted `model` needs the former successor's cell.
 
 **Limit.** Calls from before 0.4.0, and those of a part with 64 resubmissions under further names, match by their part's names.
 A read without `model` skips a deleted call that has named its model. A read under a served model's name misses a call that

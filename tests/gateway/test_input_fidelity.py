@@ -1,5 +1,7 @@
 """A server gets the prompt that the client has sent, or the request is rejected."""
 
+from dataclasses import make_dataclass
+
 import pytest
 
 from plas.client.compression import CallEncoder
@@ -48,3 +50,10 @@ def test_sdk_does_not_encode_tool_arguments_as_base64():
     tool_call = {"id": "a", "function": {"name": "f", "arguments": b"{}"}}
     with pytest.raises(TypeError, match="must be str, not bytes"):
         CallEncoder().encode_call(CallRequest([{"role": "assistant", "tool_calls": [tool_call]}]))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only dicts are checked")
+def test_sdk_does_not_encode_the_text_of_a_dataclass_as_base64():
+    message = make_dataclass("Message", ["role", "content"])("user", b"output")
+    with pytest.raises(TypeError):
+        CallEncoder().encode_call(CallRequest([message]))

@@ -38,10 +38,22 @@ def test_running_store_behind_the_link_of_a_retired_one_is_kept(tmp_path, monkey
     assert database_path.exists()
 
 
-def test_link_of_a_cell_that_has_not_run_since_its_retirement_is_not_followed(tmp_path):
-    database_path = tmp_path / "disk" / "store.sqlite"
+def link_database(data_dir):
+    database_path = data_dir / "disk" / "store.sqlite"
     database_path.parent.mkdir()
     database_path.touch()
-    (tmp_path / "store-1").symlink_to(database_path.parent)
+    (data_dir / "store-1").symlink_to(database_path.parent)
+    return database_path
+
+
+def test_link_of_a_cell_that_has_not_run_since_its_retirement_is_not_followed(tmp_path):
+    database_path = link_database(tmp_path)
     delete_stores(tmp_path, {1})
     assert database_path.exists() and not (tmp_path / "store-1").is_symlink()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it could be another cluster's")
+def test_linked_store_is_deleted_by_the_repeat_of_an_interrupted_resize(tmp_path):
+    database_path = link_database(tmp_path)
+    delete_stores(tmp_path, {1})
+    assert not database_path.exists()
