@@ -41,6 +41,7 @@ ErrorCode = Literal[
     "other_model_table",  # The gateway starts the route again.
     "connection_replaced",  # The client has resent the request on a later connection.
     "model_required",  # The program began without a name, which can mean `required_model_name`.
+    "model_not_found",  # No served model has the name or alias `model_name`.
     "program_not_found",
     "call_not_found",
     "program_deleted",
@@ -144,6 +145,8 @@ class Submit(Request):
     """Only a shard sets this: its call index says that `program_id` has admitted the call."""
     connection_id: ConnectionId | None = None
     """The SDK's connection on which the request arrived."""
+    model_name: str = ""
+    """The request's `model`, or empty if it has none. The admitting commit resolves it."""
 
 
 class GetCall(Request):
@@ -158,6 +161,8 @@ class GetCall(Request):
     claimant: str = ""
     """If this resends a `Submit` with a `retry_key`, its `call_id`. The reply is the error
     `call_claimed` if another request has joined the call since."""
+    model_name: str = ""
+    """Selects among the calls of a migrated program that have the same `call_id`."""
 
 
 class FindCall(Request):
@@ -177,6 +182,8 @@ class CancelCall(Request):
     call_id: str
     table_version: int | None = None
     connection_id: ConnectionId | None = None
+    model_name: str = ""
+    """That of `GetCall`."""
 
 
 class GetResults(Request):
@@ -234,6 +241,8 @@ class GetPrompt(Request):
     """Ask for the prompt text of a running call, or the prompt and output of a completed one."""
 
     call_id: str
+    model_name: str = ""
+    """That of `GetCall`."""
 
 
 class CountTokens(Request):
@@ -242,6 +251,7 @@ class CountTokens(Request):
     content: bytes
     options: bytes
     """These are `Submit.content` of a whole prompt, and `Sampling.options`."""
+    model_name: str = ""
 
 
 class GetStats(Message):
@@ -316,7 +326,7 @@ class Call(msgspec.Struct, array_like=True, gc=False):
     error_status: int | None = None
     """The HTTP status with which a real server rejected the call."""
     model: str = ""
-    """The model that generated the output, or empty if it is unknown."""
+    """The model that runs the call. It can be empty in a result of release 0.4.0 or earlier."""
     details: bytes = b""
     """The JSON of a real server's `AnswerDetails`, or empty."""
     created_unix_s: int = 0
@@ -439,9 +449,18 @@ class ShardStats(Reply):
     activity: ShardActivity | None = None
     recorded_calls: RecordedCalls | None = None
     model: str = ""
-    """The model of the shard's engines, or empty if no engine has ever enrolled."""
+    """The only model that these statistics cover, or empty if they cover several or none."""
     context_tokens: int = 0
     """The longest context that an engine of the shard and `Limits.context_tokens` allow."""
+    pools: list["ShardStats"] = []
+    """If the shard serves several models, the same statistics for each of them.
+
+    Calls and engines count in their own model, and a program in that of its first call.
+    """
+
+    def list_pools(self) -> list["ShardStats"]:
+        """Return the statistics of each model that the shard serves."""
+        return self.pools or [self]
 
 
 class ShardUsage(Reply):

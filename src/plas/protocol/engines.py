@@ -110,6 +110,8 @@ class Dispatch(Command):
     """The leading prompt tokens for which a `LoadContext` is expected to follow."""
     discarded_count: int = 0
     """The earlier attempts that were aborted while a real server ran their request."""
+    model_name: str = ""
+    """The name under which the client has requested the model, or empty."""
 
 
 class Grant(Command):

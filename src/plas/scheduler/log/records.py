@@ -62,6 +62,10 @@ class CallRecord(Record):
     """The uncompressed size of the text at `prompt_location`. It is 0 before store schema 12."""
     model_name_hash: bytes = b""
     """`hash_id` of its request's model name. Empty without a route, and before release 0.4.0."""
+    model: str = ""
+    """The model that runs the call. In every record, an empty model is the fleet's first one."""
+    model_name: str = ""
+    """That of `Submit`."""
 
     def measure_parameters(self) -> int:
         """Return the size in bytes of the fields whose size the client chooses."""
@@ -114,6 +118,15 @@ class AbandonmentRecord(Record):
     needs_marked_retry: bool
 
 
+class MemberRecord(Record):
+    """A program's state in one model. `PoolMember` describes the fields."""
+
+    model: str
+    service_us: int
+    last_engine: str
+    has_ended: bool
+
+
 class ProgramRecord(Record):
     """A program without its final calls. `Program` describes the fields."""
 
@@ -142,6 +155,9 @@ class ProgramRecord(Record):
     claimants: dict[str, str] = {}
     last_active_at: float | None = None
     resubmission_hashes: tuple[bytes, ...] = ()
+    members: list[MemberRecord] = []
+    """In the order of their first calls. Empty before store schema 15."""
+    alias_models: dict[str, str] = {}
 
 
 class ProgramSnapshot(Record):
@@ -171,6 +187,7 @@ class CallSummary(Record):
     is_volatile: bool = False
     text_bytes: int = 0
     model_name_hash: bytes = b""
+    model: str = ""
 
 
 class Entry(Record, Generic[State]):
@@ -204,6 +221,20 @@ class LostHost(Record):
     """The engines of the cell's responsive hosts just before the loss."""
 
 
+class PoolRecord(Record):
+    """What a shard's next owner must know of one model's engines and usage."""
+
+    model: str
+    usage_origin: int
+    """The `UsageRecord.origin` of the shard's own work in this model."""
+    had_servers: bool | None
+    """Whether the last enrolled engine was a real server, or None if that is unknown."""
+    context_tokens: int
+    """The longest context among the recent engines."""
+    context_lost_at: float | None
+    """The model time at which the last engine with `context_tokens` left, if it has."""
+
+
 class ShardRecord(Record):
     usage_origin: int
     """The `UsageRecord.origin` of this shard's own work."""
@@ -228,6 +259,8 @@ class ShardRecord(Record):
     """That of the writer, whose model times the log holds. It is 0 before release 0.4.0."""
     outages: tuple[tuple[float, float], ...] = ()
     """The `OutageHistory.intervals`."""
+    pools: tuple[PoolRecord, ...] = ()
+    """Empty before store schema 15, whose only pool has the fields of the same names above."""
 
 
 class CommitRecord(Record, Generic[State]):
@@ -248,6 +281,8 @@ class CommitRecord(Record, Generic[State]):
     """`Policy.save_state`, every few seconds and in the first commit of a compaction."""
     exported_retries: dict[str, list[bytes]] = {}
     """The changes of `ExportedRetries`, and all of it in the first commit of a compaction."""
+    policy_states: dict[str, bytes] = {}
+    """By model. It replaces `policy_state` from store schema 15 on."""
 
 
 class ImportRecord(msgspec.Struct, array_like=True):
