@@ -147,6 +147,11 @@ class Submit(Request):
     """The SDK's connection on which the request arrived."""
     model_name: str = ""
     """The request's `model`, or empty if it has none. The admitting commit resolves it."""
+    request_hash: bytes = b""
+    """If the client chose `call_id`, a hash of the request's route and bytes. A call that has it
+    matches, whatever the other fields say. See `request_hashes.py`."""
+    response_id: bytes = b""
+    """What the ID of a response of the Responses API holds beside the IDs of program and call."""
 
 
 class GetCall(Request):
@@ -331,6 +336,20 @@ class Call(msgspec.Struct, array_like=True, gc=False):
     """The JSON of a real server's `AnswerDetails`, or empty."""
     created_unix_s: int = 0
     """That of the call's first `Submit`, or 0 if it precedes store schema 12."""
+    response_id: bytes = b""
+    """That of the call's first `Submit`, or empty if it precedes store schema 15."""
+
+
+class CallHashes(msgspec.Struct, array_like=True, gc=False):
+    """What a shard has stored of a call's request. The fields are those of `CallRecord`."""
+
+    program_id: str
+    request_hash: bytes | None
+    body_hash: int
+    body_mac: bytes
+    parent: str | None
+    digest: bytes | None
+    last_segment: bytes
 
 
 class Reply(Message):
@@ -364,7 +383,8 @@ class Admitted(Reply):
     """The call's program. It can be empty if it is the request's."""
     is_volatile: bool = False
     created_unix_s: int = 0
-    """This field and the previous one are those of the call's first `Submit`."""
+    response_id: bytes = b""
+    """This field and the two before it are those of the call's first `Submit`."""
 
 
 class PromptNeeded(Reply):
@@ -428,6 +448,8 @@ class Error(Reply):
     program_id: str = ""
     obstacle: RouteObstacle = RouteObstacle.NONE
     """For the code `other_model`."""
+    stored_call: CallHashes | None = None
+    """For the code `call_id_reused`. The gateway can still find that the request repeats it."""
 
 
 class ShardStats(Reply):

@@ -29,6 +29,7 @@ def describe_open_call(call: OpenCall, now: float) -> Call:
         attempt_count=record.attempt_count,
         timing=timing,
         created_unix_s=record.created_unix_s,
+        response_id=record.response_id,
     )
 
 
@@ -56,6 +57,7 @@ def describe_completed_call(call: OpenCall, report: Finished, model: str, now: f
         details=report.details,
         model=model,
         created_unix_s=record.created_unix_s,
+        response_id=record.response_id,
     )
 
 

@@ -304,6 +304,7 @@ class Lifecycle:
             is_volatile=record.is_volatile,
             text_bytes=record.text_bytes,
             model_name_hash=record.model_name_hash,
+            request_hash=record.request_hash,
         )
         call.phase = CallPhase.FINAL
         del program.open_calls[record.call_id]

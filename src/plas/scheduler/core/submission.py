@@ -3,9 +3,10 @@
 from itertools import islice
 
 from plas.protocol.call_keys import hash_id
-from plas.protocol.calls import Error, ErrorCode, PromptKey, Submit
+from plas.protocol.calls import CallHashes, Error, ErrorCode, PromptKey, Submit
 from plas.protocol.chat import measure_content
 from plas.protocol.models import RouteMode, RouteObstacle
+from plas.protocol.request_hashes import is_same_request
 from plas.protocol.segments import SEGMENT_BYTES, find_context_overflow
 from plas.protocol.settings import Limits
 from plas.scheduler.core.call_index import get_call_digest
@@ -48,6 +49,24 @@ class RequestError(Exception):
 
     def build_reply(self, request_id: int) -> Error:
         return Error(request_id, self.code, str(self), self.retry_after_s, obstacle=self.obstacle)
+
+
+class CallIdReusedError(RequestError):
+    def __init__(self, program: Program, call: CallRecord | CallSummary) -> None:
+        message = f"call {call.call_id!r} was already submitted with another body"
+        super().__init__("call_id_reused", message)
+        self._stored_call = CallHashes(
+            program.program_id,
+            call.request_hash,
+            call.body_hash,
+            call.body_mac,
+            call.parent,
+            call.digest,
+            call.segments[-SEGMENT_BYTES:],
+        )
+
+    def build_reply(self, request_id: int) -> Error:
+        return Error(request_id, self.code, str(self), stored_call=self._stored_call)
 
 
 def build_read_error() -> RequestError:
@@ -96,6 +115,8 @@ def find_submitted_call(program: Program, request: Submit) -> OpenCall | CallSum
     ):
         raise RequestError("other_model", "this model has the call ID under another name")
     known = call.record if isinstance(call, OpenCall) else call
+    if is_same_request(known.request_hash, request.request_hash):
+        return call
     # Store schema 9 hashed the copy of a parent's prompt, so only the new input is comparable.
     is_old_copy = (
         request.is_lookup and request.parent and (known.digest, known.parent) == (None, None)
@@ -103,9 +124,7 @@ def find_submitted_call(program: Program, request: Submit) -> OpenCall | CallSum
     if is_old_copy and known.segments.endswith(request.segments[-SEGMENT_BYTES:]):
         return call
     if not _has_same_body(known, request):
-        raise RequestError(
-            "call_id_reused", f"call {request.call_id!r} was already submitted with another body"
-        )
+        raise CallIdReusedError(program, known)
     return call
 
 
@@ -193,6 +212,8 @@ def build_call_record(program: Program, request: Submit, limits: Limits, now: fl
         created_unix_s=request.created_unix_s,
         text_bytes=0 if request.is_volatile else measure_content(request.content),
         model_name_hash=hash_id(request.route_step.requested_name) if request.route_step else b"",
+        request_hash=request.request_hash,
+        response_id=request.response_id,
     )
     if program.open_calls:
         pending_bytes = program.pending_bytes + record.measure_parameters()

@@ -52,6 +52,7 @@ class Waiters:
                 waiter.program_id,
                 record.is_volatile,
                 record.created_unix_s,
+                record.response_id,
             )
             commits.add_reply(waiter.peer, reply)
         waiter.target = call

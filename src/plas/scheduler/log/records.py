@@ -66,6 +66,9 @@ class CallRecord(Record):
     """The model that runs the call. In every record, an empty model is the fleet's first one."""
     model_name: str = ""
     """That of `Submit`."""
+    request_hash: bytes | None = None
+    response_id: bytes = b""
+    """Those of `Submit`. Before store schema 15, `request_hash` is None."""
 
     def measure_parameters(self) -> int:
         """Return the size in bytes of the fields whose size the client chooses."""
@@ -188,6 +191,7 @@ class CallSummary(Record):
     text_bytes: int = 0
     model_name_hash: bytes = b""
     model: str = ""
+    request_hash: bytes | None = None
 
 
 class Entry(Record, Generic[State]):
@@ -263,6 +267,14 @@ class ShardRecord(Record):
     """Empty before store schema 15, whose only pool has the fields of the same names above."""
 
 
+class CededKeysRecord(Record):
+    """The fields of `CededKeys`. `call_keys` extends the earlier records of the same resize."""
+
+    untracked_version: int
+    resize_id: int
+    call_keys: list[bytes]
+
+
 class CommitRecord(Record, Generic[State]):
     changes: list[Entry[State]]
     snapshots: list[Entry[State]]
@@ -283,6 +295,8 @@ class CommitRecord(Record, Generic[State]):
     """The changes of `ExportedRetries`, and all of it in the first commit of a compaction."""
     policy_states: dict[str, bytes] = {}
     """By model. It replaces `policy_state` from store schema 15 on."""
+    ceded_keys: CededKeysRecord | None = None
+    """Set when they change, and with all of them in the first commit of a compaction."""
 
 
 class ImportRecord(msgspec.Struct, array_like=True):
