@@ -5,9 +5,9 @@ import pytest
 from plas.gateway.errors import convert_error
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch
-from plas.protocol.moves import ExportProgram, Move, ProgramPage
+from plas.protocol.moves import ExportProgram, ImportProgram, Move, PurgeProgram
 from plas.protocol.routing import build_program_key
-from plas.store.interface import ReadProgram, ReadPrompts, ReadResult, ReadResults
+from plas.store.interface import ProgramStatus, ReadProgram, ReadPrompts, ReadResult, ReadResults
 from tests.scheduler.guarded_shard import patch_slot_guard
 from tests.scheduler.shard_harness import GATEWAY_PEER, Harness
 
@@ -20,14 +20,14 @@ def harness():
     return harness
 
 
-def fail_reads(harness, *read_types):
+def fail_reads(harness, *read_types, is_lost=lambda _read: True, **fields):
     commit = harness.database.commit
 
     def commit_with_errors(batches):
         [outcome] = commit(batches)
         for index, read in enumerate(batches[0].reads):
-            if isinstance(read, read_types):
-                outcome.reads[index] = ReadResult(error="a table has lost a row")
+            if isinstance(read, read_types) and is_lost(read):
+                outcome.reads[index] = ReadResult(error="a table has lost a row", **fields)
         return [outcome]
 
     harness.database.commit = commit_with_errors
@@ -64,27 +64,87 @@ def test_running_call_with_a_lost_prompt_is_cancelled(harness):
     assert (error.code, call.status, call.error) == ("data_lost", "cancelled", error.message)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its row names its results")
 def test_lost_program_can_be_deleted(harness):
     lose_program(harness)
-    assert isinstance(harness.send(calls.DeleteProgram)[0], calls.ProgramState)
+    assert harness.send(calls.DeleteProgram)[0].status == "deleted"
+    del harness.database.commit
+    harness.restart()
+    assert [reply.code for reply in harness.submit("first")] == ["program_deleted"]
 
 
-BLOCKS_RESIZE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a program's copy cannot record a loss"
-)
+def test_lost_program_gets_a_row_that_records_the_loss(harness):
+    lose_program(harness)
+    batches = harness.record_batches()
+    harness.send(calls.GetProgram)
+    rows = [row for batch in batches for row in batch.programs]
+    assert rows == [(get_key(harness), ProgramStatus.DORMANT, b"")]
+    del harness.database.commit
+    harness.restart()
+    assert [reply.code for reply in harness.submit("first")] == ["data_lost"]
 
 
-@pytest.mark.parametrize("failing_reads", [[], pytest.param([ReadResults], marks=BLOCKS_RESIZE)])
-def test_resize_exports_a_program_with_or_without_its_result(monkeypatch, failing_reads):
-    patch_slot_guard(monkeypatch)
-    harness = Harness()
-    harness.submit("first")
-    harness.host.complete_next()
-    fail_reads(harness, *failing_reads)
-    move = Move(build_program_key("t", harness.program_id), 1, 1, (0, 0), (1, 0))
+def get_key(harness):
+    return build_program_key("t", harness.program_id)
+
+
+def send_resize_request(harness, request_type, *fields, **named_fields):
+    move = Move(get_key(harness), 1, 1, (0, 0), (1, 0))
     replies = harness.replies[-1] = []
-    request = ExportProgram(-1, 0, move, 0, defers_calls=False)
+    request = request_type(-1, 0, move, *fields, **named_fields)
     harness.shard.handle_resize_request(GATEWAY_PEER, request, harness.now)
     harness.commit()
-    assert [type(reply) for reply in replies] == [ProgramPage], replies
+    [reply] = replies
+    return reply
+
+
+def move_program(source):
+    """Return the harness of the target shard."""
+    target = Harness()
+    target.program_id = source.program_id
+    page = send_resize_request(source, ExportProgram, 0, defers_calls=False)
+    assert send_resize_request(target, ImportProgram, page).status == "done"
+    assert send_resize_request(source, PurgeProgram).status == "done"
+    return target
+
+
+@pytest.fixture
+def source(monkeypatch):
+    patch_slot_guard(monkeypatch)
+    harness = Harness()
+    for body_hash, call_id in enumerate(("first", "second")):
+        harness.submit(call_id, body_hash=body_hash + 1)
+        harness.host.complete_next()
+    return harness
+
+
+@pytest.mark.parametrize("move_count", [1, 2])
+def test_moved_program_keeps_its_intact_result_and_reports_the_lost_one(source, move_count):
+    batches = source.record_batches()
+    expected = source.get_call("second")
+    source.get_call("first")
+    [lost_id] = next(b.reads for b in reversed(batches) if b.reads)[0].result_ids
+    fail_reads(source, ReadResults, is_lost=lambda read: lost_id in read.result_ids)
+    for _ in range(move_count):
+        source = move_program(source)
+    assert [reply.code for reply in source.submit("first")] == ["data_lost"]
+    assert source.get_call("second") == expected
+    assert source.send(calls.DeleteProgram)[0].status == "deleted"
+
+
+@pytest.mark.parametrize("move_count", [1, 2])
+def test_moved_program_reports_its_lost_prompt(source, move_count):
+    fail_reads(source, ReadPrompts, is_lost=lambda read: 1 in [r[1] for r in read.references])
+    for _ in range(move_count):
+        source = move_program(source)
+    assert [reply.code for reply in source.send(calls.GetPrompt, "first")] == ["data_lost"]
+    assert isinstance(source.send(calls.GetPrompt, "second")[0], calls.Prompt)
+
+
+@pytest.mark.parametrize("move_count", [1, 2])
+def test_moved_program_reports_its_lost_row(source, move_count):
+    lose_program(source)
+    for _ in range(move_count):
+        source = move_program(source)
+    assert [reply.code for reply in source.submit("first")] == ["data_lost"]
+    assert source.host.take_commands(Dispatch) == []
+    assert source.send(calls.DeleteProgram)[0].status == "deleted"

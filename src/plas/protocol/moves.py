@@ -66,11 +66,11 @@ class ProgramPage(Message):
     offset: int
     status: Literal["incomplete", "stored", "deleted", "absent"]
     call_count: int = 0
-    prompts: dict[int, bytes] = {}
-    """By call index."""
-    results: list[bytes] = []
+    prompts: dict[int, bytes | None] = {}
+    """By call index. Like a result, a prompt is None if the store has lost it."""
+    results: list[bytes | None] = []
     snapshot: bytes = b""
-    """The last page has the program's stored state."""
+    """The last page has the program's stored state, unless the store has lost it."""
     call_keys: list[bytes] = []
     """The first page has the keys of the program's entries in the call index."""
     exported_at: float | None = None

@@ -6,20 +6,21 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from plas.protocol.calls import Error, ProgramRequest, Submit, Unsubscribe
+from plas.protocol.calls import DeleteProgram, Error, ProgramRequest, Submit, Unsubscribe
 from plas.protocol.routing import build_program_key, split_program_key
 from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.call_index import CallIndex, decode_entries, list_call_keys
 from plas.scheduler.core.client_connections import ClientConnections
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.lookups import Lookups
+from plas.scheduler.core.lost_data import LOST_ROW, build_lost_program, is_program_lost
 from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.reads import PendingRead, build_loss_error
 from plas.scheduler.core.state import Program
 from plas.scheduler.core.submission import build_read_error
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.resize.slot_guard import SlotGuard
-from plas.store.interface import ProgramStatus, ReadProgram, ReadResult
+from plas.store.interface import ProgramStatus, ReadProgram, ReadResult, StoredProgram
 
 MAX_LOOKUPS_PER_READ = 256
 
@@ -112,6 +113,7 @@ class ProgramLoader:
         on_result = partial(self._finish_load, key, set(call_keys))
         read = PendingRead(*split_program_key(key), ReadProgram(key, call_keys), on_result)
         read.on_loss = partial(self._fail_load, key)
+        read.accepts_loss = not call_keys  # Otherwise the program's row can be intact.
         request, is_live = requests[0][1], key in self._programs.live
         if type(request) is Submit and (
             is_live or not (request.parent or request.base_key or request.depends_on)
@@ -154,6 +156,8 @@ class ProgramLoader:
         """`result` has the current row of `key`, and the index entries for `read_keys`."""
         program, entries = self._programs.find(key), decode_entries(result, key)
         stored = next((row for row in result.programs if row.status in _LOADABLE_STATUSES), None)
+        if result.error:
+            stored = StoredProgram(key, *LOST_ROW)
         is_present = program is not None or stored is not None
         for position, (peer, request, call_keys) in enumerate(requests):
             if not read_keys.issuperset(call_keys):
@@ -181,6 +185,11 @@ class ProgramLoader:
             ):
                 self._commits.add_reply(peer, redirect)
                 continue
+            if program is None and stored is not None and is_program_lost(stored):
+                if result.error:  # Only a row can expire.
+                    self._commits.get_moved_rows().programs[key] = LOST_ROW
+                program = self._serve_lost_program(peer, request, key, now)
+                continue
             program = program or (
                 self._programs.load(stored, now)
                 if stored
@@ -191,6 +200,17 @@ class ProgramLoader:
             if program.result_waiters:
                 self._programs.by_key[key] = program
             self._programs.forget_if_unused(program)
+
+    def _serve_lost_program(
+        self, peer: int, request: ProgramRequest, key: str, now: float
+    ) -> Program | None:
+        """Return the program if `request` has deleted it."""
+        program = build_lost_program(key, now)
+        if type(request) is DeleteProgram:
+            self._serve_request(peer, request, program, now)
+        else:
+            self._commits.add_reply(peer, build_loss_error(request.request_id))
+        return program if program.is_deleted else None
 
 
 def _build_lookup(request: ProgramRequest, program_key: str) -> Submit:

@@ -7,6 +7,7 @@ from functools import partial
 import msgspec
 
 from plas.protocol.calls import Error
+from plas.scheduler.core.lost_data import needs_lost_value
 from plas.store.interface import MAX_READ_BYTES, Read, ReadResult
 
 MIN_READ_BYTES = 4096
@@ -28,9 +29,13 @@ class PendingRead(msgspec.Struct):
     expected_bytes: int = MIN_READ_BYTES
     on_loss: Callable[[float], None] | None = None
     """Replaces `on_success` if the store has lost data that the read needs."""
+    accepts_loss: bool = False
+    """Whether `on_success` also gets the result with an `error`, if its rows can be deleted."""
 
     def on_result(self, result: ReadResult, now: float) -> None:
-        if not result.error:
+        if needs_lost_value(self.read):
+            result = ReadResult(error="an earlier shard has lost this value")
+        if not result.error or self.accepts_loss:
             self.on_success(result, now)
         elif self.on_loss is not None:
             self.on_loss(now)
@@ -65,9 +70,13 @@ class ReadQueue:
         reads: Sequence[tuple[Read, int]],
         on_values: Callable[..., None],
         on_loss: Callable[[float], None] | None = None,
+        accepts_loss: bool = False,
     ) -> None:
-        """Pass each read's values to `on_values`. `reads` come with their expected sizes."""
-        values: dict[int, list[bytes]] = {}
+        """Pass each read's values to `on_values`. `reads` come with their expected sizes.
+
+        With `accepts_loss`, the values of a read whose data is lost are None.
+        """
+        values: dict[int, list[bytes] | None] = {}
 
         def report_first_loss(now: float) -> None:
             nonlocal on_loss
@@ -76,15 +85,15 @@ class ReadQueue:
             on_loss = None
 
         def keep_values(position: int, result: ReadResult, _now: float) -> None:
-            values[position] = result.values
+            values[position] = None if result.error else result.values
             if len(values) == len(reads):
                 on_values(*(values[key] for key in sorted(values)))
 
         for position, (read, size_bytes) in enumerate(reads):
             on_result = partial(keep_values, position)
-            self.add(
-                PendingRead(tenant, program_id, read, on_result, size_bytes, report_first_loss)
-            )
+            pending = PendingRead(tenant, program_id, read, on_result, size_bytes)
+            pending.on_loss, pending.accepts_loss = report_first_loss, accepts_loss
+            self.add(pending)
 
     def requeue(self, reads: list[PendingRead]) -> None:
         """Put `reads`, which were taken but not performed, before all other reads."""

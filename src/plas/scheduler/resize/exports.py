@@ -20,6 +20,7 @@ from plas.scheduler.core.call_index import CallIndex, decode_entries
 from plas.scheduler.core.commits import CommitQueue, TombstoneRange
 from plas.scheduler.core.history import decode_summary
 from plas.scheduler.core.lifecycle import Lifecycle
+from plas.scheduler.core.lost_data import LOST_ROW, is_program_lost
 from plas.scheduler.core.programs import Programs, decode_snapshot
 from plas.scheduler.core.reads import PendingRead
 from plas.scheduler.log.exported_retries import ExportedRetries
@@ -36,6 +37,7 @@ from plas.store.interface import (
     ReadPrompts,
     ReadResult,
     ReadResults,
+    StoredProgram,
 )
 
 PAGE_BYTES = 4 << 20
@@ -45,8 +47,21 @@ LISTED_KEY_COUNT = 2000
 
 
 def reply_not_ready(commits: CommitQueue, peer: int, request_id: int, _now: float) -> None:
-    """A program that has lost data stays in its shard, since a copy would hide the loss."""
+    """The request is repeated, for example until an operator has repaired an invalid page."""
     commits.add_reply(peer, MoveOutcome(request_id, "not_ready"))
+
+
+def build_row_read(
+    key: str, on_result: Callable[[ReadResult, float], None], on_loss: Callable[[float], None]
+) -> PendingRead:
+    """Return a read of the program's row, which yields `LOST_ROW` if the store has lost it."""
+
+    def replace_lost_row(result: ReadResult, now: float) -> None:
+        on_result(ReadResult([StoredProgram(key, *LOST_ROW)]) if result.error else result, now)
+
+    read = PendingRead(*split_program_key(key), ReadProgram(key), replace_lost_row)
+    read.on_loss, read.accepts_loss = on_loss, True
+    return read
 
 
 class Exporter:
@@ -163,7 +178,7 @@ class Exporter:
             if retry_keys := [record.retry_key for record in program.abandonments.values()]:
                 self._exported_retries.set_retry_keys(key, retry_keys)
         self._guard.cede_call(request.move)
-        self._read(peer, request, ReadProgram(key), partial(self._read_page, peer, request))
+        self._read_row(peer, request, partial(self._read_page, peer, request))
 
     def purge_program(self, peer: int, request: PurgeProgram) -> None:
         key = request.move.key
@@ -172,7 +187,7 @@ class Exporter:
             self.drop_program(key, result)
             self._commits.add_reply(peer, MoveOutcome(request.request_id, "done"))
 
-        self._read(peer, request, ReadProgram(key), drop_rows)
+        self._read_row(peer, request, drop_rows)
 
     def drop_program(self, key: str, row: ReadResult) -> None:
         """Delete the stored program that `row` has, with no tombstone."""
@@ -183,14 +198,23 @@ class Exporter:
         rows = self._commits.get_moved_rows()
         for stored in row.programs:
             rows.dropped_keys.append(key)
-            if stored.status == ProgramStatus.DORMANT:
+            if stored.status == ProgramStatus.DORMANT and not is_program_lost(stored):
                 for summary in map(decode_summary, decode_snapshot(stored.state).summaries):
                     rows.dropped_results.append(summary.result_id)
+
+    def _read_row(
+        self,
+        peer: int,
+        request: ExportProgram | PurgeProgram,
+        on_result: Callable[[ReadResult, float], None],
+    ) -> None:
+        on_loss = partial(reply_not_ready, self._commits, peer, request.request_id)
+        self._commits.reads.add(build_row_read(request.move.key, on_result, on_loss))
 
     def _read(
         self,
         peer: int,
-        request: ExportProgram | PurgeProgram,
+        request: ExportProgram,
         read: Read,
         on_result: Callable[[ReadResult, float], None],
     ) -> None:
@@ -209,16 +233,19 @@ class Exporter:
         if not row.programs:
             self._commits.add_reply(peer, page)
             return
-        if (status := row.programs[0].status) in (ProgramStatus.DELETED, ProgramStatus.IMPORTING):
-            if status == ProgramStatus.DELETED:
-                page.status, page.snapshot = "deleted", row.programs[0].state
+        [stored] = row.programs
+        if stored.status == ProgramStatus.DELETED:
+            page.status, page.snapshot = "deleted", stored.state
+        elif is_program_lost(stored):
+            page.status = "stored"
+        if page.status != "absent" or stored.status == ProgramStatus.IMPORTING:
             self._read(peer, request, ReadCallKeys(key), send_call_keys)
             return
-        snapshot = decode_snapshot(row.programs[0].state)
+        snapshot = decode_snapshot(stored.state)
         record, summaries = snapshot.record, snapshot.summaries
         page.is_continuable = key in self._continuable_keys
         references: list[PromptReference] = []
-        result_ids: list[int] = []
+        result_sizes: list[tuple[int, int]] = []
         prompt_bytes = result_bytes = 0
         for position in range(request.offset, record.call_count):
             if prompt_bytes + result_bytes >= PAGE_BYTES or page.call_count >= PAGE_CALL_COUNT:
@@ -227,7 +254,7 @@ class Exporter:
             call: CallRecord | CallSummary
             if position < len(summaries):
                 call = decode_summary(summaries[position])
-                result_ids.append(call.result_id)
+                result_sizes.append((call.result_id, call.result_bytes))
                 result_bytes += call.result_bytes
             else:
                 call = record.calls[position - len(summaries)]
@@ -238,21 +265,43 @@ class Exporter:
                 prompt_bytes += call.prompt_location[2]
             page.call_count += 1
         else:
-            page.status, page.snapshot = "stored", row.programs[0].state
+            page.status, page.snapshot = "stored", stored.state
+        self._send_page(peer, key, page, references, result_sizes)
 
-        def send_page(prompts: list[bytes], results: list[bytes], call_keys: list[bytes]) -> None:
-            if (len(prompts), len(results)) != (len(references), len(result_ids)):  # It was purged.
-                self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
+    def _send_page(
+        self,
+        peer: int,
+        key: str,
+        page: ProgramPage,
+        references: list[PromptReference],
+        result_sizes: list[tuple[int, int]],
+    ) -> None:
+        """Fill `page` with its values. `result_sizes` has the ID and the size of each result."""
+        gather_values = partial(self._commits.reads.gather_values, *split_program_key(key))
+        reject_page = partial(reply_not_ready, self._commits, peer, page.request_id)
+
+        def send_page(call_keys: list[bytes] | None, *groups: list[bytes] | None) -> None:
+            values = [value for group in groups for value in ([None] if group is None else group)]
+            if call_keys is None or len(values) != len(references) + len(result_sizes):
+                reject_page(0.0)  # The program was purged.
                 return
-            page.prompts = dict(zip((index for _, index, *_ in references), prompts, strict=True))
-            page.results = results
-            page.call_keys = [] if request.offset else call_keys
+            page.prompts = {item[1]: value for item, value in zip(references, values, strict=False)}
+            page.results = values[len(references) :]
+            page.call_keys = [] if page.offset else call_keys
             self._commits.add_reply(peer, page)
 
+        def read_each_value(_now: float) -> None:
+            reads: list[tuple[Read, int]] = [(ReadCallKeys(key), 0)]
+            reads += ((ReadPrompts([reference]), reference[-1]) for reference in references)
+            reads += ((ReadResults([result_id]), size) for result_id, size in result_sizes)
+            gather_values(reads, send_page, reject_page, accepts_loss=True)
+
         reads: list[tuple[Read, int]] = [
-            (ReadPrompts(references), prompt_bytes),
-            (ReadResults(result_ids), result_bytes),
             (ReadCallKeys(key), 0),
+            (ReadPrompts(references), sum(reference[-1] for reference in references)),
+            (
+                ReadResults([item[0] for item in result_sizes]),
+                sum(size for _, size in result_sizes),
+            ),
         ]
-        on_loss = partial(reply_not_ready, self._commits, peer, request.request_id)
-        self._commits.reads.gather_values(*split_program_key(key), reads, send_page, on_loss)
+        gather_values(reads, send_page, read_each_value)

@@ -9,6 +9,7 @@ from plas.protocol.moves import ImportProgram, MoveOutcome, ProgramPage
 from plas.protocol.routing import split_program_key
 from plas.scheduler.core.commits import CommitQueue, encode_record
 from plas.scheduler.core.history import decode_call, decode_summary
+from plas.scheduler.core.lost_data import LOST_PROMPT_LOCATION, LOST_RESULT_ID, LOST_ROW
 from plas.scheduler.core.programs import Programs, decode_snapshot
 from plas.scheduler.core.reads import PendingRead
 from plas.scheduler.log.records import ImportRecord, ProgramSnapshot
@@ -40,7 +41,9 @@ class Importer:
 
     def import_program(self, peer: int, request: ImportProgram) -> None:
         key, page = request.move.key, request.page
-        page_bytes = sum(map(len, (page.snapshot, *page.prompts.values(), *page.results)))
+        page_bytes = sum(
+            len(value) for value in (page.snapshot, *page.prompts.values(), *page.results) if value
+        )
 
         def store_page(result: ReadResult, now: float) -> None:
             self._loading_keys.remove(key)
@@ -90,6 +93,10 @@ class Importer:
         record = (
             msgspec.msgpack.decode(stored.state, type=ImportRecord) if stored else ImportRecord()
         )
+        if page.status == "stored" and not page.snapshot:
+            rows.programs[key] = LOST_ROW
+            rows.dropped_results += record.result_ids
+            return MoveOutcome(request.request_id, "done")
         if page.offset == record.call_count:
             self._store_calls(key, page, record)
             if page.status == "stored":
@@ -101,8 +108,14 @@ class Importer:
     def _store_calls(self, key: str, page: ProgramPage, record: ImportRecord) -> None:
         commits = self._commits
         record.call_count += page.call_count
-        record.result_ids += [commits.store_result(decode_call(body)) for body in page.results]
+        record.result_ids += [
+            LOST_RESULT_ID if body is None else commits.store_result(decode_call(body))
+            for body in page.results
+        ]
         for index, content in page.prompts.items():
+            if content is None:
+                record.prompt_locations[index] = LOST_PROMPT_LOCATION
+                continue
             location = record.prompt_locations[index] = commits.store_prompt(content)
             commits.get_moved_rows().archived_prompts.append((key, index, *location))
 

@@ -3,7 +3,6 @@
 Such a copy must not be served. A later resize would also take it for one that it has imported.
 """
 
-from collections.abc import Callable
 from functools import partial
 
 from plas.protocol.calls import ProgramRequest
@@ -13,9 +12,9 @@ from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.reads import PendingRead
-from plas.scheduler.resize.exports import LISTED_KEY_COUNT, Exporter
+from plas.scheduler.resize.exports import LISTED_KEY_COUNT, Exporter, build_row_read
 from plas.scheduler.resize.slot_guard import SlotGuard
-from plas.store.interface import Read, ReadProgram, ReadProgramKeys, ReadResult
+from plas.store.interface import ReadProgramKeys, ReadResult
 
 
 class StalePrograms:
@@ -69,21 +68,20 @@ class StalePrograms:
         if self._after_key is not None:
             self._pending_read_count = 1
             read = ReadProgramKeys(self._after_key, LISTED_KEY_COUNT)
-            self._add_read(read, self._read_stale_rows)
+            pending = PendingRead("", "", read, self._read_stale_rows, on_loss=self._end_read)
+            self._commits.reads.add(pending)
         return self._after_key is None
 
-    def _add_read(self, read: Read, on_result: Callable[[ReadResult, float], None]) -> None:
-        def end_read(_now: float) -> None:
-            self._pending_read_count -= 1
-
-        self._commits.reads.add(PendingRead("", "", read, on_result, on_loss=end_read))
+    def _end_read(self, _now: float) -> None:
+        self._pending_read_count -= 1
 
     def _read_stale_rows(self, page: ReadResult, _now: float) -> None:
         self._after_key = page.programs[-1].key if page.programs else None
         keys = [row.key for row in page.programs if self._guard.is_stale(row.key)]
         self._pending_read_count = len(keys)
         for key in keys:
-            self._add_read(ReadProgram(key), partial(self._drop_row, key))
+            read = build_row_read(key, partial(self._drop_row, key), self._end_read)
+            self._commits.reads.add(read)
 
     def _drop_row(self, key: str, row: ReadResult, _now: float) -> None:
         self._pending_read_count -= 1
