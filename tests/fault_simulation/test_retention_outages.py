@@ -9,9 +9,6 @@ from tests.fault_simulation.test_stale_stores import Fleet
 start_fleet = test_stale_stores.start_fleet
 
 RETENTION_S = 30
-SHARD_COMMITS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a shard that commits is in service"
-)
 
 
 def create_fleet_with_retention(simulation, data_directory, identity, config, *arguments):
@@ -19,7 +16,7 @@ def create_fleet_with_retention(simulation, data_directory, identity, config, *a
     return Fleet(simulation, data_directory, identity, config, *arguments)
 
 
-@pytest.mark.parametrize("role", ["scheduler", pytest.param("gateway", marks=SHARD_COMMITS)])
+@pytest.mark.parametrize("role", ["scheduler", "gateway"])
 def test_results_outlast_an_outage_of_every_node_of_a_role(start_fleet, role):
     fleet = start_fleet(1, create_fleet_with_retention)
     results = fleet.run_calls()
@@ -28,3 +25,13 @@ def test_results_outlast_an_outage_of_every_node_of_a_role(start_fleet, role):
     fleet.start(roles=[role])
     fleet.simulation.run_for(RETENTION_S / 2)
     assert fleet.send_requests("GET", "/calls/c0") == results
+
+
+def test_results_expire_in_a_cell_without_a_gateway(start_fleet):
+    fleet = start_fleet(3, create_fleet_with_retention)
+    fleet.gateway_cell = 0
+    fleet.run_calls()
+    fleet.stop(roles=["gateway"])
+    fleet.start(0, ["gateway"])
+    fleet.simulation.run_for(2 * RETENTION_S)
+    assert set(fleet.send_requests("GET", "/calls/c0").values()) == {410}

@@ -29,7 +29,7 @@ def evict_program(harness):
 
 def expire_program(harness):
     evict_program(harness)
-    harness.shard.expire_programs(int(harness.now) + 1)
+    harness.shard.expire_programs(retention_s=-1)
     harness.commit()
 
 

@@ -152,7 +152,7 @@ def test_repeated_reads_of_a_dormant_program_load_it_once(harness):
     batches = harness.record_batches()
     assert [harness.get_call("c0").text for _ in range(3)] == ["done"] * 3
     assert sum(isinstance(read, ReadProgram) for batch in batches for read in batch.reads) == 1
-    harness.shard.expire_programs(int(harness.now) + 1)
+    harness.shard.expire_programs(retention_s=-1)
     harness.commit()
     assert harness.send(calls.GetProgram)[0].code == "program_deleted"
 

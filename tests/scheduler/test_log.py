@@ -148,7 +148,7 @@ def test_reads_that_the_store_defers_are_repeated(harness, monkeypatch):
         )
     harness.commit()
     assert [harness.replies[n][0].status for n in (100, 101, 102)] == ["finished"] * 3
-    harness.shard.expire_programs(int(harness.now) + 10)
+    harness.shard.expire_programs(retention_s=-1)
     harness.commit()
     for harness.program_id in "abc":
         assert harness.send(calls.GetProgram)[0].code == "program_deleted"

@@ -10,6 +10,7 @@ from plas.deploy.policies import create_policy
 from plas.protocol.engines import Hello
 from plas.protocol.settings import HOST_LEASE_S
 from plas.protocol.wire import Ping
+from plas.scheduler.log.retention_clock import MAX_TICK_S
 from plas.scheduler.server.driver import SchedulerServer
 from plas.scheduler.server.round_trips import SAMPLE_COUNT
 from plas.store.interface import Layout
@@ -32,26 +33,19 @@ def server():
         yield server
 
 
-def test_backward_step_of_the_clock_expires_no_fresh_program(server, monkeypatch):
-    stepped_time, cutoffs = time.time() - 7200, []
-    monkeypatch.setattr(server.shards[0], "expire_programs", lambda *times: cutoffs.extend(times))
+@pytest.mark.parametrize("step_s", [-7200, 7200])
+@pytest.mark.parametrize("role", ["gateway", "remote", "engine_host"])
+def test_retention_clock_needs_a_gateway_and_ignores_steps(server, monkeypatch, role, step_s):
+    server.accept_connection(connection := Connection())
+    server._handle_messages(connection, [Ping(role)])
+    clock = server.shards[0].retention_clock
+    initial_uptime_s, unix_s, monotonic_s = clock.uptime_s, time.time(), time.monotonic()
+    server.store_heartbeat_at = monotonic_s + 10
     with monkeypatch.context() as patches:
-        patches.setattr(time, "time", lambda: stepped_time)
+        patches.setattr(time, "time", Mock(return_value=unix_s + step_s))
+        patches.setattr(time, "monotonic", Mock(return_value=monotonic_s + 10))
         server._tick_shards(expires_programs=True)
-    assert cutoffs[0] <= stepped_time - 3600
-
-
-def test_forward_step_of_the_clock_delays_expiry_for_one_retention_period(server, monkeypatch):
-    unix_s, monotonic_s, cutoffs = time.time(), time.monotonic(), []
-    server._wall_clock._offset_s = unix_s - monotonic_s
-    monkeypatch.setattr(server.shards[0], "expire_programs", lambda *times: cutoffs.append(times))
-    for elapsed_s, step_s in ((0, 0), (10, 7200), (3700, 7200)):
-        with monkeypatch.context() as patches:
-            patches.setattr(time, "time", Mock(return_value=unix_s + elapsed_s + step_s))
-            patches.setattr(time, "monotonic", Mock(return_value=monotonic_s + elapsed_s))
-            server._tick_shards(expires_programs=True)
-    assert [times[0] - unix_s for times in cutoffs] == pytest.approx([-3600, -3590, 7300], abs=2)
-    assert [sum(times) - unix_s for times in cutoffs] == pytest.approx([-3600, -3590, 100], abs=2)
+    assert clock.uptime_s - initial_uptime_s == (0 if role == "engine_host" else MAX_TICK_S)
 
 
 @pytest.mark.parametrize(("round_trip_s", "is_heard"), [(0, True), (HOST_LEASE_S, False)])

@@ -93,14 +93,14 @@ def test_deleted_program_aborts_its_attempts_and_stays_deleted(harness):
 
 def test_retention_deletes_only_programs_without_open_calls(harness):
     harness.submit("c0")
-    harness.shard.expire_programs(int(harness.now) + 10)
+    harness.shard.expire_programs(retention_s=-1)
     harness.commit()
     harness.host.complete_next()
-    harness.shard.expire_programs(int(harness.now))
+    harness.shard.expire_programs(retention_s=0)
     harness.commit()
     assert harness.get_call("c0").status == "completed"
     harness.send(calls.FinishProgram)
-    harness.shard.expire_programs(int(harness.now) + 10)
+    harness.shard.expire_programs(retention_s=-1)
     harness.commit()
     assert harness.submit("c0")[0].code == "program_deleted"
 

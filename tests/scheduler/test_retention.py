@@ -1,11 +1,17 @@
 """Retention counts from a program's last activity."""
 
+import random
+
 import pytest
 
 from plas.protocol import calls
 from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.settings import Limits
-from plas.scheduler.log.writer import SAVE_INTERVAL_S
+from plas.scheduler.core.commits import encode_record
+from plas.scheduler.log.records import CommitRecord, ShardRecord
+from plas.scheduler.log.replay import Replay
+from plas.scheduler.log.retention_clock import RetentionClock
+from plas.scheduler.log.writer import MAX_UNLOGGED_UPTIME_S, SAVE_INTERVAL_S
 from tests.scheduler.test_retries import submit
 
 RETENTION_S = 20
@@ -14,7 +20,7 @@ RETENTION_S = 20
 def advance_with_retention(harness, duration_s):
     for _ in range(duration_s):
         harness.advance(1, harness.host)
-        harness.shard.expire_programs(int(harness.now - RETENTION_S))
+        harness.shard.expire_programs(RETENTION_S)
         harness.commit()
 
 
@@ -152,7 +158,7 @@ def test_result_is_retained_from_the_end_of_a_scheduler_pause(build_harness, idl
 
 def stall_store(harness, duration_s, is_pipeline_full):
     commit, harness.commit = harness.commit, lambda: None
-    harness.shard.expire_programs(int(harness.now - RETENTION_S))
+    harness.shard.expire_programs(RETENTION_S)
     batch = None if is_pipeline_full else harness.take_batch()
     advance_with_retention(harness, duration_s)
     if batch is not None:
@@ -186,23 +192,56 @@ def test_outages_do_not_count_for_a_stored_program(build_harness, fault, is_fini
     assert harness.send(calls.GetCall, "c0")[0].code == "program_deleted"
 
 
-HIDES_OUTAGE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the last commit's time is ahead by the step"
-)
-
-
-@pytest.mark.parametrize("step_s", [0, pytest.param(2 * RETENTION_S, marks=HIDES_OUTAGE)])
-def test_outage_after_a_backward_clock_step_does_not_count(build_harness, step_s):
-    harness = build_harness(idle_timeout_s=1)
-    harness.database._clock = lambda: harness.now - step_s  # The shard's clock is monotonic.
+@pytest.mark.parametrize("idle_timeout_s", [1000, 1])
+@pytest.mark.parametrize("seed", range(10))
+def test_only_reachable_time_counts_under_random_faults(build_harness, idle_timeout_s, seed):
+    rng, harness = random.Random(seed), build_harness(idle_timeout_s=idle_timeout_s)
     harness.submit("c0")
     harness.host.complete_next()
-    harness.advance(3, harness.host)
-    harness.now += 2 * RETENTION_S - step_s  # The next owner's clock starts at Unix time.
-    harness.database._clock = lambda: harness.now
-    harness.restart()
+    for _ in range(RETENTION_S // 2 - 1):
+        advance_with_retention(harness, 2)
+        if rng.random() < 0.5:  # The next owner's clock can have any offset.
+            harness.now += rng.choice([-500, 0, 2 * RETENTION_S, 1e6])
+            harness.restart()
+        for _ in range(rng.choice([0, 2 * RETENTION_S])):
+            harness.now += 1
+            harness.host.report()
+            harness.shard.tick(harness.now, is_reachable=False)
+            harness.shard.expire_programs(RETENTION_S)
+            harness.commit()
+    assert harness.get_call("c0").status == "completed"
     advance_with_retention(harness, 3)
-    assert isinstance(harness.send(calls.GetCall, "c0")[0], calls.CallState)
+    assert harness.send(calls.GetCall, "c0")[0].code == "program_deleted"
+
+
+def test_uptime_without_retention_counts_once_retention_is_set(harness):
+    harness.submit("c0")
+    harness.host.complete_next()
+    harness.send(calls.FinishProgram)
+    harness.advance(MAX_UNLOGGED_UPTIME_S + 1, harness.host)
+    harness.restart()
+    advance_with_retention(harness, 1)
+    assert harness.send(calls.GetCall, "c0")[0].code == "program_deleted"
+
+
+@pytest.mark.parametrize(
+    ("written_at", "time_scale", "outages", "expected_cutoff"),
+    [
+        (900.0, 1.0, (), 880),
+        (9000.0, 10.0, (), 880),
+        (900.0, 1.0, ((100, 200), (850, 890)), 840),
+        (900.0, 0.0, ((0, 700),), 880),
+        (None, 0.0, (), -20),
+    ],
+)
+def test_rows_of_earlier_releases_keep_their_age(written_at, time_scale, outages, expected_cutoff):
+    shard = ShardRecord(1, "model", time_scale=time_scale, legacy_outages=outages)
+    replay = Replay([encode_record(CommitRecord([], [], shard=shard, written_at=written_at))])
+    clock = RetentionClock(replay, unix_time_s=1000, time_scale=1.0)
+    assert clock.compute_row_cutoff(RETENTION_S) == expected_cutoff
+    for _ in range(RETENTION_S):
+        clock.advance(1)
+    assert clock.compute_row_cutoff(RETENTION_S) == 1000
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deleted call ID always gets 410")
@@ -223,7 +262,7 @@ def test_cancelled_attempt_on_the_last_host_does_not_keep_its_program(harness):
     harness.fail_over()
     harness.send(calls.CancelCall, "c0")
     harness.advance(2 * RETENTION_S)
-    harness.shard.expire_programs(int(harness.now - RETENTION_S))
+    harness.shard.expire_programs(RETENTION_S)
     assert isinstance(harness.send(calls.GetCall, "c0")[0], calls.Error)
 
 

@@ -48,7 +48,7 @@ def test_expiry_that_overlaps_the_purge_leaves_no_tombstone(harness):
     shard.purge_stale_programs()
     shard.complete_batch(start_batch(harness), now)
     stale_rows = start_batch(harness)
-    shard.expire_programs(int(now) + 10)
+    shard.expire_programs(retention_s=-1)
     expired_rows = start_batch(harness)
     shard.complete_batch(stale_rows, now)
     shard.handle_usage_request(GATEWAY_PEER, calls.GetUsage(-1, 0), now)  # It needs a commit.
@@ -60,7 +60,7 @@ def test_expiry_that_overlaps_the_purge_leaves_no_tombstone(harness):
 
 
 def test_expiry_drops_a_stale_row_that_would_fill_its_page(harness):
-    harness.shard.expire_programs(int(harness.now) + 10)
+    harness.shard.expire_programs(retention_s=-1)
     harness.commit()
     assert list_statuses(harness) == []
 

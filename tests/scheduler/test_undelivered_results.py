@@ -178,7 +178,7 @@ def test_claim_on_a_program_that_is_due_for_eviction_survives_a_takeover(harness
     submit(harness, "first")
     harness.shard.waiters.silent_peers = {GATEWAY_PEER}
     harness.host.complete_next()
-    harness.shard.programs.evict_idle(0, 0.0, harness.now)
+    harness.shard.programs.evict_idle(0, harness.now)
     harness.commit()
     assert get_call_id(submit(harness, "other-client", is_retry=True)[0]) == "first"
     harness.restart()

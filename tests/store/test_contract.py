@@ -4,7 +4,6 @@ import asyncio
 import itertools
 import random
 import sqlite3
-import time
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, closing
 from pathlib import Path
@@ -116,7 +115,7 @@ async def test_reads_of_large_programs_end_at_the_byte_limit(store: Store) -> No
     reads = [ReadProgram(key) for key in "xabc"]
     [outcome] = await store.commit([build_batch(1, programs=programs, reads=reads)])
     assert [len(read.programs) for read in outcome.reads] == [0, 1, 1]
-    reads = [ReadExpired(int(time.time()) + 600, 9), ReadProgram("a")]
+    reads = [ReadExpired(600, 9), ReadProgram("a")]
     [outcome] = await store.commit([build_batch(2, reads=reads)])
     assert [len(read.programs) for read in outcome.reads] == [2]
 
@@ -188,7 +187,8 @@ async def test_idle_duration_counts_towards_the_expiry_of_a_row(store: Store) ->
         1,
         programs=[("0", DORMANT, b""), ("fresh", DORMANT, b"")],
         idle_durations_s={"0": 7200.5},
-        reads=[ReadExpired(int(time.time()) - 3600, 10)],
+        uptime_s=10_000.25,
+        reads=[ReadExpired(2800, 10)],
     )
     [outcome] = await store.commit([batch])
     assert [program.key for program in outcome.reads[0].programs] == ["0"]
@@ -253,7 +253,7 @@ async def test_only_dormant_programs_of_the_shard_expire(store: Store) -> None:
     programs = [(status.name, status, b"") for status in ProgramStatus] + [("back", DORMANT, b"")]
     other = build_batch(1, shard=1, epoch=0, programs=[("other", DORMANT, b"")])
     await store.commit([build_batch(1, programs=programs), other])
-    reads = [ReadExpired(int(time.time()) + offset, 9) for offset in (-600, 600)]
+    reads = [ReadExpired(cutoff_s, 9) for cutoff_s in (-600, 600)]
     [outcome] = await store.commit([build_batch(2, programs=[("back", LIVE, b"")], reads=reads)])
     assert [[program.key for program in read.programs] for read in outcome.reads] == [
         [],

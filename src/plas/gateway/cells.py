@@ -16,6 +16,7 @@ from plas.runtime.models import is_config_applied
 # Heartbeats between all gateways and all cells would grow with the square of the fleet.
 IDLE_CELL_TIMEOUT_S = 60.0
 MAP_SEARCH_INTERVAL_S = 1.0
+RETENTION_LINK_INTERVAL_S = 1.0
 MODEL_TABLE_INTERVAL_S = 0.1
 
 
@@ -106,6 +107,7 @@ class CellLinks:
         jobs = [asyncio.create_task(job) for job in (self._close_idle_links(), self._find_map())]
         if self._own_role == "gateway":
             jobs.append(asyncio.create_task(self._relay_model_table()))
+            jobs.append(asyncio.create_task(self._keep_retention_links()))
         try:
             await self.own_link.directory.run()
         finally:
@@ -163,6 +165,21 @@ class CellLinks:
                 self.use_link(deciding_cell)
                 applied_config = self.config if is_config_applied(slot_map, self.config) else None
             await asyncio.sleep(MODEL_TABLE_INTERVAL_S)
+
+    async def _keep_retention_links(self) -> None:
+        """Stay connected to the next cells, up to the first one that has a gateway of its own.
+
+        A shard's retention advances only while a gateway is connected to its owner.
+        """
+        while True:
+            cells = self._slot_maps.current.cells.keys() - {self.own_cell}
+            for cell in sorted(cells, key=lambda cell: (cell < self.own_cell, cell)):
+                if self.config.retention_s is None or all(
+                    owner.connection and owner.has_gateway
+                    for owner in self.use_link(cell).directory.owners
+                ):
+                    break
+            await asyncio.sleep(RETENTION_LINK_INTERVAL_S)
 
     async def _close_idle_links(self) -> None:
         while True:

@@ -2,7 +2,7 @@
 
 import msgspec
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 """Also raised by a release that only changes the store's schema: a migration waits for every node
 of another protocol version to stop."""
 

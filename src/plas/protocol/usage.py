@@ -14,6 +14,8 @@ class TenantUsage(msgspec.Struct, array_like=True, gc=False):
     output_tokens: int = 0
     service_us: int = 0
     """The work that engines reported for closed attempts, without the grants of lost ones."""
+    unreported_service_us: int = 0
+    """An upper bound of the further work of those attempts."""
 
 
 class UsageRecord(msgspec.Struct, array_like=True, gc=False):

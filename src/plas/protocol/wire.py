@@ -83,6 +83,8 @@ class Announcement(Message):
     restored_at_ms: int = 0
     commit_numbers: dict[int, int] = {}
     """By shard. Like `restored_at_ms`, each is a part of a `ShardPosition`."""
+    has_gateway: bool = True
+    """Whether a gateway of the sender's own cell is connected."""
 
 
 ShardRequest = ProgramRequest | GetStats | GetUsage | MergeUsage | ResizeRequest

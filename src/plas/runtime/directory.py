@@ -48,6 +48,7 @@ class Owner(msgspec.Struct):
     draining_count: int = 0
     has_slow_link: bool = False
     has_store: bool = True
+    has_gateway: bool = False
     restored_at_ms: int = 0
     commit_number: int = 0
     isolated_at: float = -math.inf
@@ -308,6 +309,7 @@ class Directory:
                 owner.commit_number = announcement.commit_numbers.get(shard, 0)
                 owner.draining_count = announcement.draining_counts.get(shard, 0)
                 owner.has_slow_link = announcement.has_slow_link
+                owner.has_gateway = announcement.has_gateway
                 owner.has_store = announcement.has_store
 
     def _forget_connection(self, connection: rpc.Connection) -> None:

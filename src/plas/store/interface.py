@@ -8,7 +8,7 @@ import msgspec
 
 from plas.protocol.statistics import StoreStatus
 
-SCHEMA_VERSION = 14
+SCHEMA_VERSION = 15
 LOG_PAGE_BYTES = 8 << 20
 """A takeover reads the log in pages, each of which ends once it has this size."""
 MAX_PURGED_ROW_COUNT = 256
@@ -71,12 +71,12 @@ class ReadCallKeys(Row, tag="call_keys"):
 
 
 class ReadExpired(Row, tag="expired"):
-    """The shard's dormant programs that were last written before the given time, oldest first.
+    """The shard's dormant programs whose `updated_at` is below `cutoff_s`, oldest first.
 
     The list ends early once it holds `MAX_READ_BYTES`.
     """
 
-    updated_before_unix_s: int
+    cutoff_s: float
     limit: int
 
 
@@ -112,6 +112,8 @@ class ReadResult(Row):
     """The result bodies or prompts that exist, in the order of the request."""
     error: str = ""
     """Set if the store has lost data that the read needs. The lists are then empty."""
+    is_page_invalid: bool = False
+    """With `error`, whether the damaged rows cannot be deleted or replaced before a repair."""
 
 
 class Batch(Row):
@@ -131,7 +133,7 @@ class Batch(Row):
     results: list[tuple[int, bytes]] = []
     """Inserts of ID and body. IDs rise within a shard."""
     programs: list[tuple[str, ProgramStatus, bytes]] = []
-    """Upserts of key, status and state, each key at most once. The store sets `updated_at`."""
+    """Upserts of key, status and state, each key at most once."""
     archived_prompts: list[PromptReference] = []
     """Copied from the log to the archive, unless they are there already."""
     dropped_prompts: list[str] = []
@@ -143,7 +145,9 @@ class Batch(Row):
     call_keys: list[tuple[str, bytes]] = []
     """Program keys with their concatenated call keys. A call key keeps its first program."""
     idle_durations_s: dict[str, float] = {}
-    """By key in `programs`, the wall seconds by which `updated_at` precedes this commit."""
+    """By key in `programs`, the seconds by which `updated_at` precedes `uptime_s`."""
+    uptime_s: float = 0.0
+    """The shard's retention clock, and the `updated_at` of the other rows in `programs`."""
 
 
 class CommitStatus(IntEnum):

@@ -18,6 +18,7 @@ class UsageCounters(msgspec.Struct, kw_only=True):
     cached_tokens: int
     output_tokens: int
     service_us: int
+    unreported_service_us: int
 
 
 class ModelUsageBody(UsageCounters):

@@ -26,13 +26,13 @@ from plas.protocol.engines import (
 from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
 from plas.protocol.settings import Limits
 from plas.scheduler.core.commits import CommitQueue, encode_record
-from plas.scheduler.core.hosts import EPOCH_SHIFT, HostLink, HostLinks
+from plas.scheduler.core.hosts import EPOCH_SHIFT, HostLinks
 from plas.scheduler.core.prompt_read import plan_prompt_reads
 from plas.scheduler.core.state import Attempt, CallPhase, EngineHandle, OpenCall, Program
 from plas.scheduler.core.transfers import ContextTransfers
 from plas.scheduler.core.usage import UsageTotals
 from plas.scheduler.core.volatile_prompts import VolatilePrompts, measure_parts
-from plas.scheduler.log.records import AttemptRecord
+from plas.scheduler.log.records import AttemptRecord, UnreportedAttempt
 
 # Siblings hear of the program's total once it has grown by this factor. An update per report would
 # cost a fan-out of n calls n * n messages.
@@ -200,7 +200,8 @@ class Attempts:
         """Close the attempt and replace its ceiling by `charge_us`."""
         program, record = attempt.program, attempt.record
         program.settled_service_us += charge_us
-        self._usage.add_service(program.tenant, record.service_us)
+        is_pending = record.attempt_id in self._usage.unreported_attempts
+        self._usage.add_service(program.tenant, record.service_us, 0 if is_pending else charge_us)
         del program.attempts[record.attempt_id]
         link = self._hosts.by_incarnation.get(record.incarnation)
         if link is not None:
@@ -212,16 +213,10 @@ class Attempts:
         self._commits.mark_changed(program)
 
     def expect_late_work(self, attempt: Attempt) -> None:
-        """Prepare `record_late_work` for an attempt that is settled before its engine reports."""
-        record = attempt.record
-        if (link := self._hosts.by_incarnation.get(record.incarnation)) is not None:
-            link.settled_attempts[record.attempt_id] = attempt.program.tenant, record.service_us
-
-    def record_late_work(self, link: HostLink, work: Work) -> None:
-        """Add the rest of a settled attempt's work to its tenant's usage."""
-        if work.attempt_id in link.settled_attempts:
-            tenant, counted_us = link.settled_attempts.pop(work.attempt_id)
-            self._usage.add_service(tenant, max(0, work.service_us - counted_us))
+        """Keep counting the usage of an attempt that is settled before its engine reports."""
+        record, tenant = attempt.record, attempt.program.tenant
+        if record.incarnation in self._hosts.by_incarnation:
+            self._usage.unreported_attempts[record.attempt_id] = UnreportedAttempt(tenant, record)
 
     def _load_prompt(self, call: OpenCall, dispatch: Dispatch) -> None:
         """Attach the text if the commit of `dispatch` has it, which saves a `GetPrompt`."""

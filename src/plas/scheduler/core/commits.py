@@ -79,11 +79,9 @@ class Transaction(msgspec.Struct):
     moved_rows: MovedRows | None = None
     call_keys: dict[str, list[bytes]] = {}
     """The new rows of the call index, by program."""
-    idle_durations_s: dict[str, float] = {}
-    """For each program whose last change is its eviction, its idle time in model seconds."""
 
     def is_empty(self) -> bool:
-        return not (self.programs or self.replies or self.commands)
+        return not (self.programs or self.replies or self.commands or self.usage)
 
     def changes_program(self, key: str) -> bool:
         rows = self.moved_rows
@@ -120,7 +118,6 @@ class CommitQueue:
 
     def mark_changed(self, program: Program) -> None:
         self.transaction.programs[program.key] = program
-        self.transaction.idle_durations_s.pop(program.key, None)
 
     def has_uncommitted_change(self, key: str) -> bool:
         """Return whether a row that a completed commit has read for `key` can be out of date."""

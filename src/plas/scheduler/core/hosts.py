@@ -41,8 +41,6 @@ class HostLink(msgspec.Struct, eq=False):
     engines: dict[int, EngineHandle] = {}
     attempts: dict[int, Attempt] = {}
     former_peer: int | None = None
-    settled_attempts: dict[int, tuple[str, int]] = {}
-    """The tenant and the counted `service_us` of each attempt that was settled before its end."""
 
 
 class HostLinks:

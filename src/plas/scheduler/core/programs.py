@@ -1,7 +1,6 @@
 """The programs that a shard holds in memory, and their moves between memory and the store."""
 
 from collections import OrderedDict
-from collections.abc import Callable
 
 import msgspec
 
@@ -16,6 +15,7 @@ from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.log.records import PACKED_LOCATION, CallSummary, ProgramSnapshot
+from plas.scheduler.log.retention_clock import RetentionClock
 from plas.scheduler.log.writer import LogWriter
 from plas.store.interface import ProgramStatus, StoredProgram
 
@@ -83,6 +83,7 @@ class Programs:
         self,
         idle_timeout_s: float,
         log: LogWriter | None,
+        retention_clock: RetentionClock,
         policy: Policy,
         commits: CommitQueue,
         waiters: Waiters,
@@ -102,6 +103,7 @@ class Programs:
         """Programs that have ended, and stay live for a retry or until a commit has capacity."""
         self._idle_timeout_s = idle_timeout_s
         self._log = log
+        self._retention_clock = retention_clock
         self._policy = policy
         self._commits = commits
         self._waiters = waiters
@@ -119,7 +121,7 @@ class Programs:
         return program
 
     def mark_active(self, program: Program, now: float) -> None:
-        program.last_active_at = now
+        program.last_active_at, program.active_uptime_s = now, self._retention_clock.uptime_s
         if program.is_live:
             self.live.move_to_end(program.key)
             self._remove_idle(program)
@@ -142,13 +144,17 @@ class Programs:
         ):
             self.renew(program, now)
 
-    def restore_idle_times(self, get_idle_s: Callable[[str], float], now: float) -> None:
-        """Continue the former owner's idle times. `get_idle_s` takes a program key."""
-        for key in sorted(self.idle, key=get_idle_s):
-            self.idle[key].last_active_at = now - get_idle_s(key)
+    def restore_idle_times(
+        self, snapshots: dict[str, ProgramSnapshot], time_scale: float, now: float
+    ) -> None:
+        """Continue the idle times in the former owner's `snapshots`, without the outage."""
+        uptime_s = self._retention_clock.uptime_s
+        times_s = {key: snapshots[key].record.active_uptime_s or uptime_s for key in self.idle}
+        for key in sorted(times_s, key=times_s.__getitem__, reverse=True):
+            self.idle[key].active_uptime_s = times_s[key]
+            self.idle[key].last_active_at = now - (uptime_s - times_s[key]) * time_scale
             self.idle.move_to_end(key, last=False)
             self.live.move_to_end(key, last=False)
-            self._commits.mark_changed(self.idle[key])  # Else the next owner counts this outage.
 
     def retire_if_done(self, program: Program, now: float) -> None:
         """Once `program` has no open call or attempt, mark it idle, or dormant if it has ended."""
@@ -173,11 +179,8 @@ class Programs:
             if program.is_live:
                 self.retire_if_done(program, now)
 
-    def evict_idle(self, max_live_count: float, commit_stalled_at: float, now: float) -> None:
-        """Evict idle programs, least recently used first, after their timeout or above capacity.
-
-        Their retention counts from their last activity, or from `commit_stalled_at` if later.
-        """
+    def evict_idle(self, max_live_count: float, now: float) -> None:
+        """Evict idle programs, least recently used first, after their timeout or above capacity."""
         skipped_keys = []
         for _ in range(len(self.idle)):
             program = next(iter(self.idle.values()))
@@ -196,9 +199,6 @@ class Programs:
             if not (is_due and self._prepare_eviction(program)):
                 break
             self._make_dormant(program, now)
-            if program.expects_calls():
-                idle_s = now - max(program.last_active_at, commit_stalled_at)
-                self._commits.transaction.idle_durations_s[program.key] = idle_s
         for key in reversed(skipped_keys):
             self.idle.move_to_end(key, last=False)
 

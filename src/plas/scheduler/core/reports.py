@@ -32,6 +32,7 @@ from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.retries import LOSS_OUTCOMES
 from plas.scheduler.core.state import Attempt, EngineHandle
 from plas.scheduler.core.token_counts import TokenCounts
+from plas.scheduler.core.usage import UsageTotals, compute_charge_us
 from plas.scheduler.core.waiters import Waiters
 
 
@@ -44,6 +45,7 @@ class ReportHandler:
         lifecycle: Lifecycle,
         waiters: Waiters,
         counters: Counters,
+        usage: UsageTotals,
         enrolment: Enrolment,
         token_counts: TokenCounts,
     ) -> None:
@@ -54,6 +56,7 @@ class ReportHandler:
         self._lifecycle = lifecycle
         self._waiters = waiters
         self._counters = counters
+        self._usage = usage
         self._enrolment = enrolment
         self._token_counts = token_counts
 
@@ -104,6 +107,7 @@ class ReportHandler:
         attempts: list[Attempt] = []
         for link in links:
             attempts += link.attempts.values()
+            self._usage.expire_unreported_attempts(link.incarnation)
             for engine in link.engines.values():
                 self._stop_using(engine, now)
         # Short programs get the first choice of the remaining engines.
@@ -144,7 +148,7 @@ class ReportHandler:
         self._hosts.add_command(link, Acknowledge(report.engine, report.attempt_id))
         attempt = link.attempts.get(report.attempt_id)
         if attempt is None:
-            self._attempts.record_late_work(link, report)
+            self._usage.add_last_report(report)
             return
         self._attempts.record_work(attempt, report)
         call, engine = attempt.call, attempt.engine
@@ -153,10 +157,9 @@ class ReportHandler:
             call.engine_name = engine.spec.name if engine is not None else link.host
         elif call is not None and report.finish_reason == PREEMPTED_CAUSE:
             call.wait_started_at = now
-        charge_us = report.service_us + report.unconfirmed_service_us
+        charge_us = compute_charge_us(report, attempt.record.ceiling_us)
         if report.outcome == "lost":
             self._counters.attempts_lost += 1
-            charge_us = attempt.record.ceiling_us
         if report.outcome in LOSS_OUTCOMES:
             self._lifecycle.runnable_calls.record_loss(attempt, now)
         self._lifecycle.end_attempt(attempt, charge_us, report, now)
@@ -179,8 +182,7 @@ class ReportHandler:
                 self._rebalanced_engines.append((link, link.engines[index]))
             else:
                 self._stop_using(link.engines[index], now)
-        for attempt_id in link.settled_attempts.keys() - received_ids:
-            del link.settled_attempts[attempt_id]
+        self._usage.expire_unreported_attempts(link.incarnation, received_ids)
         undelivered = []
         for attempt_id, attempt in link.attempts.items():
             if attempt_id in received_ids:

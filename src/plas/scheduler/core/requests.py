@@ -225,7 +225,7 @@ class RequestHandler:
             else:  # Its row gets the current time. As a live program, it would use capacity.
                 submission.reserve_snapshot(self._commits, program)
                 self._programs.unload(program, now)
-                self._commits.transaction.idle_durations_s.pop(program.key, None)
+                program.active_uptime_s = None
         scan_length = OPEN_CALL_SCAN_LENGTH * len(program.open_calls)
         submission.reserve_scan(self._commits, program, scan_length)
         state = calls.ProgramState(

@@ -5,10 +5,9 @@ from itertools import islice
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.loader import ProgramLoader
-from plas.scheduler.core.outages import OutageHistory
 from plas.scheduler.core.programs import Programs, restore_dormant_program
 from plas.scheduler.core.reads import PendingRead
-from plas.scheduler.core.stalls import StallDetector
+from plas.scheduler.log.retention_clock import RetentionClock
 from plas.scheduler.resize.exports import Exporter
 from plas.scheduler.resize.slot_guard import SlotGuard
 from plas.store.interface import ReadExpired, ReadResult
@@ -24,29 +23,32 @@ class Retention:
         programs: Programs,
         lifecycle: Lifecycle,
         loader: ProgramLoader,
-        stalls: StallDetector,
-        outages: OutageHistory,
+        clock: RetentionClock,
         guard: SlotGuard | None,
         exporter: Exporter | None,
-        time_scale: float,
     ) -> None:
         self._commits = commits
         self._programs = programs
         self._lifecycle = lifecycle
         self._loader = loader
-        self._stalls = stalls
-        self._outages = outages
+        self._clock = clock
+        self._pending_number: int | None = None
+        """The number of the oldest commit that was pending at the last tick."""
         self._guard = guard
         self._exporter = exporter
-        self._time_scale = time_scale
 
-    def expire_programs(self, updated_before_unix_s: int, clock_lead_s: int, now: float) -> None:
+    def advance_clock(self, elapsed_wall_s: float, is_reachable: bool) -> None:
+        """Omit the tick if one commit has been pending throughout it."""
+        commits, previous_number = self._commits, self._pending_number
+        is_pending = commits.in_flight or commits.needs_commit()
+        self._pending_number = commits.completed_number + 1 if is_pending else None
+        if is_reachable and not (is_pending and self._pending_number == previous_number):
+            self._clock.advance(elapsed_wall_s)
+
+    def expire_programs(self, retention_s: float, now: float) -> None:
         if not self._is_resizing():
-            active_before = (updated_before_unix_s + clock_lead_s) * self._time_scale
-            self._expire_idle_programs(active_before, now)
-        cutoff = self._outages.adjust_cutoff(updated_before_unix_s + clock_lead_s)
-        self._outages.discard_outages(ended_before=cutoff)
-        read = ReadExpired(int(cutoff) - clock_lead_s, EXPIRY_BATCH_SIZE)
+            self._expire_idle_programs(self._clock.uptime_s - retention_s, now)
+        read = ReadExpired(self._clock.compute_row_cutoff(retention_s), EXPIRY_BATCH_SIZE)
 
         def delete_programs(result: ReadResult, now: float) -> None:
             if not self._is_resizing() and self._delete_stored_programs(result, now):
@@ -74,12 +76,12 @@ class Retention:
             has_deleted = True
         return has_deleted
 
-    def _expire_idle_programs(self, active_before: float, now: float) -> None:
+    def _expire_idle_programs(self, cutoff_s: float, now: float) -> None:
         delivered = (item for item in self._programs.idle.values() if not item.abandonments)
         for program in list(islice(delivered, EXPIRY_BATCH_SIZE)):
-            readable_at = max(program.last_active_at, self._stalls.stalled_at)
+            assert program.active_uptime_s is not None
             # A finished program is about to get a row, which has the time of its end.
-            is_due = readable_at < active_before and program.expects_calls()
+            is_due = program.active_uptime_s < cutoff_s and program.expects_calls()
             is_due &= program.key not in self._loader.loading
             # The commit of a claim also reads the result.
             is_due = is_due and not self._commits.has_uncommitted_change(program.key)

@@ -43,12 +43,10 @@ from plas.scheduler.core.hosts import EPOCH_SHIFT, HostLinks
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.loader import ProgramLoader
 from plas.scheduler.core.lookups import Lookups, PendingLookup
-from plas.scheduler.core.outages import OutageHistory
 from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.reports import ReportHandler
 from plas.scheduler.core.requests import RequestHandler
 from plas.scheduler.core.retention import Retention
-from plas.scheduler.core.stalls import StallDetector
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.takeover import ProgramTakeover
 from plas.scheduler.core.tenant_limits import TenantLimits
@@ -60,6 +58,7 @@ from plas.scheduler.log.compaction import LogLimits
 from plas.scheduler.log.purge import LogPurge
 from plas.scheduler.log.records import LostHost, ShardRecord
 from plas.scheduler.log.replay import Replay
+from plas.scheduler.log.retention_clock import RetentionClock
 from plas.scheduler.log.writer import LogWriter
 from plas.scheduler.resize.demand_transfer import DemandTransfer
 from plas.scheduler.resize.exports import Exporter
@@ -110,13 +109,10 @@ class Shard:
         self._ticked_at = now
         self._holds_calls_until = now + ATTACH_GRACE_S * time_scale
         self._commits = commits = CommitQueue(self.commit_number)
-        self._outages = OutageHistory()
-        self._stalls = StallDetector(commits, self._outages, time_scale)
         self.limits = limits = copy(limits)
         self.hosts = hosts = HostLinks(index, self.epoch, commits)
         replay = Replay(acquisition.records if acquisition else ())
-        if self.commit_number:
-            self._outages.restore_state(replay, now / time_scale, time_scale)
+        self.retention_clock = RetentionClock(replay, now / time_scale, time_scale)
         if replay.shard is not None:
             usage_origin, hosts.model = replay.shard.usage_origin, replay.shard.model
             hosts.had_servers = replay.shard.had_servers
@@ -125,6 +121,9 @@ class Shard:
         """The driver sets both. The log keeps them for an owner that has never seen those nodes."""
         self._logged_nodes = self.lost_hosts, self.peak_node_counts
         self._usage = usage = UsageTotals(usage_origin, replay.usage, commits)
+        for item in replay.shard.unreported_attempts if replay.shard else ():
+            usage.unreported_attempts[item.attempt.attempt_id] = item
+            hosts.get_or_create(item.attempt.host, item.attempt.incarnation)
         self.tenant_limits = TenantLimits(usage, now)
         self._log: LogWriter | None = None
         has_store = acquisition is not None
@@ -134,6 +133,7 @@ class Shard:
                 index,
                 acquisition,
                 replay,
+                self.retention_clock,
                 log_limits,
                 time_scale,
                 now / time_scale,
@@ -168,6 +168,7 @@ class Shard:
         self.programs = programs = Programs(
             settings.idle_timeout_s,
             self._log,
+            self.retention_clock,
             policy,
             commits,
             waiters,
@@ -208,7 +209,15 @@ class Shard:
         )
         self._counts = TokenCounts(commits, hosts, self.epoch << EPOCH_SHIFT, time_scale)
         self._reports = ReportHandler(
-            policy, hosts, attempts, lifecycle, waiters, counters, self._enrolment, self._counts
+            policy,
+            hosts,
+            attempts,
+            lifecycle,
+            waiters,
+            counters,
+            usage,
+            self._enrolment,
+            self._counts,
         )
         admission = Admission(
             limits=limits,
@@ -280,11 +289,9 @@ class Shard:
             programs=programs,
             lifecycle=lifecycle,
             loader=self._loader,
-            stalls=self._stalls,
-            outages=self._outages,
+            clock=self.retention_clock,
             guard=guard,
             exporter=self._exporter if guard else None,
-            time_scale=time_scale,
         )
         if replay.snapshots:
             lifecycle.runnable_calls.held_calls = {}
@@ -293,7 +300,7 @@ class Shard:
             if not (replay.shard and replay.shard.has_call_index):
                 id_hashes = map(hash_id, (*program.history, *program.open_calls))
                 commits.add_call_keys(key, build_migrated_keys(key, id_hashes))
-        programs.restore_idle_times(lambda key: replay.get_idle_s(key) * time_scale, now)
+        programs.restore_idle_times(replay.snapshots, time_scale, now)
         self._stale: StalePrograms | None = None
         if guard is not None:
             self._stale = StalePrograms(guard, commits, programs, lifecycle, self._exporter)
@@ -366,10 +373,11 @@ class Shard:
         self.hosts.handle_disconnect(peer)
         self._loader.handle_disconnect(peer, self._ticked_at)
 
-    def tick(self, now: float) -> None:
+    def tick(self, now: float, is_reachable: bool = True) -> None:
+        """`is_reachable` is whether the scheduler has both a store and a gateway."""
         elapsed_wall_s = (now - self._ticked_at) / self._time_scale
         self._ticked_at = now
-        self._stalls.tick(elapsed_wall_s, now)
+        self._retention.advance_clock(elapsed_wall_s, is_reachable)
         self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)
         self._capacity.record_engines(now)
         self.lifecycle.runnable_calls.expire_deferrals()
@@ -397,17 +405,11 @@ class Shard:
         engine_count = self._capacity.engine_count.get_maximum()
         max_live_count = self.limits.live_programs_per_engine * max(engine_count, 1)
         is_attaching = self._enrolment.is_attaching(now)
-        self.programs.evict_idle(
-            math.inf if is_attaching else max_live_count, self._stalls.stalled_at, now
-        )
+        self.programs.evict_idle(math.inf if is_attaching else max_live_count, now)
 
-    def expire_programs(self, updated_before_unix_s: int, clock_lead_s: int = 0) -> None:
-        """Delete some of the idle and dormant programs last changed before the given time.
-
-        The shard's clock is `clock_lead_s` ahead of the clock of that time. Later outages of the
-        shard move that time back by their duration.
-        """
-        self._retention.expire_programs(updated_before_unix_s, clock_lead_s, self._ticked_at)
+    def expire_programs(self, retention_s: float) -> None:
+        """Delete some of the programs that have been inactive for `retention_s` of uptime."""
+        self._retention.expire_programs(retention_s, self._ticked_at)
 
     def take_lookup(self) -> PendingLookup | None:
         """Return keys for `Store.are_keys_absent`. The driver must call `complete_lookup`."""
@@ -449,9 +451,9 @@ class Shard:
             had_servers=self.hosts.had_servers,
             context_tokens=self._capacity.context_tokens.get_maximum(),
             context_lost_at=self._capacity.context_tokens.get_superseded_time(),
-            commit_stalled_at=self._stalls.stalled_at,
             time_scale=self._time_scale,
-            outages=self._outages.intervals,
+            legacy_outages=self.retention_clock.legacy_outages,
+            unreported_attempts=tuple(self._usage.unreported_attempts.values()),
         )
         return log.build_batch(transaction, self.programs.live, shard_record, wall_time)
 
@@ -462,7 +464,6 @@ class Shard:
         self.counters.commits += 1
         self._lookups.observe_commit(transaction)
         self.statistics.record_commit_end(now)
-        self._stalls.record_commit_end(now)
         if self._commits.in_flight:
             self.statistics.commit_started_at = self._commits.in_flight[0].started_at
         self._commits.reads.requeue(transaction.reads[len(results) :])

@@ -129,6 +129,8 @@ class Program(msgspec.Struct, gc=False, eq=False):
     """For each call that a retry has claimed, the generated call ID of the latest such retry."""
     sent_result_count: int = 0
     """Its results that can still be abandoned. Until then, no second copy of it is loaded."""
+    active_uptime_s: float | None = None
+    """The retention clock at its last activity. None stands for the time of its next commit."""
 
     def expects_calls(self) -> bool:
         return not (self.is_finished or (self.has_ended and self.is_inferred))

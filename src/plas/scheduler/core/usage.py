@@ -1,15 +1,25 @@
 """A shard's durable totals per tenant. The commit that settles work also logs its totals."""
 
+from collections.abc import Container
 from copy import copy
 
 from msgspec.structs import replace
 
 from plas.protocol.calls import Call
+from plas.protocol.engines import Finished
 from plas.protocol.usage import TenantUsage, UsageRecord, select_latest
 from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.log.records import UnreportedAttempt
 
 UsageKey = tuple[int, str]
 """The `origin` and `tenant` of a `UsageRecord`."""
+
+
+def compute_charge_us(report: Finished, ceiling_us: int) -> int:
+    """Return an upper bound of the work of an attempt with `ceiling_us`."""
+    if report.outcome == "lost":
+        return ceiling_us
+    return report.service_us + report.unconfirmed_service_us
 
 
 class UsageTotals:
@@ -18,6 +28,8 @@ class UsageTotals:
     ) -> None:
         self.origin = origin
         self.records = records
+        self.unreported_attempts: dict[int, UnreportedAttempt] = {}
+        """By attempt ID. They are logged, so that the next owner counts their last reports."""
         self._commits = commits
         self._model = ""
 
@@ -39,9 +51,26 @@ class UsageTotals:
             usage.cached_tokens += result.cached_tokens
             usage.output_tokens += result.output_tokens
 
-    def add_service(self, tenant: str, service_us: int) -> None:
-        if service_us:
-            self._mark_changed((self.origin, tenant)).usage.service_us += service_us
+    def add_service(self, tenant: str, service_us: int, charge_us: int) -> None:
+        """Count the reported `service_us` of work that cannot have exceeded `charge_us`."""
+        if service_us or charge_us:
+            usage = self._mark_changed((self.origin, tenant)).usage
+            usage.service_us += service_us
+            usage.unreported_service_us += max(0, charge_us - service_us)
+
+    def add_last_report(self, report: Finished) -> None:
+        """Count the rest of the work of one of the `unreported_attempts`."""
+        if (item := self.unreported_attempts.pop(report.attempt_id, None)) is not None:
+            counted_us = item.attempt.service_us
+            charge_us = compute_charge_us(report, item.attempt.ceiling_us) - counted_us
+            self.add_service(item.tenant, max(0, report.service_us - counted_us), max(0, charge_us))
+
+    def expire_unreported_attempts(self, incarnation: int, held_ids: Container[int] = ()) -> None:
+        """The host `incarnation` will report only the attempts with `held_ids`."""
+        for attempt_id, item in list(self.unreported_attempts.items()):
+            if item.attempt.incarnation == incarnation and attempt_id not in held_ids:
+                del self.unreported_attempts[attempt_id]
+                self.add_service(item.tenant, 0, item.attempt.ceiling_us - item.attempt.service_us)
 
     def find_record(self, tenant: str) -> UsageRecord | None:
         return self.records.get((self.origin, tenant))

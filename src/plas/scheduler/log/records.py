@@ -4,7 +4,6 @@ They are opaque msgpack values to the store, and part of the schema version: a n
 last and has a default.
 """
 
-import math
 import struct
 from typing import Generic, TypeVar
 
@@ -17,6 +16,9 @@ from plas.protocol.usage import UsageRecord
 PromptLocation = tuple[int, int, int]
 """The commit that logged a call's text, and the offset and length in that commit's prompts."""
 PACKED_LOCATION = struct.Struct("<QII")
+
+Outages = tuple[tuple[float, float], ...]
+"""The start and end of each interval in which a shard could not serve, in ascending order."""
 
 State = TypeVar("State")
 
@@ -156,8 +158,10 @@ class ProgramRecord(Record):
     model_names: tuple[str, ...] = ()
     abandonments: list[AbandonmentRecord] = []
     claimants: dict[str, str] = {}
-    last_active_at: float | None = None
+    reserved_time: float | None = None
+    """Store schemas 12 to 14 have a value in this position."""
     resubmission_hashes: tuple[bytes, ...] = ()
+    active_uptime_s: float | None = None
     members: list[MemberRecord] = []
     """In the order of their first calls. Empty before store schema 15."""
     alias_models: dict[str, str] = {}
@@ -225,6 +229,13 @@ class LostHost(Record):
     """The engines of the cell's responsive hosts just before the loss."""
 
 
+class UnreportedAttempt(Record):
+    """An attempt whose program has left the shard before the engine's last report."""
+
+    tenant: str
+    attempt: AttemptRecord
+
+
 class PoolRecord(Record):
     """What a shard's next owner must know of one model's engines and usage."""
 
@@ -253,16 +264,17 @@ class ShardRecord(Record):
     """The longest context among the shard's recent engines."""
     context_lost_at: float | None = None
     """The model time at which the last engine with `context_tokens` left, if it has."""
-    commit_stalled_at: float = -math.inf
-    """The latest model time at which a commit was stalled. Retention counts from then."""
+    reserved: float = 0.0
+    """Store schemas 12 to 14 have a value in this position."""
     purge_number: int = 0
     """The `Compaction.purge_number`, so that the next owner completes a purge."""
     peak_node_counts: dict[str, int] = {}
     """By role, the most schedulers and gateways that have run in the cell at once."""
     time_scale: float = 0.0
     """That of the writer, whose model times the log holds. It is 0 before release 0.4.0."""
-    outages: tuple[tuple[float, float], ...] = ()
-    """The `OutageHistory.intervals`."""
+    legacy_outages: Outages = ()
+    """Those of `RetentionClock`."""
+    unreported_attempts: tuple[UnreportedAttempt, ...] = ()
     pools: tuple[PoolRecord, ...] = ()
     """Empty before store schema 15, whose only pool has the fields of the same names above."""
 
@@ -293,6 +305,8 @@ class CommitRecord(Record, Generic[State]):
     """`Policy.save_state`, every few seconds and in the first commit of a compaction."""
     exported_retries: dict[str, list[bytes]] = {}
     """The changes of `ExportedRetries`, and all of it in the first commit of a compaction."""
+    uptime_s: float | None = None
+    """That of `RetentionClock`. It is None before store schema 15."""
     policy_states: dict[str, bytes] = {}
     """By model. It replaces `policy_state` from store schema 15 on."""
     ceded_keys: CededKeysRecord | None = None

@@ -39,6 +39,8 @@ class Replay:
         self.compaction_starts: list[CompactionStart] = []
         self.shard: ShardRecord | None = None
         self.written_at: float | None = None
+        self.uptime_s: float | None = None
+        self.has_commits = False
         self.policy_state = b""
         self.exported_retries: dict[str, list[bytes]] = {}
         self.usage: dict[UsageKey, UsageRecord] = {}
@@ -46,7 +48,8 @@ class Replay:
         for record in map(_decode_commit_record, records):
             self.compaction_starts = record.compaction_starts or self.compaction_starts
             self.shard = record.shard or self.shard
-            self.written_at = record.written_at
+            self.written_at, self.uptime_s = record.written_at, record.uptime_s
+            self.has_commits = True
             self.policy_state = record.policy_state or self.policy_state
             self.exported_retries |= record.exported_retries
             for usage in record.usage:
@@ -54,14 +57,6 @@ class Replay:
             for entry in record.changes + record.snapshots:
                 _apply_entry(programs, entry)
         self.snapshots = {key: _build_snapshot(key, program) for key, program in programs.items()}
-
-    def get_idle_s(self, key: str) -> float:
-        """Return the wall seconds of retention that program `key` had used at the last commit."""
-        last_active_at = self.snapshots[key].record.last_active_at
-        if last_active_at is None or self.written_at is None or self.shard is None:
-            return 0.0
-        idle_s = self.written_at - max(last_active_at, self.shard.commit_stalled_at)
-        return max(0.0, idle_s) / self.shard.time_scale
 
 
 def _apply_entry(programs: dict[str, _LoggedProgram], entry: Entry[msgspec.Raw]) -> None:

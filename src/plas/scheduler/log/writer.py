@@ -26,6 +26,7 @@ from plas.scheduler.log.records import (
     ShardRecord,
 )
 from plas.scheduler.log.replay import Replay
+from plas.scheduler.log.retention_clock import RetentionClock
 from plas.store.interface import Acquisition, Batch, ProgramStatus, PromptReference
 
 # Limits on what one commit copies, so that it stays short. Evictions happen only once per tick.
@@ -40,6 +41,8 @@ result at once, and it is needed only if the owner and the engine's host fail to
 SAVE_INTERVAL_S = 5.0
 """Wall seconds between two saves of the policy's state. A shard with a live program commits at
 least this often, so that its next owner can compare their clocks."""
+MAX_UNLOGGED_UPTIME_S = 60.0
+"""A takeover of an idle shard sets its retention clock back by at most this much."""
 
 
 class LogWriter:
@@ -50,6 +53,7 @@ class LogWriter:
         shard: int,
         acquisition: Acquisition,
         replay: Replay,
+        retention_clock: RetentionClock,
         limits: LogLimits,
         time_scale: float,
         now: float,
@@ -65,6 +69,8 @@ class LogWriter:
         )
         self._compaction.purge_number = replay.shard.purge_number if replay.shard else 0
         self.exported_retries = ExportedRetries(replay.exported_retries)
+        self._retention_clock = retention_clock
+        self._logged_uptime_s = retention_clock.uptime_s
         self._shard = shard
         self._time_scale = time_scale
         self._epoch = acquisition.epoch
@@ -83,6 +89,9 @@ class LogWriter:
         """Return whether the shard must commit even if its transaction is empty."""
         self._compaction.start_purge_if_due(now)
         is_save_due = now >= self._next_save_at and bool(self._live_keys)
+        is_save_due |= (
+            self._retention_clock.uptime_s >= self._logged_uptime_s + MAX_UNLOGGED_UPTIME_S
+        )
         return is_save_due or self._evicted_bytes > 0 or self._compaction.needs_commit(now)
 
     def require_log_start(self, commit_number: int) -> None:
@@ -113,6 +122,7 @@ class LogWriter:
         now: float,
     ) -> Batch:
         batch = Batch(self._shard, self._epoch, transaction.number)
+        batch.uptime_s = self._logged_uptime_s = self._retention_clock.uptime_s
         batch.prompts = b"".join(transaction.prompts)
         batch.results = [(id_, encode_record(call)) for id_, call in transaction.results]
         batch.reads = [pending.read for pending in transaction.reads]
@@ -145,6 +155,7 @@ class LogWriter:
             transaction.started_at,
             policy_state,
             self.exported_retries.take_changes(has_started),
+            batch.uptime_s,
         )
         self._shard_record = shard_record
         batch.record = encode_record(commit_record)
@@ -160,8 +171,8 @@ class LogWriter:
             if not program.is_live:
                 self._live_keys.pop(key, None)
                 _write_dormant_program(batch, program)
-                if idle_s := transaction.idle_durations_s.get(key):
-                    batch.idle_durations_s[key] = idle_s / self._time_scale
+                if program.active_uptime_s is not None and program.expects_calls():
+                    batch.idle_durations_s[key] = batch.uptime_s - program.active_uptime_s
                 # The summaries locate this commit's prompts, which a backup must keep.
                 summaries = [] if program.is_finished else transaction.summaries.get(key) or []
                 entries.append(Entry(key, None, False, summaries))
@@ -339,5 +350,5 @@ def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
         resubmission_hashes=program.resubmission_hashes,
         abandonments=list(program.abandonments.values()),
         claimants=program.claimants,
-        last_active_at=program.last_active_at,
+        active_uptime_s=program.active_uptime_s,
     )

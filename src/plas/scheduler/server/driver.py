@@ -57,6 +57,7 @@ MAX_BACKLOG_BYTES = 128 << 20
 REQUEST_OVERHEAD_BYTES = 1024
 EXPIRY_INTERVAL_TICKS = 8
 STORE_STATUS_INTERVAL_S = 1.0
+GATEWAY_ROLES: tuple[PeerRole, ...] = ("gateway", "remote")
 FOLLOW_UP_TYPES = (Unsubscribe, SupplyPrompt)
 """These requests have no reply, and their ID is that of a waiting request."""
 
@@ -284,7 +285,7 @@ class SchedulerServer:
 
     def _tick_shards(self, expires_programs: bool) -> None:
         now, retention_s = self.read_clock(), self._config.retention_s
-        self._wall_clock.record_lead(retention_s)
+        is_reachable = self._has_store() and any(map(self.count_responsive_peers, GATEWAY_ROLES))
         self._peers.update_slow_peers()
         self._host_registry.expire_hosts(self._wall_clock.get_time())
         self._departures.update(self._peers.pings, self.scheduler_addresses, time.monotonic())
@@ -295,12 +296,12 @@ class SchedulerServer:
             shard.waiters.silent_peers = self._peers.silent_peers
             shard.hosts.renews_leases = self._has_store()
             shard.hosts.mark_slow_links(self._peers.slow_peers)
-            shard.tick(now)
+            shard.tick(now, is_reachable)
             if self.restored_at_ms:
                 shard.purge_stale_programs()
             self._send_output(shard)
             if expires_programs and retention_s is not None:
-                shard.expire_programs(*self._wall_clock.compute_expiry_cutoff(retention_s))
+                shard.expire_programs(retention_s)
 
     async def poll_store_status(self) -> None:
         while True:
@@ -411,6 +412,7 @@ class SchedulerServer:
             self.slot_maps.current.version,
             time.monotonic(),
             has_store=self._has_store(),
+            has_gateway=self.count_responsive_peers("gateway") > 0,
             restored_at_ms=self.restored_at_ms,
             commit_numbers={shard.index: shard.commit_number for shard in shards},
         )

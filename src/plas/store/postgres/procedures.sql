@@ -158,7 +158,7 @@ BEGIN
     END IF;
     IF batch['programs'] <> '[]' THEN
         INSERT INTO programs
-        SELECT date_part('epoch', now())
+        SELECT batch['uptime_s']::double precision
                 - coalesce((batch['idle_durations_s'] -> (item ->> 2))::double precision, 0),
             batch_shard, (item -> 3)::smallint, item ->> 2, get_slice(data, item),
             compute_checksums(get_slice(data, item))

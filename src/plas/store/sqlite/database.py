@@ -302,7 +302,7 @@ class SqliteDatabase:
         return CommitStatus.COMMITTED
 
     def _apply_batch(self, batch: Batch) -> None:
-        shard, now = batch.shard, float(self._clock())
+        shard, now = batch.shard, float(batch.uptime_s)
         log_rows = [(shard, batch.number, RECORD_CHUNK, batch.record, b"")] + [
             (shard, batch.number, chunk, b"", batch.prompts[offset : offset + CHUNK_BYTES])
             for chunk, offset in enumerate(range(0, len(batch.prompts), CHUNK_BYTES))

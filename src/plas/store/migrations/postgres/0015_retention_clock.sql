@@ -1,0 +1,1 @@
+-- `programs.updated_at` is now on its shard's retention clock, which starts at Unix time.
