@@ -83,6 +83,8 @@ class SlotMap(Message):
     """The number of slots when the last resize ended. Their shards have all stored its map."""
     skipped_versions: list[tuple[int, int]] = []
     """For each restore in this map's history, the versions before and after it raised the map."""
+    min_map_versions: dict[int, int] = {}
+    """By cell, a version that its store has recorded. A store with an earlier map has lost data."""
 
     def has_skipped(self, other: "SlotMap") -> bool:
         """Return whether `other` is no predecessor, but of a history that a restore abandoned."""
