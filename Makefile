@@ -6,13 +6,16 @@ PIP_INSTALL = .venv/bin/python -m pip install --quiet --constraint requirements.
 
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(CURDIR)/.tools/agents/bin:$(PATH)
 
-.PHONY: demo test lint format install tools lock
+.PHONY: demo test test-sglang lint format install tools sglang lock
 
 demo: install
 	.venv/bin/plas demo
 
 test: .venv/.dev-installed tools
-	.venv/bin/pytest --numprocesses $(JOBS) --dist worksteal --durations 10 $(PYTEST_ARGUMENTS)
+	.venv/bin/pytest --numprocesses $(JOBS) --dist worksteal --durations 10 --ignore tests/sglang $(PYTEST_ARGUMENTS)
+
+test-sglang: .venv/.dev-installed sglang
+	.venv/bin/pytest tests/sglang $(PYTEST_ARGUMENTS)
 
 lint: .venv/.dev-installed
 	.venv/bin/ruff format --check .
@@ -27,6 +30,8 @@ format: .venv/.dev-installed
 install: .venv/.installed
 
 tools: .tools/.installed
+
+sglang: .tools/sglang/.installed
 
 lock:
 	$(PYTHON) -m venv --clear build/lock
@@ -47,4 +52,9 @@ lock:
 
 .tools/.installed: scripts/install-tools.sh scripts/install-vllm.sh | .venv/pyvenv.cfg
 	scripts/install-tools.sh .tools
+	touch $@
+
+.tools/sglang/.installed: scripts/install-sglang.sh
+	rm -rf .tools/sglang
+	scripts/install-sglang.sh .tools/sglang
 	touch $@

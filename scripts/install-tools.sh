@@ -40,8 +40,10 @@ if [ -n "$debian_packages" ]; then
 fi
 
 if [ -n "$conda" ]; then
-    if [ -d "$tools/conda-meta" ]; then action=install; else action=create && rm -rf "$tools"; fi
-    "$conda" "$action" --yes --quiet --prefix "$tools" --override-channels --channel conda-forge \
+    # `create` needs an empty directory, and this one can already hold SGLang.
+    mkdir -p "$tools/conda-meta"
+    touch "$tools/conda-meta/history"
+    "$conda" install --yes --quiet --prefix "$tools" --override-channels --channel conda-forge \
         "postgresql=18" etcd "llama.cpp=*=cpu*" nginx prometheus
 else
     mkdir -p "$tools/bin"
