@@ -77,6 +77,8 @@ class EngineSpec(msgspec.Struct, array_like=True, gc=False):
     """A step takes at least this share of its predicted time. It is 0 for an unmeasured server."""
     is_guest: bool = False
     """The server belongs to another shard, and gets only calls that overflow this one's engines."""
+    cell: int = 0
+    """That of its host. The engine can serve the shards of any cell."""
 
 
 class Command(Message):
@@ -326,6 +328,19 @@ class EngineStatus(Report):
     """The part of `waiting_count` that is such streams of the engine's own shard."""
 
 
+class EngineShare(Report):
+    """The part of an engine that one shard has. Without this report, it has the whole engine."""
+
+    fraction: float = 1.0
+    """Of the limit on active programs and of the time for promoted calls. They add up to 1."""
+    shard_count: int = 1
+    is_borrowed: bool = False
+    """Another shard is the engine's primary shard, which counts it in the statistics."""
+    other_call_count: int = 0
+    other_tokens: int = 0
+    """The attempts of the other shards, and their prompt tokens."""
+
+
 class ContextOffered(Report):
     """The engine holds the first `token_count` tokens of the prompt of an `OfferContext`."""
 
@@ -371,6 +386,17 @@ class Drained(Command):
     """The engine has no open attempt and has left the shard."""
 
 
+class AttachEngine(Command):
+    """Let the shard with the address `target` use the engine too."""
+
+    target: tuple[int, int]
+    is_primary: bool
+
+
+class DetachEngine(Command):
+    """Drain the engine from this shard, unless no other shard can use it."""
+
+
 class EngineFailed(Report):
     """The engine has left the shard, and its open attempts are lost."""
 
@@ -396,8 +422,11 @@ EngineCommand = (
     | LoadContext
 )
 EngineReport = Progress | Finished | EngineStatus | ContextOffered | PromptCounted
+AttachmentCommand = AttachEngine | DetachEngine
 HostCommand = EngineCommand | Acknowledge | DrainStarted | Drained | Poll | CountPrompt
-HostReport = EngineReport | EngineJoined | EngineDraining | EngineFailed | Snapshot | Polled
+HostReport = (
+    EngineReport | EngineJoined | EngineShare | EngineDraining | EngineFailed | Snapshot | Polled
+)
 
 
 class Hello(Message):
@@ -408,6 +437,15 @@ class Hello(Message):
     incarnation: int
     """Random per start of the host process."""
     generation: int
+
+
+class PoolClaim(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """What a shard tells the hosts about one model."""
+
+    slots_per_engine: float = 0.0
+    """Its slots of active programs, over its engines. It sets `EngineShare.fraction`."""
+    fleet_engine_count: int = 0
+    """The model's engines that can serve, as far as the shard knows."""
 
 
 class CommandFrame(Message):
@@ -422,6 +460,8 @@ class CommandFrame(Message):
     commands: list[HostCommand]
     context_tokens: int = 0
     """The longest context of the shard's own engines, or 0 if it has none."""
+    pools: dict[str, PoolClaim] | None = None
+    """By model. Only heartbeats have it."""
 
 
 class ReportFrame(Message):

@@ -1,0 +1,66 @@
+"""Messages between each scheduler and the balancer, which assigns engines to shards.
+
+All of it is soft state. A lost, repeated or outdated message can only delay a balance.
+"""
+
+import msgspec
+
+from plas.protocol.base import Message
+from plas.protocol.slots import ShardAddress
+
+ANY_MODEL = ""
+"""The key of an empty `PoolReport` that accepts every model, because none has a name yet."""
+
+
+class AttachedEngine(msgspec.Struct, array_like=True, gc=False):
+    name: str
+    cell: int
+    """That of its host."""
+    speed: float | None
+    """None for a real server that has not been measured."""
+    context_tokens: int
+    is_server: bool = False
+    is_borrowed: bool = False
+
+
+class PoolReport(msgspec.Struct, array_like=True, gc=False):
+    engines: list[AttachedEngine] = []
+    """Those that can serve now."""
+    demand: float = 0.0
+    """How many such engines the pool's queued and running calls would fill."""
+
+
+class ShardReport(msgspec.Struct, array_like=True, gc=False):
+    shard: ShardAddress
+    pools: dict[str, PoolReport]
+    """By model."""
+
+
+class LoadReport(Message):
+    """A scheduler sends this periodically, and the balancer answers with a `BalancerReply`."""
+
+    shards: list[ShardReport]
+
+
+class Order(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """A change that the owner of `shard`, which has the engine, passes to the engine's host."""
+
+    shard: ShardAddress
+    engine_name: str
+    target: ShardAddress | None = None
+    """The shard to attach the engine to, or None to detach it from `shard`."""
+    is_primary: bool = False
+
+
+class ModelSummary(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """The engines of one model that can serve now, in the whole fleet."""
+
+    engine_count: int = 0
+    context_tokens: int = 0
+    """The longest of their contexts."""
+    has_servers: bool = False
+
+
+class BalancerReply(Message):
+    models: dict[str, ModelSummary]
+    orders: list[Order]
