@@ -2,6 +2,7 @@
 
 from dataclasses import make_dataclass
 
+import msgspec
 import pytest
 
 from plas.client.compression import CallEncoder
@@ -40,20 +41,31 @@ def test_unknown_field_of_a_native_tool_is_rejected(http, fields, path):
     assert f"`tools[0].{path}`" in response.text
 
 
-@pytest.mark.parametrize("content", [b"output", [{"type": "text", "text": b"output"}]])
-def test_sdk_does_not_encode_text_as_base64(content):
-    with pytest.raises(TypeError, match="must be str, not bytes"):
-        CallEncoder().encode_call(CallRequest([USER | {"content": content}]))
-
-
-def test_sdk_does_not_encode_tool_arguments_as_base64():
-    tool_call = {"id": "a", "function": {"name": "f", "arguments": b"{}"}}
-    with pytest.raises(TypeError, match="must be str, not bytes"):
-        CallEncoder().encode_call(CallRequest([{"role": "assistant", "tool_calls": [tool_call]}]))
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only dicts are checked")
-def test_sdk_does_not_encode_the_text_of_a_dataclass_as_base64():
-    message = make_dataclass("Message", ["role", "content"])("user", b"output")
-    with pytest.raises(TypeError):
+@pytest.mark.parametrize(
+    ("message", "field"),
+    [
+        (USER | {"content": b"output"}, "content"),
+        (USER | {"content": [{"type": "text", "text": bytearray(b"output")}]}, "text"),
+        (USER | {"content": [{"type": "image_url", "image_url": {"url": b"PNG"}}]}, "url"),
+        (USER | {"tool_calls": [{"function": {"arguments": memoryview(b"{}")}}]}, "arguments"),
+        (USER | {"reasoning": b"thought"}, "reasoning"),
+        (USER | {"reasoning_content": b"thought"}, "reasoning_content"),
+        (USER | {"refusal": b"no"}, "refusal"),
+        (make_dataclass("Message", ["role", "content"])("user", b"output"), "content"),
+        (msgspec.defstruct("Message", ["role", "content"])("user", b"output"), "content"),
+    ],
+)
+def test_sdk_does_not_encode_text_as_base64(message, field):
+    with pytest.raises(TypeError, match=f"`{field}` must be str, not"):
         CallEncoder().encode_call(CallRequest([message]))
+
+
+def test_sdk_does_not_encode_a_tool_description_as_base64():
+    tool = {"type": "function", "function": {"name": "f", "description": b"text"}}
+    with pytest.raises(TypeError, match="`description` must be str, not bytes"):
+        CallEncoder().encode_call(CallRequest([USER], tools=[tool]))
+
+
+def test_sdk_encodes_a_file_as_base64():
+    part = {"type": "file", "file": {"file_data": b"output"}}
+    assert b"b3V0cHV0" in CallEncoder().encode_call(CallRequest([USER | {"content": [part]}]))[0]

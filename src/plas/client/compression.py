@@ -8,7 +8,10 @@ from plas.protocol.multiplex import MAX_COMPRESSION_RATIO, CompressedSpan, Reque
 
 MIN_COMPRESSED_BYTES = 256
 BODY_PREFIX = b'{"messages":'
+BASE64_FIELDS = ("data", "file_data")
+"""The fields of audio and file parts that hold base64."""
 
+_BINARY_TYPES = (bytes, bytearray, memoryview)
 _encode_json = msgspec.json.Encoder().encode
 
 
@@ -20,8 +23,8 @@ class CallEncoder:
 
     def encode_call(self, request: CallRequest) -> tuple[bytes, CompressedSpan | None]:
         """Return `Request.body` and `Request.compressed_span`."""
+        _reject_binary_text(msgspec.to_builtins(request, builtin_types=_BINARY_TYPES), "request")
         messages = _encode_json(request.messages)
-        _reject_binary_text(request.messages)
         fields = _encode_json(msgspec.structs.replace(request, messages=()))
         suffix = fields.removeprefix(BODY_PREFIX + b"[]")
         if len(messages) >= MIN_COMPRESSED_BYTES:
@@ -31,18 +34,17 @@ class CallEncoder:
         return BODY_PREFIX + messages + suffix, None
 
 
-def _reject_binary_text(items: object) -> None:
-    """Raise `TypeError` if a message, content part or tool call has bytes as its text.
-
-    msgspec encodes bytes as base64, which is correct only for fields such as `file_data`.
-    """
-    for item in items if isinstance(items, (list, tuple)) else ():
-        if isinstance(item, dict):
-            text = item.get("content") or item.get("text") or item.get("arguments")
-            if isinstance(text, (bytes, bytearray, memoryview)):
-                raise TypeError(f"the text of a message must be str, not {type(text).__name__}")
-            _reject_binary_text(text)
-            _reject_binary_text(item.get("tool_calls") or [item.get("function")])
+def _reject_binary_text(value: object, field: object) -> None:
+    """Raise `TypeError` for bytes outside `BASE64_FIELDS`, since JSON encodes them as base64."""
+    if isinstance(value, dict):
+        for name, item in value.items():
+            if type(item) is not str:
+                _reject_binary_text(item, name)
+    elif isinstance(value, (list, tuple)):
+        for item in value:
+            _reject_binary_text(item, field)
+    elif isinstance(value, _BINARY_TYPES) and field not in BASE64_FIELDS:
+        raise TypeError(f"`{field}` must be str, not {type(value).__name__}")
 
 
 def decompress_request(request: Request) -> Request:
