@@ -8,6 +8,7 @@ import pytest
 from plas.protocol import calls
 from plas.protocol.chat import decompress_content
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX
+from tests.gateway.scripted import build_call
 
 USER = {"role": "user", "content": "a"}
 TEXT = {"type": "text", "text": "text"}
@@ -129,3 +130,22 @@ def test_unlimited_token_field_keeps_the_other_limit(scripted, max_tokens, max_c
     request = scripted.send("POST", "/v1/chat/completions", {"messages": [USER]} | limits)
     scripted.owner.send_call(submit := scripted.owner.receive(calls.Submit))
     assert (request.read_json()[0], submit.sampling.max_tokens) == (200, 2)
+
+
+@pytest.mark.parametrize("created_tokens", [0, 5, 6])
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_client_that_ignores_a_final_0_gets_the_prompts_size(scripted, created_tokens, is_cached):
+    request = scripted.send("POST", "/v1/messages", {"messages": [USER], "stream": True})
+    submit = scripted.owner.receive(calls.Submit)
+    scripted.owner.send(calls.Admitted(submit.request_id, submit.call_id, 12))
+    scripted.owner.send_text(submit, 0, "a")
+    details = {"prompt_tokens_details": {"created_cache_tokens": created_tokens}}
+    call = build_call(text="a", details=json.dumps(details).encode())
+    call.cached_tokens = call.prompt_tokens - created_tokens if is_cached else 4
+    scripted.owner.send(calls.CallState(submit.request_id, call))
+    start, *_, delta, _ = (
+        json.loads(event.partition("data: ")[2]) for event in request.read_remaining_events()
+    )
+    usage = start["message"]["usage"] | {name: n for name, n in delta["usage"].items() if n}
+    assert sum(usage.values()) == call.prompt_tokens + call.output_tokens
+    assert abs(usage["cache_creation_input_tokens"] - created_tokens) <= 1

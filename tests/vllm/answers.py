@@ -121,13 +121,15 @@ def request_message(client, url, case, is_streamed):
     if error := describe_error(status, events):
         return error
     message = merge_message_events(events) if is_streamed else events[0]
-    blocks = message["content"]
+    blocks, usage = message["content"], message["usage"]
+    # A stream reports at least one of these tokens as `input_tokens`.
+    usage["input_tokens"] += usage.pop("cache_creation_input_tokens")
     return {
         "content": "".join(block.get("text", "") for block in blocks),
         "reasoning": "".join(block.get("thinking", "") for block in blocks),
         "tool_calls": [(block["name"], block["input"]) for block in blocks if "input" in block],
         "finish_reason": message["stop_reason"],
-        "usage": message["usage"],
+        "usage": usage,
     }
 
 
@@ -148,8 +150,7 @@ def merge_message_events(events):
 
 
 def convert_to_message(answer):
-    usage, details = answer["usage"], answer["usage"]["prompt_tokens_details"]
-    created_tokens = details.get("created_cache_tokens", 0)
+    usage = answer["usage"]
     stop_reason = "tool_use" if answer["tool_calls"] else "end_turn"
     return {
         "content": answer["content"],
@@ -157,9 +158,8 @@ def convert_to_message(answer):
         "tool_calls": [(name, decode_input(arguments)) for name, arguments in answer["tool_calls"]],
         "finish_reason": "max_tokens" if answer["finish_reason"] == "length" else stop_reason,
         "usage": {
-            "input_tokens": usage["prompt_tokens"] - created_tokens,
+            "input_tokens": usage["prompt_tokens"],
             "cache_read_input_tokens": 0,
-            "cache_creation_input_tokens": created_tokens,
             "output_tokens": usage["completion_tokens"],
         },
     }

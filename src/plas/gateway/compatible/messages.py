@@ -136,7 +136,7 @@ class MessageRenderer(Renderer):
 
     def _render_final_events(self, call: Call) -> bytes:
         stop = {"stop_reason": _get_stop_reason(call), "stop_sequence": call.stop_sequence}
-        delta = _render_event("message_delta", delta=stop, usage=_build_usage(call))
+        delta = _render_event("message_delta", delta=stop, usage=_build_final_usage(call))
         return self._stop_block() + delta + _render_event("message_stop")
 
     def _repair_arguments(self, arguments: str) -> str:
@@ -223,6 +223,18 @@ def _build_usage(call: Call) -> MessageUsage:
     created_tokens = get_token_count(details, "created_cache_tokens") or 0
     other_tokens = max(0, call.prompt_tokens - call.cached_tokens - created_tokens)
     return MessageUsage(other_tokens, call.cached_tokens, call.output_tokens, created_tokens)
+
+
+def _build_final_usage(call: Call) -> MessageUsage:
+    """Claude Code ignores an `input_tokens` of 0, and keeps the estimate of `message_start`."""
+    usage = _build_usage(call)
+    if not usage.input_tokens:
+        if usage.cache_creation_input_tokens:
+            usage.cache_creation_input_tokens -= 1
+        elif usage.cache_read_input_tokens:
+            usage.cache_read_input_tokens -= 1
+        usage.input_tokens = 1
+    return usage
 
 
 def _build_tool_use(tool_call: ToolCall) -> ToolUseBlock:
