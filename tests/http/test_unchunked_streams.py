@@ -1,7 +1,10 @@
 """An HTTP/1.0 stream ends with its connection, so only a complete one may close in order."""
 
+from contextlib import nullcontext
+
 import pytest
 
+from plas.gateway.http.exchange import HttpError
 from tests.http import test_server
 from tests.http.background import wait_until
 from tests.http.test_tls_output import listen_with_tls
@@ -28,15 +31,15 @@ def test_close_is_a_reset_until_the_stream_has_ended(start_server, is_complete):
                 response.read()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HTTP/1.0 has no chunks")
-def test_tls_stream_is_not_delimited_by_a_close(start_server, tmp_path):
-    """Under TLS, nginx takes even a reset for the end of such a stream."""
+@pytest.mark.parametrize(
+    ("version", "has_tls", "is_rejected"),
+    [(b"1.0", True, True), (b"1.1", True, False), (b"1.0", False, False)],
+)
+def test_tls_stream_needs_chunks(start_server, tmp_path, version, has_tls, is_rejected):
+    """Under TLS, nginx takes even a reset for the end of a stream without chunks."""
     server = start_server()
-    with listen_with_tls(server, tmp_path)() as client:
-        client.sendall(b"GET /hold HTTP/1.0\r\n\r\n")
+    with (listen_with_tls(server, tmp_path) if has_tls else server.connect)() as client:
+        client.sendall(b"GET /hold HTTP/%b\r\n\r\n" % version)
         wait_until(lambda: server.held_exchanges)
-        [exchange] = server.held_exchanges
-        server.loop.call(exchange.start_stream)
-        server.loop.call(exchange.write, b"text")
-        response = client.recv(4096)
-    assert b"chunked" in response or not response.startswith(b"HTTP/1.1 200")
+        with pytest.raises(HttpError, match="needs HTTP") if is_rejected else nullcontext():
+            server.loop.call(server.held_exchanges[0].check_stream_support)

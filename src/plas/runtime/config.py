@@ -79,6 +79,10 @@ class GatewaySettings(Settings, frozen=True):
     """Logs one line per request, without text. It is off because a line costs about 25 us of CPU
     time and 300 bytes of disk. Turn it on to audit or trace requests. See
     journal/gateway-limits.md."""
+    omit_web_search: bool = False
+    """Drops the `web_search` tool that Codex adds by default, instead of answering 400. It is off
+    because the model then cannot search, and the client is not told. Turn it on if you cannot
+    configure the clients. See journal/gateway-prompt-fidelity.md."""
     min_compressed_bytes: Annotated[int, msgspec.Meta(ge=0)] | None = None
     """A call's new text is stored uncompressed if it is shorter. The store chooses the default."""
 

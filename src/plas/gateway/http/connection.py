@@ -110,10 +110,13 @@ class HttpConnection(asyncio.Protocol):
     def eof_received(self) -> None:
         self._has_received_eof = True
 
+    def has_tls(self) -> bool:
+        return self._transport.get_extra_info("sslcontext") is not None
+
     def write(self, data: bytes) -> None:
         if not self._transport.is_closing():
             is_large = len(data) > TLS_WRITE_BYTES
-            if self._tls_output or (is_large and self._transport.get_extra_info("sslcontext")):
+            if self._tls_output or (is_large and self.has_tls()):
                 self._tls_output += data
                 self._write_tls_output()
             else:

@@ -139,6 +139,9 @@ class Exchange(ABC):
         """Return how long a long poll can stay silent on this exchange."""
         return math.inf
 
+    def check_stream_support(self) -> None:  # noqa: B027
+        """Raise `HttpError` if the client could take a broken stream for a complete one."""
+
     @abstractmethod
     def respond(
         self, status: int, body: bytes, content_type: bytes = JSON, headers: bytes = b""

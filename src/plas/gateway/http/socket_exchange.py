@@ -48,6 +48,12 @@ class SocketExchange(Exchange):
         )
         connection.end_exchange(self)
 
+    def check_stream_support(self) -> None:
+        """An HTTP/1.0 stream ends with its connection. Under TLS, nginx takes a reset for that."""
+        if not self.is_chunked and self.connection is not None and self.connection.has_tls():
+            message = "a stream over TLS needs HTTP/1.1; in nginx, set `proxy_http_version 1.1`"
+            raise HttpError(505, "http_version_not_supported", message)
+
     def start_stream(self, headers: bytes = b"", data: bytes = b"") -> None:
         if (connection := self.connection) is None:
             return
