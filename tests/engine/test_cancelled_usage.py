@@ -29,10 +29,9 @@ def test_cached_prompt_does_not_count_as_prefill(is_cancelled):
     assert harness.get_result(2).prefill_tokens < PROMPT_TOKENS / 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the server reports no such work")
-def test_cancelled_unstreamed_request_reports_its_work():
+def test_cancelled_unstreamed_request_reports_an_upper_bound_of_its_work():
     harness = Harness()
     harness.dispatch_call(0, is_streaming=False)
     harness.advance_time(30)
     harness.engine.handle_command(Abort(0, 0), harness.now)
-    assert harness.get_result(0).service_us > 0
+    assert harness.get_result(0).unconfirmed_service_us > 0

@@ -1,4 +1,4 @@
-"""A gateway that was cut off does not resend a change that its client can have given up."""
+"""A change that a cut-off gateway has read has no effect after its resubmission was answered."""
 
 import random
 from types import SimpleNamespace
@@ -22,17 +22,18 @@ def start_single_request(fleet, method, suffix):
     return Process(fleet.simulation, "client").start(request).main_task
 
 
+@pytest.mark.parametrize("cut_s", [0.3, 8])  # After 4 s, both ends close the connection.
 @pytest.mark.parametrize("has_takeover", [False, True])
 @pytest.mark.parametrize(
     ("method", "suffix"), [("DELETE", ""), ("POST", "/finish"), ("POST", "/calls/c0/cancel")]
 )
-def test_change_is_not_resent_after_a_cut(start_fleet, method, suffix, has_takeover):
+def test_change_has_no_effect_after_a_cut(start_fleet, method, suffix, has_takeover, cut_s):
     fleet = start_fleet()
     simulation, gateway = fleet.simulation, fleet.list_processes("gateway")[0].name
     for scheduler in fleet.list_processes("scheduler"):
         simulation.sockets.blocked |= {(gateway, scheduler.name), (scheduler.name, gateway)}
     late_request = start_single_request(fleet, method, suffix)
-    simulation.run_for(8)  # Both ends of each connection time out.
+    simulation.run_for(cut_s)
     other_ports = fleet.list_gateway_ports()[1:]
     fleet.list_gateway_ports = lambda: other_ports
     if has_takeover:
@@ -54,3 +55,15 @@ def test_deletion_waits_for_the_takeover_from_a_paused_scheduler(start_fleet):
         request = start_single_request(fleet, "DELETE", "")
         fleet.simulation.run_for(25)
         assert request.result().status == 404
+
+
+def test_existing_program_is_deleted_across_a_takeover_after_an_earlier_miss(start_fleet):
+    fleet = start_fleet()
+    assert fleet.send_requests("DELETE", "", ["p"]) == {"p": 404}
+    fleet.run_calls("c0", ["p"])
+    fleet.simulation.run_for(10)
+    fleet.stop(0, ["scheduler"])
+    request = start_single_request(fleet, "DELETE", "")
+    fleet.start(0, ["scheduler"])
+    fleet.simulation.run_for(10)
+    assert request.result().status == 200

@@ -3,7 +3,6 @@
 import socket
 import time
 
-import pytest
 from msgspec.structs import replace
 
 from plas.protocol import calls
@@ -31,20 +30,17 @@ def test_sdk_request_follows_redirects_only_under_its_first_slot_map(scripted):
         assert response.status == 503 and b"owner_changed" in response.body
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pause can follow the last check")
-def test_http_request_is_dropped_if_its_client_leaves_during_a_pause(scripted):
-    server = scripted.gateway.server
+def test_change_has_the_time_at_which_it_was_read_before_a_pause(scripted):
+    server, pause_s = scripted.gateway.server, 0.3
     handle_request = server.handler
-    with socket.create_connection(("127.0.0.1", scripted.port), TIMEOUT_S) as client:
 
-        def handle_and_pause(exchange):
-            server.handler = handle_request
-            handle_request(exchange)
-            client.shutdown(socket.SHUT_RDWR)
-            time.sleep(0.6)
+    def handle_and_pause(exchange):
+        server.handler = handle_request
+        handle_request(exchange)
+        time.sleep(pause_s)
 
-        server.handler = handle_and_pause
-        client.sendall(b"DELETE /v1/programs/late HTTP/1.1\r\n\r\n")
-        client.recv(1)
-    scripted.send("GET", "/v1/programs/next")
-    assert scripted.owner.receive(calls.Request).program_id == "next"
+    offset_s = scripted.gateway.owners.cells.own_link.directory.get_owner(0).clock_offset_s
+    server.handler = handle_and_pause
+    scripted.send("DELETE", "/v1/programs/late")
+    request = scripted.owner.receive(calls.DeleteProgram)
+    assert request.arrived_at <= time.monotonic() + offset_s - pause_s

@@ -30,6 +30,7 @@ _STATUSES = {
     "shard_at_capacity": 503,
     "other_model_table": 503,
     "connection_replaced": 503,
+    "outcome_unknown": 503,
     "call_claimed": 503,
 }
 

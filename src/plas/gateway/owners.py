@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
@@ -107,6 +108,8 @@ class Owners:
         if tenant_usage is not None:
             tenant_usage.request_count += 1
             tenant_usage.buffered_bytes += buffered_bytes
+        if isinstance(request, calls.ChangeRequest) and request.arrived_at is None:
+            request.arrived_at = time.monotonic()
         operation.request = request
         operation.buffered_bytes = buffered_bytes
         operation.resubmit = resubmit
@@ -160,6 +163,9 @@ class Owners:
         request = operation.request
         self._last_request_id = request.request_id = self._last_request_id + 1
         self._operations_by_id[request.request_id] = operation
+        if isinstance(request, calls.ChangeRequest) and request.arrived_at is not None:
+            offset_s = operation.queue.owner.clock_offset_s
+            request = replace(request, arrived_at=request.arrived_at + offset_s)
         connection.send(request)
         if type(request) is calls.GetResults and request.wait:
             operation.unconfirmed_since = None  # It gets no reply before a result.
@@ -193,9 +199,6 @@ class Owners:
             if operation.owner_epoch != queue.owner.epoch and _needs_fence(operation.request):
                 self.fail(operation, _build_owner_error())
                 continue
-            if _can_be_abandoned(operation):
-                self.fail(operation, _build_isolation_error(queue.cell))
-                continue
             was_sent = operation.request.request_id > 0
             self.resend_count += was_sent and queue.owner.connection is not None
             # The previous message can still be in the outbox of a connection.
@@ -210,11 +213,10 @@ class Owners:
             model_index = self.slot_map.model_table.get_model_index(previous_queue.cell)
             address = self.slot_map.locate_program(request.tenant, request.program_id, model_index)
         is_moved = address != (previous_queue.cell, request.shard)
-        if is_moved and operation.map_version != self.slot_map.version and _needs_fence(request):
+        # Only the former shard knows whether it has answered a resubmission of a change.
+        is_fenced = _needs_fence(request) or isinstance(request, calls.ChangeRequest)
+        if is_moved and operation.map_version != self.slot_map.version and is_fenced:
             self.fail(operation, _build_owner_error())
-            return
-        if _can_be_abandoned(operation):
-            self.fail(operation, _build_isolation_error(previous_queue.cell))
             return
         cell, request.shard = address
         del previous_queue.operations[operation]
@@ -414,25 +416,6 @@ def _needs_fence(request: Request | ShardRequest) -> bool:
     """
     is_long_poll = type(request) is not Submit and getattr(request, "wait", False)
     return getattr(request, "connection_id", None) is not None and not is_long_poll
-
-
-def _can_be_abandoned(operation: Operation) -> bool:
-    """Return whether `operation` is an unfenced change from before this gateway was cut off.
-
-    The cut can hide that its client has left, and has acted on another gateway's answer.
-    """
-    request = operation.request
-    return (
-        isinstance(request, calls.DeleteProgram | calls.FinishProgram | calls.CancelCall)
-        and request.connection_id is None
-        and (operation.unconfirmed_since or math.inf) <= operation.queue.owner.isolated_at
-    )
-
-
-def _build_isolation_error(cell: int) -> HttpError:
-    return _build_unavailable_error(
-        "outcome_unknown", f"this gateway was cut off from cell {cell}; resubmit the same request"
-    )
 
 
 def _build_owner_error() -> HttpError:

@@ -39,6 +39,7 @@ ErrorCode = Literal[
     "other_program",  # The call continues `Error.program_id`. The gateway submits it there.
     "other_model",  # `Submit.route_step` does not admit the call. The gateway takes the next step.
     "other_model_table",  # The gateway starts the route again.
+    "outcome_unknown",  # A resubmission of the change can have been answered.
     "connection_replaced",  # The client has resent the request on a later connection.
     "model_required",  # The program began without a name, which can mean `required_model_name`.
     "model_not_found",  # No served model has the name or alias `model_name`.
@@ -189,6 +190,7 @@ class CancelCall(Request):
     connection_id: ConnectionId | None = None
     model_name: str = ""
     """That of `GetCall`."""
+    arrived_at: float | None = None
 
 
 class GetResults(Request):
@@ -215,6 +217,7 @@ class FinishProgram(Request):
     table_version: int | None = None
     connection_id: ConnectionId | None = None
     required_model_name: str = ""
+    arrived_at: float | None = None
 
 
 class DeleteProgram(Request):
@@ -223,8 +226,12 @@ class DeleteProgram(Request):
     table_version: int | None = None
     connection_id: ConnectionId | None = None
     required_model_name: str = ""
+    arrived_at: float | None = None
 
 
+ChangeRequest = CancelCall | FinishProgram | DeleteProgram
+"""`arrived_at` is at most the owner's `Announcement.wall_time` when the gateway read the request.
+Until it is sent, it is on the gateway's monotonic clock."""
 NameFilteredRequest = GetResults | GetProgram | FinishProgram | DeleteProgram
 """With `required_model_name`, the reply is `program_not_found` unless a call has used that name."""
 SearchRequest = NameFilteredRequest | GetCall | CancelCall | FindCall

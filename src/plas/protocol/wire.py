@@ -85,6 +85,8 @@ class Announcement(Message):
     """By shard. Like `restored_at_ms`, each is a part of a `ShardPosition`."""
     has_gateway: bool = True
     """Whether a gateway of the sender's own cell is connected."""
+    wall_time: float = 0.0
+    """The clock of its shards, in wall seconds."""
 
 
 ShardRequest = ProgramRequest | GetStats | GetUsage | MergeUsage | ResizeRequest

@@ -51,8 +51,8 @@ class Owner(msgspec.Struct):
     has_gateway: bool = False
     restored_at_ms: int = 0
     commit_number: int = 0
-    isolated_at: float = -math.inf
-    """The event loop's time when this node's last connection to the cell ended in silence."""
+    clock_offset_s: float = 0.0
+    """At most the lead of its `Announcement.wall_time` over the local monotonic clock."""
 
 
 class MapRequest(msgspec.Struct):
@@ -291,6 +291,7 @@ class Directory:
         if announcement.map_version < self._slot_maps.current.version:
             connection.send(self._slot_maps.current)
         self._request_slot_map(connection, announcement.map_version)
+        clock_offset_s = announcement.wall_time - time.monotonic()
         for shard, epoch, engine_count in announcement.shards:
             owner = self._owners[shard]
             # One scheduler can be connected under two addresses, so an equal epoch keeps the first.
@@ -303,9 +304,10 @@ class Directory:
                 owner.restored_at_ms = announcement.restored_at_ms
                 owner.commit_number = announcement.commit_numbers.get(shard, 0)
                 owner.has_store = announcement.has_store
+                owner.clock_offset_s = clock_offset_s
                 self._on_owner_change(shard)
             elif owner.connection is connection:
-                owner.engine_count = engine_count
+                owner.engine_count, owner.clock_offset_s = engine_count, clock_offset_s
                 owner.commit_number = announcement.commit_numbers.get(shard, 0)
                 owner.draining_count = announcement.draining_counts.get(shard, 0)
                 owner.has_slow_link = announcement.has_slow_link
@@ -314,12 +316,7 @@ class Directory:
 
     def _forget_connection(self, connection: rpc.Connection) -> None:
         self._clock_offsets_s.pop(connection, None)
-        is_isolated = connection.silent_ticks >= MAX_SILENT_TICKS and not any(
-            other and other.is_open for other in self._connections.values()
-        )
         for shard, owner in list(self._owners.items()):
-            if is_isolated:
-                owner.isolated_at = asyncio.get_running_loop().time()
             if owner.connection is connection:
                 owner.connection = None
                 self._on_owner_change(shard)

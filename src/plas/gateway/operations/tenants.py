@@ -1,6 +1,7 @@
 """`DELETE /v1/tenants/{tenant}`: deletes a tenant's programs in every shard of every model."""
 
 import asyncio
+import time
 
 import msgspec
 
@@ -31,8 +32,9 @@ async def delete_tenant(gateway: Gateway, exchange: Exchange, tenant: str) -> No
     gateway.authenticator.check_operator(exchange)
     gateway.check_model_table()
     deletion, slot_map = TenantDeletion(check_id(tenant, "tenant")), gateway.owners.slot_map
+    arrived_at = time.monotonic()
     sweeps = [
-        asyncio.create_task(_sweep_shard(gateway, deletion, address))
+        asyncio.create_task(_sweep_shard(gateway, deletion, address, arrived_at))
         for address in list_shards(slot_map.cells)
     ]
     try:
@@ -48,14 +50,16 @@ async def delete_tenant(gateway: Gateway, exchange: Exchange, tenant: str) -> No
     exchange.respond(status, msgspec.json.encode(deletion), headers=headers)
 
 
-async def _sweep_shard(gateway: Gateway, deletion: TenantDeletion, address: ShardAddress) -> bool:
+async def _sweep_shard(
+    gateway: Gateway, deletion: TenantDeletion, address: ShardAddress, arrived_at: float
+) -> bool:
     """Return whether all programs are deleted. The live ones are first: they can become stored."""
     owners, (cell, shard), is_complete = gateway.owners, address, True
     model_index = owners.slot_map.model_table.get_model_index(cell)
 
     async def delete_programs(keys: list[str]) -> bool:
         for key in keys:
-            request = DeleteProgram(0, 0, *split_program_key(key))
+            request = DeleteProgram(0, 0, *split_program_key(key), arrived_at=arrived_at)
             try:
                 await owners.fetch(owners.locate(request, model_index), request, PASS_TIMEOUT_S)
                 deletion.deleted_program_count += 1

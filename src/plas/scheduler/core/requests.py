@@ -16,6 +16,7 @@ from plas.scheduler.core.call_views import describe_open_call
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.enrolment import Enrolment
 from plas.scheduler.core.history import decode_call, select_page
+from plas.scheduler.core.late_changes import LateChanges
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.model_names import build_call_match
 from plas.scheduler.core.programs import Programs
@@ -37,6 +38,7 @@ SKIPPED_SUMMARIES_PER_SCAN = 64
 class RequestHandler:
     def __init__(
         self,
+        late_changes: LateChanges,
         admission: Admission,
         commits: CommitQueue,
         programs: Programs,
@@ -49,6 +51,7 @@ class RequestHandler:
         enrolment: Enrolment,
     ) -> None:
         self._enrolment = enrolment
+        self._late_changes = late_changes
         self._admission = admission
         self._commits = commits
         self._programs = programs
@@ -94,6 +97,9 @@ class RequestHandler:
                 raise RequestError("program_not_found", message)
             self._handlers[request_type](peer, request, program, now)
         except RequestError as error:
+            is_miss = error.code in ("program_not_found", "call_not_found")
+            if is_miss and isinstance(request, calls.ChangeRequest):
+                self._late_changes.record_miss(program.key, now)
             self._commits.add_reply(peer, error.build_reply(request.request_id))
 
     def _submit_call(self, peer: int, request: calls.Submit, program: Program, now: float) -> None:
@@ -189,6 +195,7 @@ class RequestHandler:
         self, peer: int, request: calls.CancelCall, program: Program, now: float
     ) -> None:
         call = _require_call(program, request.call_id)
+        self._late_changes.check_change(request)
         if isinstance(call, OpenCall):
             self._lifecycle.cancel_call(call, "cancelled by the client", now)
         waiter = Waiter(peer, request.request_id)
@@ -249,6 +256,7 @@ class RequestHandler:
         self, peer: int, request: calls.FinishProgram, program: Program, now: float
     ) -> None:
         if not program.is_finished:
+            self._late_changes.check_change(request)
             if not program.is_live:
                 submission.reserve_snapshot(self._commits, program)
             program.is_finished = True
@@ -259,6 +267,7 @@ class RequestHandler:
     def _delete_program(
         self, peer: int, request: calls.DeleteProgram, program: Program, now: float
     ) -> None:
+        self._late_changes.check_change(request)
         submission.reserve_snapshot(self._commits, program)
         self._lifecycle.delete_program(program, now)
         self._get_program(peer, request, program, now)

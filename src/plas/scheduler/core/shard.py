@@ -40,6 +40,7 @@ from plas.scheduler.core.capacity import Capacity
 from plas.scheduler.core.commits import CommitQueue, Ready, Transaction
 from plas.scheduler.core.enrolment import Enrolment
 from plas.scheduler.core.hosts import EPOCH_SHIFT, HostLinks
+from plas.scheduler.core.late_changes import LateChanges
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.loader import ProgramLoader
 from plas.scheduler.core.lookups import Lookups, PendingLookup
@@ -234,7 +235,10 @@ class Shard:
             volatile_prompts=prompts,
             tenant_limits=self.tenant_limits,
         )
+        missed_uptime_s = replay.shard.missed_uptime_s if replay.shard else None
+        self._late_changes = LateChanges(self.retention_clock, missed_uptime_s, time_scale, now)
         requests = RequestHandler(
+            late_changes=self._late_changes,
             admission=admission,
             commits=commits,
             programs=programs,
@@ -344,6 +348,7 @@ class Shard:
         if isinstance(request, ListPrograms):
             self._exporter.list_programs(peer, request)
         elif isinstance(request, PurgeTenantText):
+            self._late_changes.record_miss(request.tenant, now)
             self.log_purge.handle_request(peer, request)
         elif isinstance(request, PurgeStalePrograms):
             self._stale.handle_request(peer, request)
@@ -452,6 +457,7 @@ class Shard:
             context_tokens=self._capacity.context_tokens.get_maximum(),
             context_lost_at=self._capacity.context_tokens.get_superseded_time(),
             time_scale=self._time_scale,
+            missed_uptime_s=self._late_changes.missed_uptime_s,
             legacy_outages=self.retention_clock.legacy_outages,
             unreported_attempts=tuple(self._usage.unreported_attempts.values()),
         )

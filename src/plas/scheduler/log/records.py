@@ -275,6 +275,8 @@ class ShardRecord(Record):
     legacy_outages: Outages = ()
     """Those of `RetentionClock`."""
     unreported_attempts: tuple[UnreportedAttempt, ...] = ()
+    missed_uptime_s: float | None = None
+    """That of `LateChanges`."""
     pools: tuple[PoolRecord, ...] = ()
     """Empty before store schema 15, whose only pool has the fields of the same names above."""
 

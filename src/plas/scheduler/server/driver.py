@@ -413,6 +413,7 @@ class SchedulerServer:
             time.monotonic(),
             has_store=self._has_store(),
             has_gateway=self.count_responsive_peers("gateway") > 0,
+            wall_time=self._wall_clock.get_time(),
             restored_at_ms=self.restored_at_ms,
             commit_numbers={shard.index: shard.commit_number for shard in shards},
         )

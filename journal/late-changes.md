@@ -1,0 +1,31 @@
+# Changes that arrive after their resubmission
+
+## Problem
+
+A gateway reads `DELETE /v1/programs/job`, and is then paused or cut off. The client times out, resubmits to another
+gateway, gets 404, and runs a new program `job`. The first copy then arrives and deletes its results. 0.4.0 dropped such
+a request only after 4 s of silence on all connections, which missed pauses, short cuts and tenant deletions.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Reject a change older than a fixed time | The client's timeout can be shorter than any such time |
+| Stamp it with the owner's epoch and clock, and reject it under another epoch or for a later program | Every plain deletion during a failover would get 503, as would the first one to a cell without a link. A deletion right after the program's first call races with the stamp's error |
+| Read first, check that the client is still connected, then delete | A cut also hides that the client has left |
+| Reject it if another change has missed its program since its arrival | Chosen |
+
+A deletion, finish or cancellation is idempotent unless its resubmission found no target, so the owner remembers only
+those misses, for 4,096 programs. The last step of a tenant's deletion counts as a miss of the whole tenant.
+
+The gateway converts the arrival time to the clock of whichever owner it sends to, using that owner's last
+announcement. The announcement's delay makes the stamp too early, which can only cause a needless 503. So no clocks
+need to agree, and the gateway needs no connection at the arrival. For the next owner, the log holds the retention clock
+at the last miss. That clock runs no faster than real time, so the error is again on the safe side.
+
+## Limits
+
+- A delay before the gateway reads the request cannot be seen.
+- Misses do not move in a resize. A change whose slot moves after its arrival gets 503 from its gateway. That leaves the
+  milliseconds in which the gateway has a step of the resize and the source shard has not.
+- A late call is not a change in this sense: it destroys nothing, and its ID keeps it from running twice.

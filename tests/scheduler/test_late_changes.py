@@ -1,0 +1,50 @@
+"""A change has no effect once another one has missed its program since its arrival."""
+
+import pytest
+
+from plas.protocol import calls
+from plas.protocol.moves import PurgeTenantText
+from plas.scheduler.core import late_changes
+from tests.scheduler.guarded_shard import patch_slot_guard
+from tests.scheduler.shard_harness import GATEWAY_PEER
+
+CHANGES = [(calls.DeleteProgram,), (calls.FinishProgram,), (calls.CancelCall, "c0")]
+
+
+@pytest.mark.parametrize("change", CHANGES)
+@pytest.mark.parametrize("event", ["none", "takeover", "eviction"])
+def test_only_a_change_from_before_the_miss_is_rejected(harness, monkeypatch, change, event):
+    monkeypatch.setattr(late_changes, "MAX_MISS_COUNT", 1)
+    harness.advance(1, harness.host)
+    assert harness.send(*change)[0].code == "program_not_found"
+    if event == "eviction":
+        harness.program_id = "other"
+        harness.send(*change)
+        harness.program_id = "p"
+    harness.submit("c0")
+    harness.advance(2, harness.host)
+    if event == "takeover":
+        harness.send(calls.GetProgram)  # Its commit logs the retention clock.
+        harness.now -= 500
+        harness.restart()
+    assert harness.send(*change, arrived_at=harness.now - 2.5)[0].code == "outcome_unknown"
+    assert harness.send(calls.GetProgram)[0].status == "active"
+    assert harness.get_call("c0").status != "cancelled"
+    assert not isinstance(harness.send(*change, arrived_at=harness.now - 1.5)[0], calls.Error)
+
+
+def test_miss_of_another_program_rejects_nothing(harness):
+    harness.submit("c0")
+    harness.program_id = "other"
+    harness.send(calls.DeleteProgram)
+    harness.program_id = "p"
+    assert harness.send(calls.DeleteProgram, arrived_at=harness.now - 1)[0].status == "deleted"
+
+
+def test_completed_deletion_of_a_tenant_rejects_an_earlier_one(build_harness, monkeypatch):
+    patch_slot_guard(monkeypatch)
+    harness = build_harness()
+    harness.shard.handle_resize_request(GATEWAY_PEER, PurgeTenantText(-1, 0, "t", 0), harness.now)
+    harness.submit("c0")
+    [reply] = harness.send(calls.DeleteProgram, arrived_at=harness.now - 1)
+    assert reply.code == "outcome_unknown"
