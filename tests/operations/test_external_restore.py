@@ -10,9 +10,9 @@ import pytest
 from plas.client import CallRequest, Client
 from plas.deploy import retired_stores
 from plas.deploy.local import LocalCluster
-from plas.deploy.position_file import PositionFile, PositionRecord
 from plas.protocol.wire import ShardPosition
 from plas.runtime.config import CellSettings, ClusterConfig, ConfigError
+from plas.scheduler.server.position_file import PositionFile, PositionRecord
 from plas.store.interface import Layout
 from plas.store.postgres import migration
 from plas.store.postgres.client import PostgresStore

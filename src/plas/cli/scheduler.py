@@ -11,7 +11,6 @@ import uvloop
 
 from plas.cli.node_config import load_node_config
 from plas.deploy.policies import create_policy
-from plas.deploy.position_file import PositionFile, build_default_path
 from plas.protocol import rpc
 from plas.protocol.wire import ToScheduler
 from plas.runtime.config import ClusterConfig, ConfigError
@@ -22,6 +21,7 @@ from plas.runtime.security import build_credentials, check_listen_address, is_wi
 from plas.scheduler.server.driver import SchedulerServer
 from plas.scheduler.server.log_purger import LogPurger
 from plas.scheduler.server.ownership import Ownership
+from plas.scheduler.server.position_file import PositionFile, build_default_path
 from plas.scheduler.server.store_check import StoreCheck
 from plas.scheduler.server.upgrade import MigrationGuard
 from plas.store.connect import create_store

@@ -17,9 +17,10 @@ import uvloop
 from plas.cli.node_config import load_node_config
 from plas.deploy.backup import back_up_store
 from plas.deploy.backup_set import check_backup_set
-from plas.deploy.data_directory import IDENTITY_FILE, lock_cluster, sync_path
+from plas.deploy.data_directory import IDENTITY_FILE, lock_cluster
 from plas.deploy.member.context import MemberContext
 from plas.runtime.config import ClusterConfig, ConfigError
+from plas.runtime.files import sync_path
 from plas.runtime.ports import join_address
 from plas.runtime.reload import reload_on_hangup
 from plas.runtime.security import build_credentials, check_listen_address

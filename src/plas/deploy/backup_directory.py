@@ -8,8 +8,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from plas.deploy.data_directory import INCOMPLETE_SUBDIRECTORY, read_json, sync_path, write_json
+from plas.deploy.data_directory import INCOMPLETE_SUBDIRECTORY, read_json, write_json
 from plas.runtime.config import ConfigError
+from plas.runtime.files import sync_path
 from plas.runtime.progress import report_progress
 
 MANIFEST_FILE = "backup.json"

@@ -1,7 +1,6 @@
 """The files that `plas up` and `plas store` keep in a data directory, and their migrations."""
 
 import fcntl
-import os
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -11,6 +10,7 @@ from typing import Literal, TypeVar
 import msgspec
 
 from plas.runtime.config import ConfigError
+from plas.runtime.files import write_atomically
 from plas.store.sqlite.server import DATABASE_FILE_NAME
 
 CONFIG_FILE = "cluster.toml"
@@ -85,27 +85,6 @@ class Identity(msgspec.Struct):
     """True from `plas restore` until the next start."""
     absent_models: list[str] = []
     """The retired models of the settings that the restored backup had no cell for."""
-
-
-def sync_path(path: Path) -> None:
-    """Make the content of a file, or the list of entries of a directory, durable."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
-def write_atomically(path: Path, content: bytes, *, sync: bool = False) -> None:
-    temporary_path = path.with_suffix(".tmp")
-    with temporary_path.open("wb") as file:
-        file.write(content)
-        if sync:
-            file.flush()
-            os.fsync(file.fileno())
-    temporary_path.replace(path)
-    if sync:
-        sync_path(path.parent)
 
 
 def write_json(path: Path, value: object, *, sync: bool = False) -> None:

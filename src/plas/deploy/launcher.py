@@ -16,14 +16,7 @@ import msgspec
 import tomli_w
 import uvloop
 
-from plas.deploy.data_directory import (
-    CONFIG_FILE,
-    IDENTITY_FILE,
-    Identity,
-    read_json,
-    write_atomically,
-    write_json,
-)
+from plas.deploy.data_directory import CONFIG_FILE, IDENTITY_FILE, Identity, read_json, write_json
 from plas.deploy.new_stores import check_new_stores
 from plas.deploy.readiness import (
     count_expected_engines,
@@ -44,6 +37,7 @@ from plas.deploy.status_client import create_status_client
 from plas.deploy.supervisor import Supervisor
 from plas.deploy.topology import LOOPBACK, ClusterPlan, Topology, get_connect_host
 from plas.runtime.config import ClusterConfig, ConfigError, LocalSettings
+from plas.runtime.files import write_atomically
 from plas.runtime.ports import PortReservations, join_address
 from plas.runtime.reload import write_reload_status
 from plas.runtime.security import check_certificate, check_listen_address

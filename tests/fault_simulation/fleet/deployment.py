@@ -10,17 +10,13 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from plas.deploy.data_directory import (
-    CONFIG_FILE,
-    IDENTITY_FILE,
-    write_atomically,
-    write_json,
-)
+from plas.deploy.data_directory import CONFIG_FILE, IDENTITY_FILE, write_json
 from plas.deploy.launcher import encode_config
 from plas.deploy.local_resize import plan_cell_sizes
 from plas.deploy.resize_connection import resize_fleet
 from plas.deploy.topology import LOOPBACK, ClusterPlan, Topology
 from plas.runtime.config import load_config
+from plas.runtime.files import write_atomically
 from tests.fault_simulation.fleet.event_loop import Process
 
 RESTART_DELAY_S = 0.1

@@ -18,7 +18,7 @@ import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from psycopg.rows import namedtuple_row
 
-from plas.deploy.data_directory import sync_path, write_json
+from plas.deploy.data_directory import write_json
 from plas.deploy.member.context import SUPERUSER, TICK_S, MemberContext, wait_until
 from plas.deploy.member.fallback import FallbackCopy
 from plas.deploy.member.patroni import format_standby_names
@@ -26,6 +26,7 @@ from plas.deploy.member.processes import MemberError, run_to_completion
 from plas.deploy.member.reaper import end_processes
 from plas.deploy.member.status import DatabaseStatus, Position
 from plas.runtime.config import StoreMemberSettings
+from plas.runtime.files import sync_path
 from plas.store.postgres.replication import (
     CLIENT_ROLE,
     DAMAGE_REPORT_NAME,

@@ -14,7 +14,6 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-from plas.deploy.data_directory import sync_path
 from plas.deploy.member.context import LOOPBACK, TICK_S, MemberContext, wait_until
 from plas.deploy.member.etcd_client import EtcdClient
 from plas.deploy.member.etcd_proxy import run_proxy
@@ -22,6 +21,7 @@ from plas.deploy.member.peers import Peers
 from plas.deploy.member.processes import MemberError, run_process
 from plas.deploy.member.status import EtcdStatus, MemberStatus
 from plas.runtime.config import StoreMemberSettings
+from plas.runtime.files import sync_path
 from plas.runtime.ports import join_address
 
 JOIN_TIMEOUT_S = 5.0

@@ -7,9 +7,9 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from plas.deploy.data_directory import sync_path, write_atomically
 from plas.deploy.member.context import MIN_FREE_BYTES, MemberContext
 from plas.deploy.member.processes import run_to_completion
+from plas.runtime.files import sync_path, write_atomically
 
 
 class FallbackCopy:

@@ -10,11 +10,11 @@ from urllib.parse import quote
 
 import msgspec
 
-from plas.deploy.data_directory import write_atomically
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMap
 from plas.protocol.wire import ShardPosition
 from plas.runtime.config import ConfigError
+from plas.runtime.files import write_atomically
 from plas.scheduler.server.slot_maps import StoredSlotMap
 from plas.store.rollback import RollbackDetector
 
