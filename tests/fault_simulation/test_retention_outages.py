@@ -1,8 +1,11 @@
 """Retention counts only the time in which a client can read its results."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
+from plas.gateway.cells import IDLE_CELL_TIMEOUT_S
 from tests.fault_simulation import test_stale_stores
 from tests.fault_simulation.test_stale_stores import Fleet
 
@@ -11,14 +14,14 @@ start_fleet = test_stale_stores.start_fleet
 RETENTION_S = 30
 
 
-def create_fleet_with_retention(simulation, data_directory, identity, config, *arguments):
-    config = replace(config, retention_s=RETENTION_S)
+def create_fleet(retention_s, simulation, data_directory, identity, config, *arguments):
+    config = replace(config, retention_s=retention_s)
     return Fleet(simulation, data_directory, identity, config, *arguments)
 
 
 @pytest.mark.parametrize("role", ["scheduler", "gateway"])
 def test_results_outlast_an_outage_of_every_node_of_a_role(start_fleet, role):
-    fleet = start_fleet(1, create_fleet_with_retention)
+    fleet = start_fleet(1, partial(create_fleet, RETENTION_S))
     results = fleet.run_calls()
     fleet.stop(roles=[role])
     fleet.simulation.run_for(2 * RETENTION_S)
@@ -28,10 +31,11 @@ def test_results_outlast_an_outage_of_every_node_of_a_role(start_fleet, role):
 
 
 def test_results_expire_in_a_cell_without_a_gateway(start_fleet):
-    fleet = start_fleet(3, create_fleet_with_retention)
+    retention_s = 3 * IDLE_CELL_TIMEOUT_S
+    fleet = start_fleet(3, partial(create_fleet, retention_s))
     fleet.gateway_cell = 0
     fleet.run_calls()
     fleet.stop(roles=["gateway"])
     fleet.start(0, ["gateway"])
-    fleet.simulation.run_for(2 * RETENTION_S)
+    fleet.simulation.run_for(retention_s + 20)
     assert set(fleet.send_requests("GET", "/calls/c0").values()) == {410}

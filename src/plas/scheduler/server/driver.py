@@ -57,7 +57,6 @@ MAX_BACKLOG_BYTES = 128 << 20
 REQUEST_OVERHEAD_BYTES = 1024
 EXPIRY_INTERVAL_TICKS = 8
 STORE_STATUS_INTERVAL_S = 1.0
-GATEWAY_ROLES: tuple[PeerRole, ...] = ("gateway", "remote")
 FOLLOW_UP_TYPES = (Unsubscribe, SupplyPrompt)
 """These requests have no reply, and their ID is that of a waiting request."""
 
@@ -285,7 +284,7 @@ class SchedulerServer:
 
     def _tick_shards(self, expires_programs: bool) -> None:
         now, retention_s = self.read_clock(), self._config.retention_s
-        is_reachable = self._has_store() and any(map(self.count_responsive_peers, GATEWAY_ROLES))
+        is_reachable = self._has_store() and self._peers.hears_gateway(HEARTBEAT_INTERVAL_S)
         self._peers.update_slow_peers()
         self._host_registry.expire_hosts(self._wall_clock.get_time())
         self._departures.update(self._peers.pings, self.scheduler_addresses, time.monotonic())

@@ -67,6 +67,14 @@ class Peers:
         }
         return len(node_ids)
 
+    def hears_gateway(self, tick_s: float) -> bool:
+        """Return whether a gateway of any cell is responsive. Other cells' gateways ping rarely."""
+        return any(
+            ping.role in ("gateway", "remote")
+            and connection.silent_ticks <= ping.interval_s / tick_s + RESPONSIVE_SILENT_TICKS
+            for connection, ping in self.pings.items()
+        )
+
     def update_silent_peers(self, tick_s: float) -> None:
         """Count a tick of `tick_s`, and close the connections that have been silent too long."""
         self.silent_peers.clear()
