@@ -31,6 +31,13 @@ def test_new_model_is_rejected_until_its_database_exists(tmp_path):
             ["CREATE DATABASE postgres1", "ALTER DATABASE postgres1 SET role = limited"],
             "privilege CREATE",
         ),
+        (
+            [
+                "CREATE DATABASE postgres1 OWNER limited TEMPLATE postgres",
+                "ALTER DATABASE postgres1 SET role = limited",
+            ],
+            "privilege USAGE on the schema plas_cell_1",
+        ),
         (["CREATE DATABASE postgres1 ENCODING LATIN1 LOCALE 'C' TEMPLATE template0"], "LATIN1"),
     ],
 )
@@ -38,7 +45,7 @@ def test_start_with_an_unusable_database_stores_no_cell(tmp_path, statements, me
     settings_path = write_settings(tmp_path, "[models.a]\n")
     with PostgresServer(tmp_path) as postgres:
         postgres.execute("CREATE ROLE limited", "CREATE DATABASE postgres0 OWNER limited")
-        postgres.execute(*statements)
+        postgres.execute("CREATE SCHEMA plas_cell_1", *statements)
         options = ("--engines", 1, "--store", postgres.url + "{cell}", "--config", settings_path)
         with LocalCluster(tmp_path / "cluster", *options) as cluster:
             write_settings(tmp_path, "[models.a]\n[models.b]\n")

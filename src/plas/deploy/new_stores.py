@@ -13,8 +13,13 @@ from plas.store.interface import StorePermanentError, StoreUnavailableError
 from plas.store.postgres.client import check_server, get_schema_name
 from plas.store.postgres.pool import PrimaryPool
 
-_SCHEMA_QUERY = """SELECT to_regclass('layout') IS NOT NULL
-    OR has_database_privilege(current_database(), 'CREATE')"""
+_MISSING_PRIVILEGE_QUERY = """
+SELECT CASE
+    WHEN to_regclass('layout') IS NOT NULL THEN NULL
+    WHEN NOT has_database_privilege(current_database(), 'CREATE') THEN 'CREATE on its database'
+    WHEN NOT has_schema_privilege(to_regnamespace($1), 'USAGE') THEN 'USAGE on the schema ' || $1
+    WHEN NOT has_schema_privilege(to_regnamespace($1), 'CREATE') THEN 'CREATE on the schema ' || $1
+END"""
 
 
 def check_new_stores(cells: Sequence[CellSettings], running_cells: Sequence[CellSettings]) -> None:
@@ -40,14 +45,15 @@ async def _check_databases(urls: dict[int, str]) -> None:
 
 
 async def _check_database(cell: int, url: str) -> None:
-    pool = PrimaryPool(url, get_schema_name(cell), None)
+    schema = get_schema_name(cell)
+    pool = PrimaryPool(url, schema, None)
     try:
         with suppress(StoreUnavailableError):  # A scheduler waits for the end of an outage.
             async with pool.use_connection() as connection:
                 await check_server(connection)
-                is_usable = await connection.fetchval(_SCHEMA_QUERY)
-            if not is_usable:
-                raise ConfigError(f"cell {cell} lacks the privilege CREATE on its database")
+                missing_privilege = await connection.fetchval(_MISSING_PRIVILEGE_QUERY, schema)
+            if missing_privilege:
+                raise ConfigError(f"cell {cell} lacks the privilege {missing_privilege}")
     except StorePermanentError as error:
         raise ConfigError(f"cell {cell}: {error}") from error
     finally:
