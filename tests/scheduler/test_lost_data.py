@@ -10,6 +10,7 @@ from plas.protocol.routing import build_program_key
 from plas.store.interface import ProgramStatus, ReadProgram, ReadPrompts, ReadResult, ReadResults
 from tests.scheduler.guarded_shard import patch_slot_guard
 from tests.scheduler.shard_harness import GATEWAY_PEER, Harness
+from tests.scheduler.test_retention import RETENTION_S, advance_with_retention
 
 
 @pytest.fixture
@@ -81,6 +82,25 @@ def test_lost_program_gets_a_row_that_records_the_loss(harness):
     del harness.database.commit
     harness.restart()
     assert [reply.code for reply in harness.submit("first")] == ["data_lost"]
+
+
+def test_program_on_an_invalid_page_is_not_replaced(source):
+    source.send(calls.FinishProgram)
+    source.restart()
+    fail_reads(source, ReadProgram, is_page_invalid=True)
+    batches = source.record_batches()
+    assert [reply.code for reply in source.send(calls.DeleteProgram)] == ["data_lost"]
+    assert send_resize_request(source, ExportProgram, 0, defers_calls=False).status == "not_ready"
+    assert not any(batch.programs for batch in batches)
+
+
+def test_lost_program_expires(harness):
+    lose_program(harness)
+    harness.send(calls.GetProgram)
+    del harness.database.commit
+    harness.restart()
+    advance_with_retention(harness, 2 * RETENTION_S)
+    assert [reply.code for reply in harness.submit("first")] == ["program_deleted"]
 
 
 def get_key(harness):

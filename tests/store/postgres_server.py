@@ -5,7 +5,8 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import psycopg
@@ -16,6 +17,25 @@ from plas.runtime.ports import PortReservations
 from tests.store.servers import HOST, WAIT_TIMEOUT_S
 
 PASSWORD = "test-password"
+
+
+def wait_for_condition(condition) -> None:
+    deadline = time.monotonic() + WAIT_TIMEOUT_S
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+@contextmanager
+def run_server(directory: Path, port: int, *options: str) -> Iterator[subprocess.Popen]:
+    command = [find_program("postgres"), "-D", directory, "-h", HOST, "-k", "", f"-p{port}"]
+    address = f"host={HOST} port={port} user=postgres password={PASSWORD}".encode()
+    with subprocess.Popen(build_unprivileged_command([*command, *options])) as process:
+        try:
+            wait_for_condition(lambda: psycopg.pq.PGconn.ping(address) == psycopg.pq.Ping.OK)
+            yield process
+        finally:
+            process.send_signal(signal.SIGQUIT)
 
 
 class PostgresServer(ExitStack):
@@ -33,14 +53,25 @@ class PostgresServer(ExitStack):
         initdb = [find_program("initdb"), "-D", self._directory, "-U", "postgres", "--no-sync"]
         initdb += ["--auth=scram-sha-256", "--pwfile", password_path, "-E", "UTF8", "--locale=C"]
         subprocess.run(build_unprivileged_command(initdb), check=True, capture_output=True)
-        postgres = [find_program("postgres"), "-D", self._directory, "-h", HOST, "-k", ""]
-        self.process = subprocess.Popen(build_unprivileged_command([*postgres, f"-p{self.port}"]))
-        self.callback(self.process.wait)
-        self.callback(self.process.send_signal, signal.SIGQUIT)
-        deadline = time.monotonic() + WAIT_TIMEOUT_S
-        while subprocess.run([find_program("pg_isready"), "-q", "-d", self.url]).returncode:
-            assert time.monotonic() < deadline
-            time.sleep(0.05)
+        self.process = self.enter_context(run_server(self._directory, self.port))
+
+    @contextmanager
+    def run_standby(self, name: str = "walreceiver") -> Iterator[tuple[str, subprocess.Popen]]:
+        """Yield the URL and the process of a streaming standby with that `application_name`."""
+        query = f"SELECT 1 FROM pg_stat_replication WHERE application_name = '{name}'"
+        directory = self._directory.with_name(name)
+        directory.mkdir(0o700)
+        if IS_ROOT:
+            os.chown(directory, UNPRIVILEGED_ID, UNPRIVILEGED_ID)
+        copy = [find_program("pg_basebackup"), "-d", self.url, "-D", directory, "-NR", "-cfast"]
+        with ExitStack() as stack:
+            stack.callback(wait_for_condition, lambda: not self.execute(query))
+            stack.callback(shutil.rmtree, directory)
+            subprocess.run(build_unprivileged_command(copy), check=True)
+            port = stack.enter_context(PortReservations()).allocate_port(HOST)
+            process = stack.enter_context(run_server(directory, port, f"--cluster_name={name}"))
+            wait_for_condition(lambda: self.execute(f"{query} AND state = 'streaming'"))
+            yield self.url.replace(f":{self.port}/", f":{port}/"), process
 
     def execute(self, *statements: str) -> list[tuple]:
         """Return the rows of the last statement."""

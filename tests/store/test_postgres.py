@@ -108,7 +108,7 @@ async def test_cancelled_replication_wait_is_never_acknowledged(
         await wait_until(
             lambda: postgres.execute(f"SELECT pg_cancel_backend(pid) {WAITING_BACKENDS}")
         )
-        with pytest.raises(StoreUnavailableError, match="synchronous replication"):
+        with pytest.raises(StoreUnavailableError, match="have not flushed the commit"):
             await commit
         assert postgres.execute("SELECT key FROM plas_cell_0.programs") == [("p",)]
     postgres.change_setting("synchronous_standby_names", "")

@@ -1,17 +1,13 @@
 """A `pg_dump` holds the whole log of its snapshot, or fails."""
 
 import os
-import signal
 import subprocess
-from contextlib import ExitStack
 
 import psycopg
 import pytest
 
-from plas.deploy.member.context import IS_ROOT, UNPRIVILEGED_ID, find_program
-from plas.deploy.member.processes import build_unprivileged_command
-from plas.runtime.ports import PortReservations
-from tests.store.servers import HOST, wait_until
+from plas.deploy.member.context import find_program
+from tests.store.servers import wait_until
 from tests.store.test_postgres_proofs import connect_store
 from tests.store.writer import build_batch, open_and_acquire
 
@@ -19,8 +15,9 @@ pytestmark = pytest.mark.anyio
 
 
 @pytest.fixture
-async def store(postgres):
+async def store(postgres, monkeypatch):
     """Its commit 1 is in a segment before the head."""
+    monkeypatch.setattr("plas.store.postgres.client.MAX_SEGMENT_S", 0)
     async with connect_store(postgres) as store:
         store._pool._settings["plas.read_replicas"] = "walreceiver"
         await open_and_acquire(store)
@@ -30,28 +27,15 @@ async def store(postgres):
 
 
 @pytest.fixture
-async def standby_url(postgres, store, tmp_path):
-    directory = tmp_path / "standby"
-    directory.mkdir(0o700)
-    if IS_ROOT:
-        os.chown(directory, UNPRIVILEGED_ID, UNPRIVILEGED_ID)
-    copy = [find_program("pg_basebackup"), "-d", postgres.url, "-D", directory, "-NR", "-cfast"]
-    subprocess.run(build_unprivileged_command(copy), check=True)
-    with ExitStack() as stack:
-        port = stack.enter_context(PortReservations()).allocate_port(HOST)
-        command = [find_program("postgres"), "-D", directory, "-h", HOST, "-k", "", f"-p{port}"]
-        process = stack.enter_context(subprocess.Popen(build_unprivileged_command(command)))
-        stack.callback(process.send_signal, signal.SIGQUIT)
-        url = postgres.url.replace(f":{postgres.port}/", f":{port}/")
-        await wait_until(lambda: psycopg.pq.PGconn.ping(url.encode()) == psycopg.pq.Ping.OK)
+def standby_url(postgres, store):
+    with postgres.run_standby() as (url, _):
         yield url
-    await wait_until(lambda: not postgres.execute("SELECT 1 FROM pg_stat_replication"))
 
 
 async def trim_log(store):
     async with store._pool.use_connection() as connection:
         await connection.execute("CALL update_archive(0)")
-        await connection.execute("CALL trim_log(0, 0, 0)")
+    await store._trim_log(0)
 
 
 def run_dump(url, *options):
@@ -103,23 +87,43 @@ async def test_role_that_owns_no_table_still_truncates_the_log(postgres, non_own
     assert postgres.execute("SELECT number FROM plas_cell_0.log") == [(2,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an owner can rename a column")
 async def test_dump_fails_after_a_truncation_by_a_role_that_owns_no_table(
     postgres, non_owner_store
 ):
     await check_dump_across_truncation(non_owner_store, postgres.url)
 
 
-@pytest.mark.parametrize("code", ["undefined_table", "feature_not_supported", "check_violation"])
-async def test_failing_event_trigger_does_not_block_a_truncation(postgres, store, code):
+@pytest.fixture(params=["undefined_table", "feature_not_supported", "check_violation"])
+def event_trigger(postgres, store, request):
     postgres.execute(
         f"""CREATE FUNCTION public.reject_ddl() RETURNS event_trigger LANGUAGE plpgsql
-            AS 'BEGIN RAISE {code}; END'""",
+            AS 'BEGIN RAISE {request.param}; END'""",
         "CREATE EVENT TRIGGER audit ON ddl_command_start EXECUTE FUNCTION public.reject_ddl()",
     )
-    try:
+    yield
+    postgres.execute("DROP EVENT TRIGGER audit", "DROP FUNCTION public.reject_ddl")
+
+
+@pytest.mark.usefixtures("event_trigger")
+async def test_dump_is_complete_if_an_event_trigger_rejects_the_guard(postgres, store):
+    with psycopg.connect(postgres.url) as exporter:
+        exporter.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
+        [(snapshot,)] = exporter.execute("SELECT pg_export_snapshot()")
         await store.commit([build_batch(2, log_start=2, replay_start=2)])
         await trim_log(store)
-    finally:
-        postgres.execute("DROP EVENT TRIGGER audit", "DROP FUNCTION public.reject_ddl")
-    assert postgres.execute("SELECT number FROM plas_cell_0.log") == [(2,)]
+        assert postgres.execute("SELECT number FROM plas_cell_0.log") == [(2,)]
+        dump = run_dump(postgres.url, f"--snapshot={snapshot}", "--inserts")
+    assert dump.returncode == 0
+    assert "INSERT INTO plas_cell_0.log_0 VALUES (1, " in dump.stdout
+
+
+@pytest.mark.usefixtures("event_trigger")
+async def test_log_reuses_its_segments_if_an_event_trigger_rejects_the_guard(postgres, store):
+    query = "SELECT number, segment FROM plas_cell_0.log"
+    for number in range(2, 8):
+        [(_, segment)] = postgres.execute(query)
+        prompts = os.urandom(200_000)
+        await store.commit([build_batch(number, log_start=number, prompts=prompts)])
+        await trim_log(store)
+        assert postgres.execute(query) == [(number, (segment + 1) % 4)]
+        assert postgres.execute(f"SELECT pg_table_size('plas_cell_0.log_{segment}') < 99999")[0][0]

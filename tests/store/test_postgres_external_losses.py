@@ -98,10 +98,11 @@ async def write_damaged_programs(postgres, store):
     return [StoredProgram(*row) for row in rows[2:]]
 
 
-async def test_lost_programs_do_not_hide_other_expired_programs(postgres, store):
+async def test_damaged_programs_expire_with_an_empty_state(postgres, store):
     intact = await write_damaged_programs(postgres, store)
-    [outcome] = await store.commit([build_batch(3, reads=[ReadExpired(1 << 40, 2)])])
-    assert outcome.reads == [ReadResult(intact[:2])]
+    [outcome] = await store.commit([build_batch(3, reads=[ReadExpired(1 << 40, 4)])])
+    damaged = [StoredProgram(key, ProgramStatus.DORMANT, b"") for key in "ab"]
+    assert outcome.reads == [ReadResult(damaged + intact[:2])]
 
 
 async def test_expiry_does_not_skip_a_program_that_a_standby_can_read(postgres, store, standby_url):
@@ -135,7 +136,7 @@ async def test_deletion_on_an_invalid_page_does_not_fail_its_commit(postgres, st
     batch = build_batch(3, dropped_results=[8, 9, 10, 12], reads=[ReadResults([12, 13])])
     [outcome] = await store.commit([batch])
     assert outcome.reads == [ReadResult(values=[results[-1][1]])]
-    await assert_read_fails(store, 4, ReadResults([11]), "invalid page")
+    await assert_read_fails(store, 4, ReadResults([11]), "invalid page", is_page_invalid=True)
     postgres.execute("SET zero_damaged_pages = on", "VACUUM FULL plas_cell_0.results_0")
     assert postgres.execute("SELECT id FROM plas_cell_0.results") == [(13,)]
 

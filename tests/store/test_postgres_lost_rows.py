@@ -34,11 +34,11 @@ READS = [
 ]
 
 
-async def assert_read_fails(store, number, read, pattern):
+async def assert_read_fails(store, number, read, pattern, is_page_invalid=False):
     [outcome] = await store.commit([build_batch(number, reads=[read])])
     [result] = outcome.reads
     assert re.search(pattern, result.error)
-    assert result == ReadResult(error=result.error)
+    assert result == ReadResult(error=result.error, is_page_invalid=is_page_invalid)
 
 
 @pytest.mark.parametrize(("table", "read"), READS[1:])

@@ -79,7 +79,7 @@ async def test_write_that_a_reload_releases_is_not_acknowledged(postgres, operat
         write = asyncio.create_task(start_write())
         await wait_until(is_waiting)
         postgres.change_setting("synchronous_standby_names", "")
-        with pytest.raises(StoreUnavailableError, match="reloaded its configuration"):
+        with pytest.raises(StoreUnavailableError, match="have not flushed the commit"):
             await write
 
 

@@ -23,7 +23,7 @@ from plas.store.migrations.catalog import list_migrations
 from plas.store.postgres.replicated import ReplicatedStore
 from tests.store.test_postgres_lost_rows import assert_read_fails
 from tests.store.test_postgres_proofs import connect_store
-from tests.store.writer import LAYOUT, build_batch, open_and_acquire
+from tests.store.writer import LAYOUT, build_batch, open_and_acquire, retry_until_available
 
 pytestmark = pytest.mark.anyio
 
@@ -86,7 +86,6 @@ def list_reads(number, key):
         ("results_0", ReadResults([1])),
         ("programs", ReadProgram("a")),
         ("call_index", ReadProgram("other", [b"a" * 16])),
-        ("call_index", ReadCallKeys("a")),
         ("archived_prompts", ReadPrompts([("a", 0, 0, 0, 1)])),
         ("log_0", ReadPrompts([("other", 0, 1, 0, 1)])),
     ],
@@ -125,13 +124,22 @@ async def test_lost_program_stays_in_the_list_of_keys(postgres, store, other_key
     assert reads == [ReadResult([StoredProgram(*row) for row in rows])]
 
 
-async def test_write_of_a_replaced_program_keeps_the_other_row(postgres, store):
+async def test_lost_call_keys_of_a_program_are_read_from_their_copy(postgres, store):
+    await write_rows(store, 1, "a")
+    lose_rows(postgres, "call_index")
+    await write_rows(store, 2, "b")
+    reads = await commit_and_archive(store, 3, reads=[ReadCallKeys("a")])
+    assert reads == [ReadResult(values=[b"a" * 16])]
+
+
+async def test_tombstone_of_a_replaced_program_keeps_the_other_row(postgres, store):
     await write_rows(store, 1, "a")
     lose_rows(postgres, "programs")
     await write_rows(store, 2, "b")
-    with pytest.raises(StorePermanentError, match=r"REINDEX TABLE plas_cell_0\.programs"):
-        await write_rows(store, 3, "a")
-    assert postgres.execute("SELECT key, state FROM plas_cell_0.programs") == [("b", b"b")]
+    rows = [("a", ProgramStatus.DELETED, b""), ("b", ProgramStatus.DORMANT, b"b")]
+    reads = [ReadProgram(key) for key in "ab"]
+    results = await commit_and_archive(store, 3, programs=rows[:1], reads=reads)
+    assert results == [ReadResult([StoredProgram(*row)]) for row in rows]
 
 
 async def test_expired_programs_exclude_a_row_of_another_shard(postgres, store):
@@ -207,7 +215,9 @@ async def test_value_with_a_foreign_toast_chunk_is_rejected(postgres, store, cap
     assert result.values + [program.state for program in result.programs] == [value]
     overwrite_toast_chunk(postgres, table)
     if isinstance(read, ReadExpired):
-        assert await commit_and_archive(store, 3, reads=[read]) == [ReadResult()]
+        assert await commit_and_archive(store, 3, reads=[read]) == [
+            ReadResult([StoredProgram("a", ProgramStatus.DORMANT, b"")])
+        ]
         assert "does not match its checksum" in caplog.text
     else:
         await assert_read_fails(store, 3, read, "does not match its checksum")
@@ -261,12 +271,14 @@ async def test_second_member_rebuilds_its_toast_index(postgres, store):
     assert outcome.reads == [ReadResult(values=[value])]
 
 
-@pytest.mark.xfail(strict=True, reason="a write can reuse a zeroed page before a read reveals it")
-async def test_write_does_not_reuse_a_zeroed_page(postgres, store):
-    await write_rows(store, 1, "a")
-    lose_rows(postgres, "programs")
-    with pytest.raises(StorePermanentError):
-        await write_rows(store, 2, "b")
+async def test_value_that_only_its_toast_index_has_lost_is_not_reported_as_lost(postgres, store):
+    value = random.Random(0).randbytes(20_000)
+    set_toast_index_flag(postgres, "results_0", "indisready = false")
+    await store.commit([build_batch(1, results=[(1, value)])])
+    set_toast_index_flag(postgres, "results_0", "indisready = true")
+    batch = build_batch(2, reads=[ReadResults([1])])
+    [outcome] = await retry_until_available(lambda: store.commit([batch]))
+    assert outcome.reads == [ReadResult(values=[value])]
 
 
 async def test_read_of_a_lost_row_does_not_fail_other_reads(postgres, store):

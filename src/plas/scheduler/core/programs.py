@@ -10,6 +10,7 @@ from plas.scheduler.core.call_index import CallIndex
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.dormant_cache import DormantCache
 from plas.scheduler.core.history import decode_summary
+from plas.scheduler.core.lost_data import build_lost_program, is_program_lost
 from plas.scheduler.core.state import Program
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.volatile_prompts import VolatilePrompts
@@ -30,6 +31,8 @@ decode_snapshot = msgspec.msgpack.Decoder(ProgramSnapshot).decode
 
 def restore_dormant_program(stored: StoredProgram, now: float) -> Program:
     key = stored.key
+    if is_program_lost(stored):
+        return build_lost_program(key, now)
     if stored.status == ProgramStatus.DELETED:
         program = Program(key, *split_program_key(key), now, now, is_finished=True, is_deleted=True)
         program.deleted_id_hashes = stored.state

@@ -35,7 +35,7 @@ class PendingRead(msgspec.Struct):
     def on_result(self, result: ReadResult, now: float) -> None:
         if needs_lost_value(self.read):
             result = ReadResult(error="an earlier shard has lost this value")
-        if not result.error or self.accepts_loss:
+        if not result.error or (self.accepts_loss and not result.is_page_invalid):
             self.on_success(result, now)
         elif self.on_loss is not None:
             self.on_loss(now)

@@ -1,4 +1,4 @@
-"""The PostgreSQL back end. procedures.sql holds the procedures that it calls."""
+"""The PostgreSQL back end. The SQL files beside it hold the procedures that it calls."""
 
 import asyncio
 import logging
@@ -56,7 +56,7 @@ MAX_SEGMENT_BYTES_PER_SHARD = 500 << 20
 MAX_ARCHIVE_LAG_S = 60.0
 """Once an update has lasted this long, a commit first archives as many prompts as it adds."""
 
-_FAILED_READ_STATUS = -1
+_LOST_DATA_STATUS, _INVALID_PAGE_STATUS = -1, -2
 _STATUS_QUERY = """
 SELECT pg_database_size(current_database()), count(*),
     CASE WHEN count(sync_state) = count(*)
@@ -98,17 +98,15 @@ async def check_server(connection: asyncpg.Connection) -> None:
 class PostgresStore:
     """Keeps each cell in a schema of its own, so several cells can share a database."""
 
-    can_lose_synchronous_standbys = True
-    """Whether a reload can empty `synchronous_standby_names`, which releases waiting commits."""
+    is_external = True
+    """Whether an operator controls the server's settings, so that each write must verify them."""
 
     def __init__(
         self, url: str, cell: int, password: str | None = None, fleet_tag: str = ""
     ) -> None:
         """The schema keeps the first `fleet_tag` that is not empty, and rejects every other."""
         self._schema = get_schema_name(cell)
-        self._pool = PrimaryPool(
-            url, self._schema, password, fleet_tag, self.can_lose_synchronous_standbys
-        )
+        self._pool = PrimaryPool(url, self._schema, password, fleet_tag, self.is_external)
         self._losses = LossDiagnosis(self._pool)
         self._acquisition_ids: dict[int, int] = {}
         """By shard, the ID of this client's last acknowledged acquisition."""
@@ -176,8 +174,8 @@ class PostgresStore:
         }
         for shard, read_index, key, program_status, value in read_rows or ():
             result = outcomes[shard].reads[read_index]
-            if program_status == _FAILED_READ_STATUS:
-                result.error = key
+            if program_status in (_LOST_DATA_STATUS, _INVALID_PAGE_STATUS):
+                result.error, result.is_page_invalid = key, program_status == _INVALID_PAGE_STATUS
             elif key is None:
                 result.values.append(value)
             else:
@@ -186,8 +184,8 @@ class PostgresStore:
             for read, result in zip(batch.reads, outcomes[batch.shard].reads, strict=False):
                 if result.error:
                     await self._losses.confirm_loss(batch.shard, read, result.error)
-                    if isinstance(read, ReadExpired):  # `result` has the intact programs.
-                        result.error = ""
+                    if isinstance(read, ReadExpired) or result.values:  # See `try_read`.
+                        result.error, result.is_page_invalid = "", False
                 elif isinstance(read, ReadResults):
                     result.values = list(map(decompress_value, result.values))
         return [outcomes[batch.shard] for batch in batches]
@@ -296,22 +294,28 @@ class PostgresStore:
 
     async def _maintain_logs(self, rows: list[ShardRow]) -> None:
         """Runs beside the heartbeats, which must not wait while a segment's files are removed."""
-        limits = (MAX_SEGMENT_S, MAX_SEGMENT_BYTES_PER_SHARD)
         if is_trim_due := time.monotonic() >= self._next_trim_at:
             self._next_trim_at = time.monotonic() + TRIM_INTERVAL_S
         self._archive_deadline = min(self._archive_deadline, time.monotonic() + MAX_ARCHIVE_LAG_S)
         is_complete = True
         for shard in (row.shard for row in rows if row.owner_incarnation or is_trim_due):
             try:
+                if is_trim_due:
+                    await self._trim_log(shard)
                 async with self._use_schema() as connection:
-                    if is_trim_due:
-                        await connection.execute("CALL trim_log($1, $2, $3)", shard, *limits)
                     await connection.execute("CALL update_archive($1)", shard)
             except StoreUnavailableError as error:
                 logger.warning("cannot maintain the log of shard %d yet: %s", shard, error)
                 is_complete = False
         if is_complete:
             self._archive_deadline = math.inf
+
+    async def _trim_log(self, shard: int) -> None:
+        arguments = shard, MAX_SEGMENT_S, MAX_SEGMENT_BYTES_PER_SHARD
+        async with self._use_schema_for_transfer(f"trim {shard}") as connection:
+            segment = await connection.fetchval("CALL trim_log($1, $2, $3)", *arguments)
+            if segment is not None:  # Only an empty file can become the head.
+                await connection.execute(f"VACUUM (TRUNCATE, INDEX_CLEANUP ON) log_{segment}")
 
     @asynccontextmanager
     async def _use_schema_for_transfer(self, name: str) -> AsyncIterator[asyncpg.Connection]:

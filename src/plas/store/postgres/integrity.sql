@@ -81,11 +81,31 @@ BEGIN
         FROM unnest(row_keys) AS row_key));
 END $$;
 
--- It never returns. The result type allows a call in a condition.
-CREATE FUNCTION report_damaged_index(table_name text) RETURNS boolean LANGUAGE plpgsql AS $$
+CREATE FUNCTION report_damaged_index(table_name text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     RAISE index_corrupted USING TABLE = table_name, MESSAGE = format(
         'an index differs from its table; run REINDEX TABLE %s.%s', current_schema(), table_name);
+END $$;
+
+-- Moves the other programs' rows to which the index entries of `row_keys` lead, so that those keys
+-- can be written again. The change of an indexed column leaves a row's old index entries behind.
+CREATE FUNCTION detach_stale_entries(row_shard integer, row_keys text[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    row_key text;
+    has_moved_row boolean := false;
+BEGIN
+    FOREACH row_key IN ARRAY row_keys LOOP
+        UPDATE programs SET updated_at = updated_at + 0.001
+        WHERE shard = row_shard AND key = row_key
+        AND get_row_id(shard, key) <> get_row_id(row_shard, row_key);
+        has_moved_row := has_moved_row OR FOUND;
+    END LOOP;
+    IF NOT has_moved_row THEN  -- Another shard has just changed the row.
+        RAISE object_not_in_prerequisite_state USING MESSAGE = format(
+            'an index differs from its table; if this persists, run REINDEX TABLE %s.programs',
+            current_schema());
+    END IF;
 END $$;
 
 -- A scan marks the index entry of a lost row as dead, and that mark reaches the standbys. A promoted

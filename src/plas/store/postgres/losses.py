@@ -1,6 +1,7 @@
 """Decides whether a read that has failed on damaged data can succeed after a repair."""
 
 import logging
+import re
 import time
 
 import asyncpg
@@ -19,6 +20,9 @@ from plas.store.postgres.pool import PrimaryPool
 DIAGNOSIS_INTERVAL_S = 600.0
 """A diagnosis scans a table, and delays its shard's commits."""
 
+_DAMAGED_VALUE_PATTERN = re.compile(
+    r"table (results|programs|archived_prompts) does not match its checksum| (pg_toast_\d+)$"
+)
 _READ_QUERY = "SELECT count(*) FROM perform_read($1, $2, $3)"
 # The message names the damaged file. A row would outlast the repair of an index or a TOAST table.
 _UNDELETABLE_RESULTS_QUERY = r"""
@@ -31,11 +35,21 @@ SELECT ARRAY(
 logger = logging.getLogger(__name__)
 
 
+async def rebuild_indexes(pool: PrimaryPool, table_name: str) -> None:
+    """If `table_name` is a TOAST table, this reindexes its owner, which includes it."""
+    query = """SELECT owner.relname FROM pg_class toast JOIN pg_class owner
+               ON owner.reltoastrelid = toast.oid WHERE toast.relname = $1"""
+    async with pool.use_connection(timeout_s=None) as connection:
+        owner_name = await connection.fetchval(query, table_name)
+        await connection.execute(f'REINDEX TABLE "{owner_name or table_name}"')
+
+
 class LossDiagnosis:
     def __init__(self, pool: PrimaryPool) -> None:
         self._pool = pool
         self._deadlines: dict[str, float] = {}
         """By the message of each confirmed loss, the time until which it needs no diagnosis."""
+        self._reindexed_tables: set[str] = set()
 
     async def confirm_loss(self, shard: int, read: Read, message: str) -> None:
         """Return if no repair can help. Otherwise start one, and raise `StoreUnavailableError`.
@@ -47,6 +61,7 @@ class LossDiagnosis:
         arguments = shard, msgspec.json.encode(read).decode(), MAX_READ_BYTES
         if not await self._is_loss_replicated(arguments, message):
             await self._start_repair(arguments)
+        await self._rebuild_toast_index(shard, arguments, message)
         logger.error("requests that need lost data fail: %s", message)
         self._deadlines[message] = time.monotonic() + DIAGNOSIS_INTERVAL_S
 
@@ -66,6 +81,29 @@ class LossDiagnosis:
             await self.confirm_loss(batch.shard, ReadResults(lost_ids), message)
         result_ids = [id_ for id_ in batch.dropped_results if id_ not in lost_ids]
         return msgspec.structs.replace(batch, dropped_results=result_ids)
+
+    async def _rebuild_toast_index(
+        self, shard: int, arguments: tuple[int, str, int], message: str
+    ) -> None:
+        """Do so once per table. Raise `StoreUnavailableError` if that has repaired the value.
+
+        A stale entry would also let the value's deletion remove a chunk of another value.
+        """
+        if (match := _DAMAGED_VALUE_PATTERN.search(message)) is None:
+            return
+        table_name = match[1] or match[2]
+        if table_name == "results":
+            async with self._pool.use_connection() as connection:
+                table_name = await connection.fetchval("SELECT 'results_' || get_group($1)", shard)
+        if table_name in self._reindexed_tables:
+            return
+        try:
+            await rebuild_indexes(self._pool, table_name)
+        except StorePermanentError as error:
+            logger.error("cannot rebuild the indexes of %s: %s", table_name, error)
+        self._reindexed_tables.add(table_name)
+        if "" in await self._pool.probe_hosts(_READ_QUERY, *arguments):
+            raise StoreUnavailableError(f"a new index of {table_name} has repaired a value")
 
     async def _is_loss_replicated(self, arguments: tuple[int, str, int], message: str) -> bool:
         """A handover for each row of a lost page would copy the database as many times."""

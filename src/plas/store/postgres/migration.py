@@ -116,7 +116,7 @@ def _build_transaction(schema: str, layout: Layout, version: int, script: str) -
             INSERT INTO shards (shard) SELECT generate_series(0, {layout.shard_count - 1});
             INSERT INTO archive_positions (shard) SELECT shard FROM shards;"""
     if version == SCHEMA_VERSION:
-        for name in ("procedures.sql", "integrity.sql"):
+        for name in ("procedures.sql", "integrity.sql", "durability.sql", "trimming.sql"):
             script += files("plas.store.postgres").joinpath(name).read_text()
     return f"""
         LOCK layout;

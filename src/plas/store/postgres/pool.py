@@ -99,16 +99,17 @@ class PrimaryPool:
         schema: str,
         password: str | None,
         fleet_tag: str = "",
-        checks_reloads: bool = False,
+        is_external: bool = False,
     ) -> None:
-        """With `checks_reloads`, an operation fails if the server reloads its configuration."""
-        self._checks_reloads = checks_reloads
+        """With `is_external`, an operation fails if the server reloads its configuration."""
+        self._checks_reloads = is_external
         self.host_urls = split_hosts(url)
         self._password = password
         self._settings = {
             **_SESSION_SETTINGS,
             "application_name": schema,
             "plas.fleet_tag": fleet_tag,
+            "plas.is_external": "on" if is_external else "off",
             "search_path": schema,
             "plas.host_count": str(len(self.host_urls)),
         }

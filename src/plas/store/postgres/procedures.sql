@@ -2,7 +2,8 @@
 --
 -- Every write is a procedure that commits before it returns, so the server never waits for a client
 -- while it holds a row lock. Each one that a scheduler acts on writes on every path: its COMMIT
--- then waits for the standbys, which proves that everything it has read is replicated too.
+-- and `confirm_replication` then wait for the standbys, which proves that everything it has read is
+-- replicated too.
 --
 -- A plain RAISE is a permanent error, and `object_not_in_prerequisite_state` a transient one.
 
@@ -20,40 +21,6 @@ CREATE FUNCTION count_value_bytes(value bytea) RETURNS bigint IMMUTABLE
         WHEN '\xc1' THEN ('x' || encode(substr(value, 2, 4), 'hex'))::bit(32)::bigint
         ELSE length(value)
     END;
-
--- Returns the reason why the server could lose an acknowledged commit, or null.
-CREATE FUNCTION find_durability_risk() RETURNS text LANGUAGE plpgsql AS $$
-DECLARE
-    is_asynchronous boolean := current_setting('synchronous_standby_names') = '';
-    unsafe_setting text := CASE
-        WHEN current_setting('fsync') <> 'on' THEN 'fsync'
-        WHEN current_setting('full_page_writes') <> 'on' THEN 'full_page_writes'
-        WHEN current_setting('synchronous_commit') NOT IN ('on', 'remote_apply')
-            THEN 'synchronous_commit'
-        WHEN is_asynchronous AND current_setting('plas.host_count')::integer > 1
-            THEN 'synchronous_standby_names'
-    END;
-BEGIN
-    IF unsafe_setting IS NOT NULL THEN
-        RETURN format(
-            '%s is %L, which can lose acknowledged commits',
-            unsafe_setting, current_setting(unsafe_setting));
-    END IF;
-    IF NOT is_asynchronous THEN
-        RETURN NULL;
-    END IF;
-    -- These columns are visible without privileges. Only logical replication has a `datid`.
-    RETURN (
-        SELECT format(
-            'standby %L is attached, but synchronous_standby_names is empty, so a failover can '
-            'lose acknowledged commits; set it, or list a standby that is never promoted in '
-            'plas.read_replicas', application_name)
-        FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid)
-        WHERE datid IS NULL AND application_name <> ALL (
-            '{pg_basebackup,pg_receivewal}'
-            || regexp_split_to_array(current_setting('plas.read_replicas', true), ' *, *'))
-        LIMIT 1);
-END $$;
 
 -- Gives a schema without a fleet to the session's fleet, and rejects the session of any other.
 CREATE FUNCTION check_fleet() RETURNS void LANGUAGE plpgsql AS $$
@@ -121,6 +88,29 @@ END $$;
 CREATE FUNCTION get_slice(data bytea, bounds jsonb) RETURNS bytea IMMUTABLE
     RETURN substr(data, (bounds -> 0)::integer, (bounds -> 1)::integer);
 
+CREATE FUNCTION upsert_programs(batch_shard integer, batch jsonb, data bytea) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    upserted_count integer;
+BEGIN
+    LOOP
+        INSERT INTO programs
+        SELECT batch['uptime_s']::double precision
+                - coalesce((batch['idle_durations_s'] -> (item ->> 2))::double precision, 0),
+            batch_shard, (item -> 3)::smallint, item ->> 2, get_slice(data, item),
+            compute_checksums(get_slice(data, item))
+        FROM jsonb_array_elements(batch['programs']) AS item
+        ON CONFLICT (shard, key) DO UPDATE SET
+            updated_at = excluded.updated_at, status = excluded.status, state = excluded.state,
+            checksums = excluded.checksums
+        WHERE (programs.shard, programs.key) = (excluded.shard, excluded.key);
+        GET DIAGNOSTICS upserted_count = ROW_COUNT;
+        EXIT WHEN upserted_count = jsonb_array_length(batch['programs']);
+        PERFORM detach_stale_entries(
+            batch_shard, ARRAY(SELECT jsonb_array_elements(batch['programs']) ->> 2));
+    END LOOP;
+END $$;
+
 CREATE FUNCTION apply_batch(batch_shard integer, batch_number bigint, batch jsonb, data bytea)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -157,17 +147,7 @@ BEGIN
         FROM jsonb_array_elements(batch['results']) AS item;
     END IF;
     IF batch['programs'] <> '[]' THEN
-        INSERT INTO programs
-        SELECT batch['uptime_s']::double precision
-                - coalesce((batch['idle_durations_s'] -> (item ->> 2))::double precision, 0),
-            batch_shard, (item -> 3)::smallint, item ->> 2, get_slice(data, item),
-            compute_checksums(get_slice(data, item))
-        FROM jsonb_array_elements(batch['programs']) AS item
-        ON CONFLICT (shard, key) DO UPDATE SET
-            updated_at = excluded.updated_at, status = excluded.status, state = excluded.state,
-            checksums = excluded.checksums
-        WHERE CASE WHEN (programs.shard, programs.key) = (excluded.shard, excluded.key) THEN true
-            ELSE report_damaged_index('programs') END;
+        PERFORM upsert_programs(batch_shard, batch, data);
         INSERT INTO stored_keys SELECT batch_shard, 'p', convert_to(item ->> 2, 'UTF8')
         FROM jsonb_array_elements(batch['programs']) AS item ON CONFLICT DO NOTHING;
     END IF;
@@ -220,6 +200,7 @@ DECLARE
     stored record;
     found_row record;
     read_bytes bigint;
+    message_lsn pg_lsn;
 BEGIN
     PERFORM check_writable();
     FOR i IN 1 .. jsonb_array_length(batches) LOOP
@@ -278,8 +259,9 @@ BEGIN
     -- and waits until the primary and a standby have flushed both.
     SET LOCAL synchronous_commit = off;
     COMMIT;
-    PERFORM pg_logical_emit_message(true, 'plas', '');
+    message_lsn := pg_logical_emit_message(true, 'plas', '');
     COMMIT;
+    PERFORM confirm_replication(message_lsn);
 END $$;
 
 -- A stored reference to a commit outside the log would stop `update_archive` permanently.
@@ -466,21 +448,31 @@ BEGIN
     END IF;
 END $$;
 
--- A read of damaged data returns one row, with status -1 and the error message as its key.
--- The intact programs of a `ReadExpired` follow that row.
+-- A read of damaged data returns one row with the error message as its key. Its status is -1 if the
+-- damaged rows can be deleted or replaced, and -2 if PostgreSQL rejects their page. The programs of
+-- a `ReadExpired` follow that row, as does the second copy of the keys of a `ReadCallKeys`.
 CREATE FUNCTION try_read(read_shard integer, read jsonb, max_read_bytes bigint)
 RETURNS TABLE (key text, status smallint, value bytea) LANGUAGE plpgsql AS $$
+DECLARE
+    reported_table text;
 BEGIN
     RETURN QUERY SELECT * FROM perform_read(read_shard, read, max_read_bytes);
 EXCEPTION WHEN data_corrupted THEN
-    RETURN QUERY SELECT SQLERRM, -1::smallint, ''::bytea;
+    GET STACKED DIAGNOSTICS reported_table = TABLE_NAME;
+    status := CASE WHEN reported_table <> '' OR SQLERRM ~ ' pg_toast_\d+$' THEN -1 ELSE -2 END;
+    RETURN QUERY SELECT SQLERRM, status, ''::bytea;
     IF read ->> 0 = 'expired' THEN
-        RETURN QUERY SELECT * FROM read_intact_expired(read_shard, read, max_read_bytes);
+        RETURN QUERY SELECT * FROM read_each_expired(read_shard, read, max_read_bytes);
+    ELSIF read ->> 0 = 'call_keys' AND status = -1 THEN
+        RETURN QUERY SELECT NULL::text, NULL::smallint, call_key FROM (
+            SELECT suffix FROM list_child_keys(read_shard, 'e', read ->> 1)
+            UNION SELECT call_key FROM list_program_calls(read_shard, read ->> 1)
+        ) AS entries (call_key);
     END IF;
 END $$;
 
--- Performs a `ReadExpired` without the programs whose state is damaged.
-CREATE FUNCTION read_intact_expired(read_shard integer, read jsonb, max_read_bytes bigint)
+-- Performs a `ReadExpired` in which a damaged state is empty, or is omitted if its page is invalid.
+CREATE FUNCTION read_each_expired(read_shard integer, read jsonb, max_read_bytes bigint)
 RETURNS TABLE (key text, status smallint, value bytea) LANGUAGE plpgsql AS $$
 DECLARE
     returned_keys text[] := '{}';
@@ -489,7 +481,8 @@ BEGIN
         SELECT expired.key FROM list_expired(read_shard, read[1]::double precision) AS expired
         ORDER BY updated_at
     LOOP
-        SELECT program.status, program.value INTO status, value
+        SELECT CASE program.status WHEN -1 THEN 1 ELSE program.status END, program.value
+        INTO status, value
         FROM try_read(read_shard, jsonb_build_array('program', key, '[]'::jsonb), 0) AS program;
         CONTINUE WHEN status IS DISTINCT FROM 1 OR key = ANY (returned_keys);
         RETURN NEXT;
@@ -498,86 +491,6 @@ BEGIN
         EXIT WHEN max_read_bytes <= 0 OR cardinality(returned_keys) >= read[2]::bigint;
     END LOOP;
 EXCEPTION WHEN data_corrupted THEN  -- No scan can pass a page that fails PostgreSQL's checksum.
-END $$;
-
--- It names the partition, because a query on `log` would lock those of other groups too.
-CREATE FUNCTION is_segment_needed(segment integer, OUT is_needed boolean) LANGUAGE plpgsql AS $$
-BEGIN
-    EXECUTE format(
-        'SELECT EXISTS (SELECT FROM archive_positions p WHERE (
-             SELECT true FROM log_%s WHERE shard = p.shard AND number >= log_start LIMIT 1))',
-        segment)
-    INTO is_needed;
-END $$;
-
--- pg_dump takes its snapshot before its locks, and TRUNCATE ignores snapshots. These columns are
--- visible without privileges, but a server can restrict the view `pg_stat_activity`.
-CREATE FUNCTION is_dump_running() RETURNS boolean LANGUAGE plpgsql AS $$
-BEGIN
-    PERFORM pg_stat_clear_snapshot();
-    RETURN EXISTS (
-        SELECT FROM pg_stat_get_activity(NULL)
-        WHERE datid = (SELECT datid FROM pg_stat_get_activity(pg_backend_pid()))
-        AND application_name = 'pg_dump' AND backend_xmin IS NOT NULL);
-END $$;
-
--- Fails each dump whose snapshot precedes this transaction, since it copies `dump_guard` by the
--- column's former name. This covers a standby, and an `application_name` other than pg_dump.
-CREATE FUNCTION invalidate_dumps() RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-    LOCK dump_guard;
-    EXECUTE format(
-        'ALTER TABLE dump_guard RENAME %I TO %I',
-        (SELECT attname FROM pg_attribute WHERE attrelid = 'dump_guard'::regclass AND attnum = 1),
-        'log_changed_repeat_the_dump_' || left(gen_random_uuid()::text, 8));
-EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
-    RAISE;
-WHEN OTHERS THEN
-    -- The role does not own the table, or an event trigger has failed. The disk must not fill up.
-END $$;
-
--- Truncates at most one segment of the shard's ring, and advances the ring's head. After that
--- segment's lock it waits for none that a commit holds, so it cannot deadlock with one.
-CREATE PROCEDURE trim_log(
-    trimmed_shard integer, max_segment_s double precision, max_segment_bytes_per_shard bigint
-) LANGUAGE plpgsql AS $$
-DECLARE
-    head log_heads;
-    first_segment integer := get_first_segment(trimmed_shard);
-    last_segment integer := get_last_segment(trimmed_shard);
-    next_segment integer;
-BEGIN
-    PERFORM check_writable();
-    PERFORM check_shards();
-    SELECT * INTO head FROM log_heads WHERE shard_group = get_group(trimmed_shard)
-        FOR UPDATE SKIP LOCKED;
-    IF FOUND THEN
-        -- Commits queue behind a waiting lock request, so it gives up soon, as during a pg_dump.
-        SET LOCAL lock_timeout = '20ms';
-        FOR i IN first_segment .. last_segment LOOP
-            CONTINUE WHEN pg_relation_size('log_' || i) = 0 OR is_segment_needed(i);
-            BEGIN
-                EXECUTE format('LOCK log_%s', i);
-                EXIT WHEN is_segment_needed(i);  -- A commit can have added a row before the lock.
-                EXIT WHEN is_dump_running();
-                PERFORM invalidate_dumps();
-                EXECUTE format('TRUNCATE log_%s', i);
-            EXCEPTION WHEN lock_not_available THEN
-            END;
-            EXIT;
-        END LOOP;
-        next_segment := CASE head.segment WHEN last_segment THEN first_segment
-            ELSE head.segment + 1 END;
-        IF pg_relation_size('log_' || next_segment) = 0 AND (
-            abs(date_part('epoch', now() - head.started_at)) >= max_segment_s
-            OR pg_table_size('log_' || head.segment) >= max_segment_bytes_per_shard
-                * (SELECT count(*) FROM shards WHERE get_group(shard) = head.shard_group)
-        ) THEN
-            UPDATE log_heads SET segment = next_segment, started_at = now()
-                WHERE shard_group = head.shard_group;
-        END IF;
-    END IF;
-    COMMIT;
 END $$;
 
 -- `scheduler` has the fields of `SchedulerRow`, and `membership` is the JSON form of `Membership`.
@@ -611,6 +524,7 @@ BEGIN
         get_restored_at_ms() > (SELECT restored_at_ms FROM layout),
         get_restored_at_ms() = (SELECT nullif(forced_at_ms, 0) FROM layout) IS TRUE);
     COMMIT;
+    PERFORM confirm_replication();
 END $$;
 
 CREATE FUNCTION store_slot_map(new_version bigint, new_body bytea, new_shard_count integer)
@@ -634,6 +548,7 @@ BEGIN
         PERFORM discard_logs(new_shard_count);
     END IF;
     COMMIT;
+    PERFORM confirm_replication();
 END $$;
 
 CREATE PROCEDURE set_stop_reason(
@@ -653,6 +568,7 @@ BEGIN
     PERFORM FROM shards ORDER BY shard FOR UPDATE;
     UPDATE shards SET epoch = greatest(epoch + 1, min_epoch) WHERE reason IS NOT NULL;
     COMMIT;
+    PERFORM confirm_replication();
 END $$;
 
 CREATE PROCEDURE accept_restore(min_epoch bigint) LANGUAGE plpgsql AS $$
@@ -662,6 +578,7 @@ BEGIN
     PERFORM FROM shards ORDER BY shard FOR UPDATE;
     UPDATE shards SET epoch = min_epoch WHERE epoch < min_epoch;
     COMMIT;
+    PERFORM confirm_replication();
 END $$;
 
 CREATE PROCEDURE remove_scheduler(old_name text, old_incarnation bigint)
@@ -671,6 +588,7 @@ BEGIN
     DELETE FROM schedulers WHERE name = old_name AND incarnation = old_incarnation;
     UPDATE shards SET write_count = write_count + 1 WHERE shard = 0;
     COMMIT;
+    PERFORM confirm_replication();
 END $$;
 
 -- `acquisition` is the JSON form of `Acquisition`, or null if the stored epoch is not `old_epoch`.
@@ -686,6 +604,7 @@ BEGIN
         WHERE shard = acquired_shard AND epoch = old_epoch
         RETURNING json_build_array(epoch, commit_number, log_start, replay_start) INTO acquisition;
     COMMIT;
+    PERFORM confirm_replication();
 END $$;
 
 -- Returns a page of consecutive records. `raise_epoch` has proved that they are replicated.

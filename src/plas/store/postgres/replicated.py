@@ -15,6 +15,7 @@ from plas.runtime.ports import join_address
 from plas.runtime.security import build_credentials
 from plas.store.interface import Acquisition, StorePermanentError, StoreUnavailableError
 from plas.store.postgres.client import PostgresStore
+from plas.store.postgres.losses import rebuild_indexes
 from plas.store.postgres.pool import RESPONSE_TIMEOUT_S, PrimaryPool
 from plas.store.postgres.replication import (
     CLIENT_ROLE,
@@ -37,7 +38,7 @@ class MemberReport(msgspec.Struct):
 
 
 class ReplicatedStore(PostgresStore):
-    can_lose_synchronous_standbys = False
+    is_external = False
 
     def __init__(self, config: ClusterConfig, cell: int) -> None:
         password = derive_credential(config, cell, CLIENT_ROLE)
@@ -56,7 +57,7 @@ class ReplicatedStore(PostgresStore):
         if isinstance(error, asyncpg.IndexCorruptedError) and (
             table_name := error.as_dict().get("table_name")
         ):
-            await _rebuild_indexes(self._pool, table_name)
+            await rebuild_indexes(self._pool, table_name)
             return
         if isinstance(error, asyncpg.DataCorruptedError) and await _handle_repeated_loss(
             self._pool, error, host_index
@@ -80,15 +81,6 @@ class ReplicatedStore(PostgresStore):
         return msgspec.structs.replace(report.store, size_bytes=size_bytes)
 
 
-async def _rebuild_indexes(pool: PrimaryPool, table_name: str) -> None:
-    """If `table_name` is a TOAST table, this reindexes its owner, which includes it."""
-    query = """SELECT owner.relname FROM pg_class toast JOIN pg_class owner
-               ON owner.reltoastrelid = toast.oid WHERE toast.relname = $1"""
-    async with pool.use_connection(timeout_s=None) as connection:
-        owner_name = await connection.fetchval(query, table_name)
-        await connection.execute(f'REINDEX TABLE "{owner_name or table_name}"')
-
-
 async def _handle_repeated_loss(
     pool: PrimaryPool, error: asyncpg.DataCorruptedError, host_index: int
 ) -> bool:
@@ -110,7 +102,7 @@ async def _handle_repeated_loss(
         return False
     if not toast_match or age_s >= TOAST_REINDEX_WINDOW_S:
         raise StorePermanentError(f"two store members lack data: {error.args[0]}") from error
-    await _rebuild_indexes(pool, table_name)
+    await rebuild_indexes(pool, table_name)
     return True
 
 
