@@ -94,16 +94,6 @@ def test_overflow_after_a_long_wait_has_its_status(start_scripted):
     assert status == 400
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Codex sends this form by default")
-def test_web_search_in_the_form_of_codex_is_not_omitted(scripted):
-    tools = [
-        {"type": "function", "name": "run"},
-        {"type": "web_search", "external_web_access": True},
-    ]
-    submit = receive_submit(scripted, "/v1/responses", {"input": "a", "tools": tools})
-    assert b"web_search" in submit.content
-
-
 @pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="0.2.0 hashed a copy of the parent's prompt"
 )

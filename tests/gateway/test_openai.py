@@ -129,10 +129,7 @@ def test_previous_response_id_continues_one_program(client, task, is_streaming):
 def test_unstored_responses_with_the_whole_history_hit_the_cache(client, task, is_streaming):
     arguments = {
         "store": False,
-        "tools": [
-            {"type": "function", **FUNCTION},
-            {"type": "web_search", "external_web_access": False},
-        ],
+        "tools": [{"type": "function", **FUNCTION}],
     }
     items, context_tokens = [task], 0
     for _ in range(3):

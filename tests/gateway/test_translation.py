@@ -314,15 +314,17 @@ def test_fields_of_claude_code_are_accepted_and_tool_changes_reach_the_model(ser
     removal = {"type": "tool_removal", "tool": {"type": "tool_reference", "name": "run"}}
     body = {
         "messages": [USER, {"role": "system", "content": [removal]}],
-        "tools": [tool | {"defer_loading": True}],
+        "tools": [tool | {"name": "kept", "defer_loading": True}, tool],
         "thinking": {"type": "adaptive", "display": "omitted"},
         "context_management": {"edits": [{"type": "clear_thinking_20251015", "keep": "all"}]},
         "resumption": {"type": "disabled"},
     }
     assert http.post("/v1/messages", json=body).is_success
     request = server.requests[-1]
-    assert request["tools"][0]["function"]["description"].endswith('[{"answer":1}]')
-    assert request["messages"][1]["content"] == "The tool run is no longer available."
+    [function] = (tool["function"] for tool in request["tools"])
+    assert (function["name"], function["defer_loading"]) == ("kept", True)
+    assert function["description"].endswith('[{"answer":1}]')
+    assert request["messages"] == [USER]
 
 
 @pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])

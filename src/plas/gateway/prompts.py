@@ -24,18 +24,23 @@ from plas.gateway.sampling import (
     encode_canonical_options,
 )
 from plas.gateway.tool_call_ids import remove_program_tags
+from plas.gateway.translated_prompts import prepare_messages
 from plas.protocol.calls import Submit
 from plas.protocol.chat import TOOLS_ROLE, ChatMessage, build_message_segment
 from plas.protocol.segments import build_namespace_segment, build_segment, count_tokens
 from plas.protocol.settings import Limits
+from plas.protocol.translation import SYSTEM_SEPARATOR as SYSTEM_SEPARATOR
+from plas.protocol.translation import SourceApi, TranslatedMessage
 
 MAX_MESSAGE_COUNT = 20_000
 COMPRESSION_LEVEL = 1
-SYSTEM_SEPARATOR = "\n\n"
 KEY_SALTS = {True: b"r", False: b"t"}
 """By `retains_prompt`, so that a retained prompt never extends one whose text will be dropped."""
 
 _message_decoder = msgspec.json.Decoder(ChatMessage)
+_translated_message_decoder: msgspec.json.Decoder[ChatMessage] = msgspec.json.Decoder(
+    TranslatedMessage
+)
 _json_encoder = msgspec.json.Encoder()
 _msgpack_encoder = msgspec.msgpack.Encoder()
 
@@ -77,7 +82,10 @@ class CallInput(msgspec.Struct, gc=False):
     decoded_messages: list[ChatMessage] = []
     """The last of `messages`, if the caller has them in this form. `build_submit` consumes them."""
     retains_prompt: bool = False
-    merges_system_messages: bool = False
+    source_api: SourceApi | None = None
+    """Set if the messages are a translation."""
+    has_message_tools: bool = False
+    """A message can define a tool that `tools_message` lacks."""
     last_output: ChatMessage | None = None
     """`build_submit` sets this to the last assistant message."""
     compressed_span: tuple[bytes, bytes] | None = None
@@ -112,7 +120,8 @@ class PromptEncoder:
             submit.base_key = (is_incremental and keys.base_key) or 0
         encoded_messages = list(call.messages[start:])
         is_opening = call.parent is None and not submit.base_key
-        if call.merges_system_messages and _merge_system_messages(messages, is_opening):
+        api, has_stop = call.source_api, bool(call.parameters.stop)
+        if api and prepare_messages(messages, api, is_opening, has_stop):
             encoded_messages[:] = encode_messages(messages)
         for index, message in enumerate(messages):
             if message.role == "assistant":
@@ -149,8 +158,9 @@ class PromptEncoder:
     ) -> Submit:
         parameters, parent = call.parameters, call.parent
         seed = xxh3_64_intdigest(parent.encode(), keys.checksum) if parent else keys.checksum
+        tools_message = None if call.has_message_tools else call.tools_message
         sampling = build_sampling(
-            parameters, call.tools_message, self._default_max_tokens, seed, call.extensions
+            parameters, tools_message, self._default_max_tokens, seed, call.extensions
         )
         # Stored calls have a `body_hash` of this form, so changing it breaks their resubmission.
         # It omits the default of `max_tokens`, which the configuration can change.
@@ -226,9 +236,10 @@ def _decode_new_messages(call: CallInput, is_incremental: bool) -> list[ChatMess
     last_messages, call.decoded_messages = call.decoded_messages, []
     if is_incremental and keys and keys.base_key:
         return last_messages
-    messages = []
+    messages: list[ChatMessage] = []
+    decoder = _translated_message_decoder if call.source_api else _message_decoder
     for index in reversed(range(count - len(last_messages))):
-        message = decode_json(_message_decoder, encoded_messages[index], "messages", index)
+        message = decode_json(decoder, encoded_messages[index], "messages", index)
         messages.append(message)
         if message.role == "assistant" and is_incremental and not keys:
             break
@@ -238,25 +249,3 @@ def _decode_new_messages(call: CallInput, is_incremental: bool) -> list[ChatMess
 def _decode_tools(tools_message: bytes) -> ChatMessage:
     decode_tools_message(tools_message)
     return decode_json(_message_decoder, tools_message, "`tools`")
-
-
-def _merge_system_messages(messages: list[ChatMessage], is_opening: bool) -> bool:
-    """Leave at most one system message, at the start of the prompt, as many templates require.
-
-    Leading system messages are joined, and later ones become user messages, so that the cached
-    prefix stays valid. Return whether `messages` changed.
-    """
-    start = int(is_opening)
-    if "system" not in [message.role for message in messages[start:]]:
-        return False
-    texts = []
-    for message in messages if is_opening else ():
-        if message.role != "system" or not isinstance(message.content, str):
-            break
-        texts.append(message.content)
-    if texts:
-        messages[: len(texts)] = [ChatMessage("system", SYSTEM_SEPARATOR.join(texts))]
-    for message in messages[start:]:
-        if message.role == "system":
-            message.role = "user"
-    return True

@@ -68,6 +68,8 @@ class Function(msgspec.Struct, gc=False, omit_defaults=True):
     description: str | None = None
     parameters: JsonObject | None = None
     strict: bool | None = None
+    defer_loading: bool | None = None
+    """A template can hide the tool until a `tool_reference` part names it."""
 
 
 class Tool(msgspec.Struct, gc=False):
@@ -156,7 +158,7 @@ def _simulate_required_call(
 ) -> list[SimulatedToolCall]:
     """Call the named tool, or else the first one, with an example of each required argument."""
     name = tool_choice.function.name if isinstance(tool_choice, NamedToolChoice) else None
-    if tools_message is None:  # The tools can be those of the parent call.
+    if tools_message is None:  # The tools can be those of the parent call or of a message.
         return [SimulatedToolCall(name)] if name else []
     for tool in decode_tools_message(tools_message):
         if name in (None, tool.function.name):

@@ -8,7 +8,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from plas.protocol.chat import ChatMessage
+from plas.protocol.chat import ChatMessage, is_json
 
 SourceApi = Literal["messages", "responses"]
 SYSTEM_SEPARATOR = "\n\n"
@@ -32,3 +32,7 @@ class TranslatedMessage(ChatMessage, gc=False, omit_defaults=True):
     tool_changes: list[ToolChange] | None = None
     phase: str | None = None
     """SGLang passes this label of an assistant message to its template."""
+
+
+def is_json_object(text: str) -> bool:
+    return text.lstrip().startswith("{") and is_json(text)

@@ -35,6 +35,8 @@ class _MessageOutline(msgspec.Struct, gc=False):
     role: str
     content: msgspec.Raw = msgspec.Raw(b"null")
     tool_calls: msgspec.Raw = msgspec.Raw()
+    source_api: object = None
+    tool_changes: msgspec.Raw = msgspec.Raw()
 
 
 class _ContentPart(msgspec.Struct, gc=False):
@@ -57,6 +59,8 @@ class Conversation(msgspec.Struct, gc=False):
     max_prompt_tokens: int | None = None
     """An upper bound of the server's count, or None if the prompt has a media part."""
     has_media_uuid: bool = False
+    needs_adaptation: bool = False
+    """A message has a `TranslatedMessage.source_api`."""
     max_output_tokens: int | None = None
     """What `Limits.context_tokens` leaves after the prompt, if the server would exceed that."""
     has_exact_max_tokens: bool = False
@@ -79,6 +83,8 @@ def raise_as_invalid_prompt() -> Iterator[None]:
     """Guard a pure function of a client's JSON, so that its errors fail only that call."""
     try:
         yield
+    except InvalidPromptError:
+        raise
     except RecursionError as error:
         raise InvalidPromptError("the JSON of the request is nested too deeply") from error
     except Exception as error:
@@ -108,7 +114,8 @@ def assemble_conversation(
         outlines = _outline_decoder.decode(content)
         has_tools = False
         for outline in outlines:
-            json_bytes += len(outline.tool_calls)
+            json_bytes += len(outline.tool_calls) + len(outline.tool_changes)
+            conversation.needs_adaptation |= outline.source_api is not None
             if outline.role == TOOLS_ROLE:
                 has_tools = True
                 is_empty = not _array_decoder.decode(outline.content)

@@ -15,6 +15,7 @@ from plas.engine.adapter.client import ServerClient, ServerError
 from plas.engine.adapter.conversation import Conversation
 from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.server_info import ServerInfo, ServerKind, ServerSettings
+from plas.engine.adapter.template_probe import probe_inline_system
 from plas.runtime.ports import join_address
 
 KINDS_BY_OWNER: dict[str | None, ServerKind] = {
@@ -77,6 +78,10 @@ class _SglangInfo(msgspec.Struct):
     enable_priority_scheduling: bool = False
     schedule_low_priority_values_first: bool = False
     tool_call_parser: str | None = None
+
+
+class _SglangModel(msgspec.Struct):
+    has_image_understanding: bool
 
 
 class _LlamaProperties(msgspec.Struct):
@@ -254,6 +259,8 @@ def resolve_event_endpoint(endpoint: str, hostname: str) -> str | None:
 
 
 async def _inspect_sglang(client: ServerClient, info: ServerInfo) -> None:
+    if model := await _fetch_document(client, "/model_info", _SglangModel):
+        info.rejects_images = not model.has_image_understanding
     document = await _fetch_document(client, "/server_info", _SglangInfo)
     if document is None:
         return
@@ -280,6 +287,9 @@ async def _inspect_llama_cpp(client: ServerClient, info: ServerInfo) -> None:
 
 
 async def _test_options(client: ServerClient, info: ServerInfo) -> None:
+    info.renders_inline_system = await probe_inline_system(
+        lambda prompt: _complete_probe(client, encode_request(Request(prompt, 1), info, None))
+    )
     if info.kind == "llama.cpp":
         completion = await send_probe(client, info, _build_uncached_text(), max_tokens=4)
         if completion is not None and (timings := completion.timings) is not None:

@@ -10,6 +10,7 @@ from plas.engine.adapter.conversation import (
     raise_as_invalid_prompt,
     split_messages,
 )
+from plas.engine.adapter.dialects import adapt_conversation
 from plas.engine.adapter.isolation import isolate_media_cache, isolate_prefix_cache
 from plas.engine.adapter.server_info import ServerInfo
 
@@ -35,6 +36,8 @@ def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) 
     Requests with different values of `tenant_salt` share no cache.
     """
     conversation = request.conversation
+    if conversation.needs_adaptation:
+        conversation = adapt_conversation(conversation, info)
     messages = list(conversation.messages)
     if conversation.has_media_uuid and tenant_salt is not None:
         messages = isolate_media_cache(messages, tenant_salt)

@@ -41,6 +41,10 @@ class ServerInfo(msgspec.Struct, kw_only=True):
     needs_tenant_marker: bool = False
     """`cache_salt` has no verified effect, so only different prompts separate tenants' caches."""
     is_cache_salt_untested: bool = False
+    renders_inline_system: bool = False
+    """The chat template is known to render a system message at any position."""
+    rejects_images: bool = False
+    """SGLang reports that its model takes only text."""
     kv_event_endpoint: str | None = None
     warnings: list[str] = []
     """Each names an option that the server lacks, and the consequence."""

@@ -22,8 +22,9 @@ def build_image_part(url: str, detail: str | None = None) -> JsonObject:
     return {"type": "image_url", "image_url": image}
 
 
-def build_file_part(data_or_url: str) -> JsonObject:
-    return {"type": "file", "file": {"file_data": data_or_url}}
+def build_file_part(data_or_url: str, filename: str | None = None) -> JsonObject:
+    name_field = {"filename": filename} if filename else {}
+    return {"type": "file", "file": {"file_data": data_or_url, **name_field}}
 
 
 def _open_output(messages: list[ChatMessage]) -> ChatMessage:

@@ -12,15 +12,19 @@ BodyT = TypeVar("BodyT", bound=msgspec.Struct)
 
 MAX_FIELD_COUNT = 256
 
+RESULT_FIELD_PREFIX = "return_"
+"""Servers use this prefix for each option that adds a field to their response."""
+_INERT_RESULT_FIELDS = ("return_tokens_as_token_ids", "return_mm_kwargs")
+"""In vLLM, these affect only log probabilities and other routes."""
+_RESULT_REASON = "a result holds only text, reasoning and tool calls"
+
 UNSUPPORTED_FIELDS = {
     name: reason
     for reason, names in {
         "a call has one output": "n n_cmpl best_of use_beam_search",
-        "a result holds only text, reasoning and tool calls": (
-            "logprobs top_logprobs prompt_logprobs n_probs echo return_token_ids return_tokens "
-            "return_hidden_states return_routed_experts audio image moderation logprob_token_ids "
-            "return_token_offsets return_prompt_text return_weight_versions "
-            "enable_response_messages"
+        _RESULT_REASON: (
+            "logprobs top_logprobs prompt_logprobs n_probs echo audio image moderation "
+            "logprob_token_ids enable_response_messages"
         ),
         "use `tools` and `tool_choice`": "functions function_call",
         "this API has another field for it": (
@@ -69,10 +73,10 @@ class BodyDecoder(Generic[BodyT]):
         for name in sorted(fields.keys() - self._field_names):
             value = fields.pop(name)
             was_forwarded = translation_version == 2 and name in _VERSION_2_EXTENSIONS.split()
-            if name not in UNSUPPORTED_FIELDS or was_forwarded:
+            if (reason := _find_rejection_reason(name)) is None or was_forwarded:
                 extensions[name] = decode_json(_value_decoder, value, f"`{name}`")
             elif not _is_disabled(name, bytes(value).replace(b" ", b"")):
-                raise build_unsupported_error(name, UNSUPPORTED_FIELDS[name])
+                raise build_unsupported_error(name, reason)
         return decode_json(self._decoder, msgspec.json.encode(fields), "request body"), extensions
 
 
@@ -87,9 +91,15 @@ def reject_vendor_fields(values: dict[str, object]) -> None:
             raise build_unsupported_error(field, "it needs a model or a service of the vendor")
 
 
-def build_vendor_tool_error(index: int, tool_type: str) -> HttpError:
+def build_vendor_tool_error(path: str, tool_type: str) -> HttpError:
     reason = f"a tool of type {tool_type!r} needs a model or a service of the vendor"
-    return build_unsupported_error(f"tools[{index}]", reason)
+    return build_unsupported_error(path, reason)
+
+
+def _find_rejection_reason(name: str) -> str | None:
+    if name.startswith(RESULT_FIELD_PREFIX) and name not in _INERT_RESULT_FIELDS:
+        return _RESULT_REASON
+    return UNSUPPORTED_FIELDS.get(name)
 
 
 def _is_disabled(name: str, value: bytes) -> bool:

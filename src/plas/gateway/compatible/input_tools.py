@@ -26,6 +26,10 @@ def find_input_tools(items: Sequence[EncodedMessage]) -> list[ResponsesTool]:
             decoded_item = decode_json(ITEM_FORMAT.decoder, item, "input", index)
             if decoded_item.type in _ITEM_TYPES:
                 tools += decoded_item.tools or ()
+            if decoded_item.type == "tool_search_output":  # The search has loaded its tools.
+                for entry in decoded_item.tools or ():
+                    for tool in (entry, *entry.tools):
+                        tool.defer_loading = None
     return tools
 
 

@@ -23,7 +23,7 @@ from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.prompts import PromptEncoder
-from plas.protocol.calls import Admitted, Call, CountTokens, TokenCount
+from plas.protocol.calls import Admitted, Call, CountTokens, TextDelta, TokenCount
 from plas.protocol.chat import ToolCall, decode_details, get_token_count, split_refusal
 from plas.protocol.engines import REASONING_CHANNEL, REFUSAL_CHANNEL, TEXT_CHANNEL
 from plas.protocol.segments import count_tokens
@@ -165,6 +165,19 @@ class MessageRenderer(Renderer):
         return MessageResponse(f"msg_{call.call_id}", call.model or self._model, [], None, usage)
 
 
+class EmptyMessageRenderer(MessageRenderer):
+    """Omits the one output token of a request with `max_tokens: 0`."""
+
+    def render_response(self, call: Call) -> bytes:
+        return super().render_response(_remove_output(call))
+
+    def render_preview(self, delta: TextDelta) -> bytes:
+        return b""
+
+    def render_stream_end(self, call: Call) -> bytes:
+        return super().render_stream_end(_remove_output(call))
+
+
 def create_message(gateway: Gateway, exchange: Exchange) -> None:
     submit_request(gateway, exchange, HISTORY_SEARCH, _decode_request)
 
@@ -197,7 +210,9 @@ def _decode_request(
     conversation = Conversation(item_format, items, detect_separator(data))
     call = translate_request(body, extensions, conversation.ends_with_output())
     conversation.translate_prompt(call, prompts, is_whole)
-    renderer = MessageRenderer(body.model)
+    if body.tool_choice is not None and body.tool_choice.type in ("tool", "any"):
+        call.has_message_tools = any(b'"tool_definition"' in bytes(item) for item in items)
+    renderer = (EmptyMessageRenderer if body.max_tokens == 0 else MessageRenderer)(body.model)
     return CompletionRequest(
         body.model, call, renderer, bool(body.stream), conversation.translate_outline
     )
@@ -205,6 +220,12 @@ def _decode_request(
 
 def _render_event(name: str, **fields: object) -> bytes:
     return b"event: %b\ndata: %b\n\n" % (name.encode(), _encode({"type": name, **fields}))
+
+
+def _remove_output(call: Call) -> Call:
+    call = msgspec.structs.replace(call, text="", reasoning="", tool_calls=b"", output_tokens=0)
+    call.finish_reason, call.stop_sequence = "length", None
+    return call
 
 
 def _get_stop_reason(call: Call) -> str:

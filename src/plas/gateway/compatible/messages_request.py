@@ -20,9 +20,10 @@ from plas.gateway.compatible.extensions import (
 from plas.gateway.compatible.history import ASSISTANT_FIELD, HistorySearch
 from plas.gateway.compatible.models import DEFAULT_MODEL, ModelName
 from plas.gateway.compatible.turns import ItemFormat, ItemT
-from plas.gateway.errors import build_request_error
+from plas.gateway.errors import build_request_error, decode_json
 from plas.gateway.prompts import CallInput, encode_messages, encode_tools
 from plas.gateway.sampling import (
+    MAX_TOKEN_COUNT,
     Function,
     FunctionName,
     JsonObject,
@@ -33,51 +34,25 @@ from plas.gateway.sampling import (
     Tool,
 )
 from plas.protocol.chat import ChatMessage
+from plas.protocol.translation import ToolChange, TranslatedMessage
 
 # Claude Code starts its system prompt with this block, whose text differs in every request.
 BILLING_BLOCK_PREFIX = "x-anthropic-billing-header:"
-TOOL_ERROR_PREFIX = "Error: "
+TOOL_STATUS_PREFIXES = {"failed": "Error: ", "running": "Still running: "}
+"""Chat completions have no field for the status of a tool call, so its result's text states it."""
+WEB_TOOL_BLOCK_TYPES = ("server_tool_use", "web_search_tool_result", "web_fetch_tool_result")
+"""A history from the vendor or from SGLang can hold these records of their own tools."""
 MAX_CACHE_MARKER_COUNT = 4
 """The API's limit. Clients move `cache_control` to the last turns of each request."""
 HISTORY_SEARCH = HistorySearch(b"messages", (ASSISTANT_FIELD,), MAX_CACHE_MARKER_COUNT + 2)
 
 
 class Source(msgspec.Struct, gc=False):
-    type: str
+    type: str = "base64"
     media_type: str = ""
     data: str = ""
     url: str = ""
     content: "str | list[Block] | None" = None
-
-
-class ToolChange(msgspec.Struct, gc=False):
-    type: str
-    name: str = ""
-
-
-class Block(msgspec.Struct, gc=False):
-    """This has the fields of the types `text`, `image`, `document`, `thinking` and `tool_*`."""
-
-    type: str
-    text: str = ""
-    source: Source | str | None = None
-    id: str = ""
-    name: str = ""
-    input: JsonObject | None = None
-    tool_use_id: str = ""
-    tool_name: str = ""
-    tool: ToolChange | None = None
-    thinking: str = ""
-    is_error: bool | None = None
-    title: str | None = None
-    context: str | None = None
-    citations: Any = None
-    content: "str | list[Block] | JsonObject | None" = None
-
-
-class InputMessage(msgspec.Struct, gc=False):
-    role: Literal["user", "assistant", "system"]
-    content: str | list[Block]
 
 
 class MessagesTool(msgspec.Struct, gc=False):
@@ -87,12 +62,63 @@ class MessagesTool(msgspec.Struct, gc=False):
     input_schema: JsonObject | None = None
     strict: bool | None = None
     input_examples: list[JsonObject] | None = None
+    defer_loading: bool | None = None
+
+
+class ChangedTool(msgspec.Struct, gc=False):
+    """This has the fields of the types `tool_reference` and `tool_definition`."""
+
+    type: str
+    name: str = ""
+    definition: MessagesTool | None = None
+
+
+class Block(msgspec.Struct, gc=False, omit_defaults=True):
+    """This has the fields of all types of blocks."""
+
+    type: str
+    text: str | None = None
+    source: Source | str | None = None
+    id: str | None = None
+    name: str | None = None
+    input: JsonObject | None = None
+    tool_use_id: str | None = None
+    tool_name: str | None = None
+    tool: ChangedTool | None = None
+    thinking: str | None = None
+    is_error: bool | None = None
+    status: Literal["running", "completed", "failed"] | None = None
+    title: str | None = None
+    context: str | None = None
+    citations: Any = None
+    content: "str | list[Block] | JsonObject | None" = None
+    # `_describe_block` states these.
+    url: Any = None
+    page_age: Any = None
+    retrieved_at: Any = None
+    error_code: Any = None
+    tabs: Any = None
+    state_changes: Any = None
+
+
+_block_decoder = msgspec.json.Decoder(Block)
+
+
+class MessageOutputConfig(msgspec.Struct, gc=False, forbid_unknown_fields=True):
+    effort: str | None = None
+
+
+class InputMessage(msgspec.Struct, gc=False):
+    role: Literal["user", "assistant", "system"]
+    content: str | list[Block] | None = None
+    clear_at: Literal["next_user_message", "never"] | None = None
+    output_config: MessageOutputConfig | None = None
 
 
 class MessagesToolChoice(msgspec.Struct, gc=False):
     type: Literal["auto", "any", "tool", "none"]
-    name: str = ""
-    disable_parallel_tool_use: bool = False
+    name: str | None = None
+    disable_parallel_tool_use: bool | None = None
 
 
 class OutputFormat(msgspec.Struct, gc=False):
@@ -123,7 +149,8 @@ class MessagesRequest(msgspec.Struct, Generic[ItemT], gc=False):
 
     messages: Annotated[list[ItemT], msgspec.Meta(min_length=1)]
     model: ModelName = DEFAULT_MODEL
-    max_tokens: TokenCount | None = None
+    max_tokens: Annotated[int, msgspec.Meta(ge=0, le=MAX_TOKEN_COUNT)] | None = None
+    """With 0, the call only fills the cache: it generates one token, which the reply omits."""
     system: str | list[Block] | None = None
     tools: list[MessagesTool] | None = None
     tool_choice: MessagesToolChoice | None = None
@@ -156,14 +183,11 @@ def translate_request(
     preamble = []
     if system := request.system:
         if isinstance(system, list):
-            system = [block for block in system if not block.text.startswith(BILLING_BLOCK_PREFIX)]
+            system = [block for block in system if not _is_billing_block(block)]
         preamble = encode_messages([ChatMessage("system", _translate_content(system))])
-    tools = []
-    for index, tool in enumerate(request.tools or ()):
-        if tool.input_schema is None:
-            raise build_vendor_tool_error(index, tool.type or "custom")
-        function = Function(tool.name, _describe_tool(tool), tool.input_schema, tool.strict)
-        tools.append(Tool("function", function))
+    tools = [
+        _translate_tool(tool, f"tools[{index}]") for index, tool in enumerate(request.tools or ())
+    ]
     parameters = _build_parameters(request)
     if ends_with_output:
         parameters.continue_final_message = True
@@ -175,7 +199,7 @@ def translate_request(
         extensions=extensions,
         thinking_budget_tokens=request.thinking.budget_tokens if request.thinking else None,
         can_lower_max_tokens=True,
-        merges_system_messages=True,
+        source_api="messages",
     )
 
 
@@ -191,12 +215,19 @@ def _check_vendor_fields(request: MessagesRequest[msgspec.Raw]) -> None:
     )
 
 
-def _describe_tool(tool: MessagesTool) -> str | None:
-    """Chat completions have no field for `input_examples`, so the description states them."""
-    if not tool.input_examples:
-        return tool.description
-    examples = msgspec.json.encode(tool.input_examples).decode()
-    return f"{tool.description or ''}\n\nExamples of the input: {examples}".lstrip()
+def _is_billing_block(block: Block) -> bool:
+    return (block.text or "").startswith(BILLING_BLOCK_PREFIX)
+
+
+def _translate_tool(tool: MessagesTool, path: str) -> Tool:
+    if tool.input_schema is None:
+        raise build_vendor_tool_error(path, tool.type or "custom")
+    function = Function(tool.name, tool.description, tool.input_schema, tool.strict)
+    function.defer_loading = tool.defer_loading or None
+    if tool.input_examples:  # Chat completions have no field for them.
+        examples = f"Examples of the input: {msgspec.json.encode(tool.input_examples).decode()}"
+        function.description = f"{tool.description or ''}\n\n{examples}".lstrip()
+    return Tool("function", function)
 
 
 def _add_reasoning_options(request: MessagesRequest[msgspec.Raw], extensions: JsonObject) -> None:
@@ -214,21 +245,25 @@ def _add_reasoning_options(request: MessagesRequest[msgspec.Raw], extensions: Js
 
 
 def _append_message(messages: list[ChatMessage], message: InputMessage) -> None:
+    if message.role == "system":
+        messages.append(_translate_system_message(message))
+        return
+    if message.clear_at or message.output_config:
+        raise build_request_error("only a system message can have `clear_at` or `output_config`")
+    if message.content is None:
+        raise build_request_error(f"a message of the role {message.role!r} needs `content`")
     if isinstance(message.content, str):
         messages.append(ChatMessage(message.role, message.content))
         return
     tool_uses, other_blocks, reasoning = [], [], ""
     for block in message.content:
         if block.type == "tool_result":
-            content = _translate_content(block.content)
-            if block.is_error:
-                content = _mark_error(content)
-            messages.append(ChatMessage("tool", content, tool_call_id=block.tool_use_id))
+            messages.append(_translate_tool_result(block))
         elif block.type == "tool_use":
             tool_uses.append(block)
         elif block.type == "thinking" and message.role == "assistant":
-            reasoning += block.thinking
-        else:
+            reasoning += block.thinking or ""
+        elif block.type != "redacted_thinking":  # Only its vendor can decrypt that.
             other_blocks.append(block)
     if other_blocks or message.role == "assistant":
         messages.append(ChatMessage(message.role, _translate_content(other_blocks)))
@@ -236,36 +271,82 @@ def _append_message(messages: list[ChatMessage], message: InputMessage) -> None:
         append_reasoning(messages, reasoning)
     for block in tool_uses:
         arguments = msgspec.json.encode(block.input or {}).decode()
-        append_tool_call(messages, block.id, block.name, arguments)
+        append_tool_call(messages, block.id or "", block.name or "", arguments)
 
 
-def _mark_error(content: str | list[JsonObject]) -> str | list[JsonObject]:
-    """Chat completions have no field for `is_error`, so the text of the result states it."""
-    if isinstance(content, str):
-        return TOOL_ERROR_PREFIX + content
-    return [{"type": "text", "text": TOOL_ERROR_PREFIX}, *content]
+def _translate_system_message(message: InputMessage) -> TranslatedMessage:
+    content, changes = message.content, []
+    if isinstance(content, list):
+        changes = [_translate_tool_change(block, block.tool) for block in content if block.tool]
+        content = [block for block in content if not block.tool]
+    return TranslatedMessage(
+        "system",
+        _translate_content(content),
+        is_turn_scoped=message.clear_at == "next_user_message",
+        reasoning_effort=message.output_config.effort if message.output_config else None,
+        tool_changes=changes or None,
+    )
 
 
-def _translate_content(content: str | list[Block] | JsonObject | None) -> str | list[JsonObject]:
+def _translate_tool_change(block: Block, tool: ChangedTool) -> ToolChange:
+    if tool.type == "tool_reference":
+        return ToolChange(tool.name, is_removal=block.type == "tool_removal")
+    if block.type != "tool_addition" or tool.definition is None:
+        raise build_vendor_tool_error(f"{block.type}.tool", tool.type)
+    definition = _translate_tool(tool.definition, "tool_addition.tool.definition")
+    return ToolChange(tool.definition.name, definition=msgspec.to_builtins(definition))
+
+
+def _translate_tool_result(block: Block) -> ChatMessage:
+    content = _translate_content(block.content, is_result=True)
+    if prefix := TOOL_STATUS_PREFIXES.get("failed" if block.is_error else block.status or ""):
+        is_text = isinstance(content, str)
+        content = f"{prefix}{content}" if is_text else join_parts([prefix, *content])
+    return ChatMessage("tool", content, tool_call_id=block.tool_use_id or block.id or "")
+
+
+def _translate_content(
+    content: str | list[Block] | JsonObject | None, is_result: bool = False
+) -> str | list[JsonObject]:
     if isinstance(content, dict):
         raise build_request_error("the `content` of a tool result must be a string or an array")
     if isinstance(content, list):
-        parts: list[Part] = []
-        for block in content:
-            if block.type in ("document", "search_result"):
-                parts += _translate_document(block)
-            else:
-                parts.append(_translate_block(block))
-        return join_parts(parts)
+        return join_parts([part for block in content for part in _translate_any(block, is_result)])
     return content or ""
+
+
+def _translate_any(block: Block, is_result: bool) -> list[Part]:
+    """A tool's result can hold any block, since its client cannot remove one from the history."""
+    if block.type in ("document", "search_result"):
+        return _translate_document(block)
+    if block.type == "tool_reference" and is_result:  # The result of a client's tool search.
+        name = block.tool_name or block.name
+        return [{"type": block.type, "name": name, "text": _translate_block(block)}]
+    if block.type in WEB_TOOL_BLOCK_TYPES or (is_result and block.type not in ("text", "image")):
+        return _describe_block(block)
+    return [_translate_block(block)]
+
+
+def _describe_block(block: Block) -> list[Part]:
+    """Return a block that chat completions lack as its JSON, followed by its content."""
+    fields = msgspec.structs.replace(block, content=None, source=None)
+    parts: list[Part] = [msgspec.json.encode(fields).decode()]
+    content = block.content
+    if isinstance(content, dict):
+        content = [decode_json(_block_decoder, msgspec.json.encode(content), f"`{block.type}`")]
+    if isinstance(content, str):
+        return [*parts, content]
+    return parts + [part for child in content or () for part in _translate_any(child, True)]
 
 
 def _translate_document(block: Block) -> list[Part]:
     if isinstance(block.citations, dict) and block.citations.get("enabled"):
         raise build_unsupported_error("citations", "servers do not generate them")
     source, heading = block.source, filter(None, (block.title, block.context))
-    if isinstance(source, str) and isinstance(block.content, list):  # A search result.
-        return [*heading, source, *map(_translate_block, block.content)]
+    if block.type == "search_result":
+        url = source.url if isinstance(source, Source) else source
+        blocks = block.content if isinstance(block.content, list) else []
+        return [*heading, url or "", *map(_translate_block, blocks)]
     if isinstance(source, Source) and source.type == "content":
         if isinstance(source.content, str):
             return [*heading, source.content]
@@ -274,17 +355,18 @@ def _translate_document(block: Block) -> list[Part]:
 
 
 def _translate_block(block: Block) -> Part:
-    if block.type == "text":
-        return block.text
-    if block.type == "tool_reference":  # The result of a client's tool search.
-        return f"The tool {block.tool_name} is available."
-    if block.tool is not None and block.tool.type == "tool_reference":
-        # The tools of a prompt precede its messages, so a change would discard its cached prefix.
+    if block.type in ("text", "thinking"):
+        return block.text or block.thinking or ""
+    if block.type == "tool_reference":
+        return f"The tool {block.tool_name or block.name} is available."
+    if block.tool is not None and block.tool.type == "tool_reference":  # Outside a system message.
         state = "no longer available" if block.type == "tool_removal" else "available"
         return f"The tool {block.tool.name} is {state}."
     if block.type in ("image", "document") and isinstance(source := block.source, Source):
         if source.type == "text":
             return source.data
+        if source.type == "file":
+            raise build_unsupported_error("file_id", "plas stores no uploaded files")
         url = source.url or f"data:{source.media_type};base64,{source.data}"
         if source.type in ("base64", "url"):
             return build_image_part(url) if block.type == "image" else build_file_part(url)
@@ -293,7 +375,7 @@ def _translate_block(block: Block) -> Part:
 
 def _build_parameters(request: MessagesRequest[msgspec.Raw]) -> Parameters:
     parameters = Parameters(
-        max_tokens=request.max_tokens,
+        max_tokens=1 if request.max_tokens == 0 else request.max_tokens,
         ignore_eos=request.ignore_eos,
         simulation=request.simulation,
         temperature=request.temperature,
@@ -303,7 +385,7 @@ def _build_parameters(request: MessagesRequest[msgspec.Raw]) -> Parameters:
     )
     if choice := request.tool_choice:
         if choice.type == "tool":
-            parameters.tool_choice = NamedToolChoice("function", FunctionName(choice.name))
+            parameters.tool_choice = NamedToolChoice("function", FunctionName(choice.name or ""))
         else:
             parameters.tool_choice = "required" if choice.type == "any" else choice.type
         if choice.disable_parallel_tool_use:

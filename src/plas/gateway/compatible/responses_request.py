@@ -38,7 +38,8 @@ from plas.gateway.sampling import (
     Tool,
     ToolChoice,
 )
-from plas.protocol.chat import ChatMessage
+from plas.protocol.chat import ChatMessage, ToolCall
+from plas.protocol.translation import TranslatedMessage
 
 # The last turn must follow the history, and its output can be several items.
 HISTORY_SEARCH = HistorySearch(b"input", (ASSISTANT_FIELD, (b"type", b"function_call")), 6)
@@ -48,23 +49,37 @@ MAX_EXCESS_NAMESPACE_BYTES = 256 * 1024
 `NAMESPACE_BYTES_PER_TOOL`, so that the cost of a body stays proportional to its size."""
 TOOL_SEARCH = "tool_search"
 """The type of a tool search, and the name of the function that the model sees for it."""
+_WEB_SEARCH_REASON = (
+    'a `web_search` needs a service of the vendor; set `web_search = "disabled"` in Codex\'s '
+    "config.toml, or `gateway.omit_web_search = true` in the fleet's configuration"
+)
 _OUTPUT_ITEM_TYPES = (
     "function_call",
     "custom_tool_call",
     "tool_search_call",
     "reasoning",
     "item_reference",
+    "web_search_call",
 )
+
+
+class ImageUrl(msgspec.Struct, gc=False):
+    """SGLang also accepts the parts and messages of chat completions."""
+
+    url: str
+    detail: str | None = None
 
 
 class InputPart(msgspec.Struct, gc=False):
     type: str
     text: str | None = None
     refusal: str | None = None
-    image_url: str | None = None
+    image_url: str | ImageUrl | None = None
     detail: str | None = None
     file_data: str | None = None
     file_url: str | None = None
+    filename: str | None = None
+    file_id: str | None = None
     encrypted_content: str | None = None
     """In an `agent_message`, a tool call's argument, which only the vendor would encrypt."""
 
@@ -73,7 +88,7 @@ class InputItem(msgspec.Struct, gc=False):
     """This has the fields of messages, reasoning, and tool calls and their outputs."""
 
     type: str = "message"
-    role: Literal["user", "assistant", "system", "developer"] = "user"
+    role: Literal["user", "assistant", "system", "developer", "tool"] = "user"
     content: str | list[InputPart] | None = None
     call_id: str | None = None
     name: str | None = None
@@ -85,6 +100,18 @@ class InputItem(msgspec.Struct, gc=False):
     encrypted_content: str | None = None
     id: str | None = None
     tools: "list[ResponsesTool] | None" = None
+    status: str | None = None
+    phase: str | None = None
+    action: Any = None
+    results: Any = None
+    """These two belong to a `web_search_call`."""
+    tool_calls: list[ToolCall] | None = None
+    tool_call_id: str | None = None
+    """These two belong to a message of chat completions."""
+
+    def is_unfinished_message(self) -> bool:
+        is_output = (self.type, self.role) == ("message", "assistant")
+        return is_output and self.status in ("in_progress", "incomplete")
 
     def __post_init__(self) -> None:
         if self.content is None and self.id and self.type == "message":
@@ -103,6 +130,9 @@ class ResponsesTool(msgspec.Struct, gc=False):
     tools: "list[ResponsesTool]" = []
     execution: Any = None
     external_web_access: Any = None
+    defer_loading: bool | None = None
+    function: Any = None
+    """Chat completions nest the definition here. This API does not."""
 
     def __post_init__(self) -> None:
         if self.type == TOOL_SEARCH:
@@ -184,6 +214,7 @@ class ResponsesRequest(msgspec.Struct, Generic[ItemT], gc=False):
 class OfferedTool(msgspec.Struct, gc=False):
     namespace: str | None
     definition: ResponsesTool
+    namespace_description: str | None = None
 
     def conflicts_with(self, other: "OfferedTool") -> bool:
         """Return whether `other`, which has the same qualified name, is another tool."""
@@ -210,11 +241,13 @@ def collect_tools(
             )
         for tool in tools:
             if not tool.is_run_by_client():
-                if tool.is_codex_default() and len(request.tools or ()) > 1:
-                    continue
-                raise build_vendor_tool_error(index, tool.type)
+                if tool.is_codex_default():
+                    raise build_unsupported_error(f"tools[{index}]", _WEB_SEARCH_REASON)
+                raise build_vendor_tool_error(f"tools[{index}]", tool.type)
+            if tool.function is not None and not tool.name:
+                raise build_request_error(f"`tools[{index}]` needs `name`, and no `function`")
             name = _qualify_name(namespace, tool.name)
-            offered = OfferedTool(namespace, tool)
+            offered = OfferedTool(namespace, tool, entry.description if namespace else None)
             if (
                 name in by_name
                 and by_name[name].conflicts_with(offered)
@@ -256,9 +289,9 @@ def translate_request(
 ) -> CallInput:
     """Return the call without the items of `request.input`."""
     if translation_version > 2:
-        _check_fields(request)
+        _check_fields(request, extensions)
     instructions = [ChatMessage("system", request.instructions)] if request.instructions else []
-    functions = [_translate_tool(name, tool.definition) for name, tool in tools]
+    functions = _translate_tools(tools)
     parameters = _build_parameters(request, dict(tools) if translation_version > 3 else {})
     if request.text is not None:
         _add_text_options(request.text, parameters, extensions)
@@ -269,11 +302,15 @@ def translate_request(
         extensions=extensions,
         retains_prompt=request.store is not False,
         truncates_prompt=request.truncation == "auto",
-        merges_system_messages=True,
+        source_api="responses",
     )
 
 
-def _check_fields(request: ResponsesRequest[msgspec.Raw]) -> None:
+def _check_fields(request: ResponsesRequest[msgspec.Raw], extensions: JsonObject) -> None:
+    cache_options = extensions.get("prompt_cache_options")
+    if isinstance(cache_options, dict) and cache_options.get("prewarm"):
+        reason = "each response has an output; set `max_output_tokens` to 1 instead"
+        raise build_unsupported_error("prompt_cache_options.prewarm", reason)
     if "message.output_text.logprobs" in (request.include or ()):
         raise build_unsupported_error("include", "a result holds no log probabilities")
     reasoning = request.reasoning or Reasoning()
@@ -286,10 +323,27 @@ def _check_fields(request: ResponsesRequest[msgspec.Raw]) -> None:
     )
 
 
-def _translate_tool(name: str, tool: ResponsesTool) -> Tool:
+def _translate_tools(tools: list[tuple[str, OfferedTool]]) -> list[Tool]:
+    """A namespace's description precedes that of one member, which is not deferred if possible."""
+    functions = [_translate_tool(name, tool.definition) for name, tool in tools]
+    described_namespaces = set()
+    for index in sorted(range(len(tools)), key=lambda index: bool(functions[index].defer_loading)):
+        tool, function = tools[index][1], functions[index]
+        if tool.namespace_description and tool.namespace not in described_namespaces:
+            described_namespaces.add(tool.namespace)
+            heading = f"All tools named {_qualify_name(tool.namespace, '*')}"
+            texts = (f"{heading}: {tool.namespace_description}", function.description)
+            function.description = "\n\n".join(filter(None, texts))
+    return [Tool("function", function) for function in functions]
+
+
+def _translate_tool(name: str, tool: ResponsesTool) -> Function:
     if tool.type == "custom":
-        return Tool("function", build_custom_function(name, tool.description, tool.format))
-    return Tool("function", Function(name, tool.description, tool.parameters, tool.strict))
+        function = build_custom_function(name, tool.description, tool.format)
+    else:
+        function = Function(name, tool.description, tool.parameters, tool.strict)
+    function.defer_loading = tool.defer_loading or None
+    return function
 
 
 def _qualify_name(namespace: str | None, name: str) -> str:
@@ -299,25 +353,21 @@ def _qualify_name(namespace: str | None, name: str) -> str:
 
 def append_item(messages: MessageBuffer, item: InputItem) -> None:
     if item.type == "message":
-        content = _translate_content(item.content)
-        if not (item.role == "assistant" and messages and _extend_output(messages, content)):
-            messages.append(
-                ChatMessage("system" if item.role == "developer" else item.role, content)
-            )
+        _append_message(messages, item)
+    elif item.type == "web_search_call":  # A history from the vendor or from SGLang can hold it.
+        record = {"type": item.type, "action": item.action, "results": item.results}
+        text = msgspec.json.encode({name: value for name, value in record.items() if value})
+        _append_message(messages, InputItem(role="assistant", content=text.decode()))
     elif item.type in ("function_call", "custom_tool_call"):
         name = _qualify_name(item.namespace, item.name or "")
         is_custom = item.type == "custom_tool_call"
-        arguments = encode_custom_input(item.input) if is_custom else item.arguments
-        if not isinstance(arguments, str):
-            raise build_request_error("the `arguments` of a `function_call` must be a string")
+        arguments = encode_custom_input(item.input) if is_custom else _encode_arguments(item)
         append_tool_call(messages, item.call_id or "", name, arguments)
     elif item.type == "tool_search_call":
-        query = item.arguments
-        arguments = query if isinstance(query, str) else msgspec.json.encode(query).decode()
-        append_tool_call(messages, item.call_id or "", TOOL_SEARCH, arguments)
+        append_tool_call(messages, item.call_id or "", TOOL_SEARCH, _encode_arguments(item))
     elif item.type == "tool_search_output":
-        content = f"Loaded tools: {', '.join(map(_list_tool_names, item.tools or ())) or 'none'}"
-        messages.append(ChatMessage("tool", content, tool_call_id=item.call_id))
+        names = ", ".join(map(_list_tool_names, item.tools or ())) or "none"
+        messages.append(ChatMessage("tool", f"Loaded tools: {names}", tool_call_id=item.call_id))
     elif item.type in ("function_call_output", "custom_tool_call_output"):
         content = _translate_content(item.output)
         messages.append(ChatMessage("tool", content, tool_call_id=item.call_id))
@@ -333,6 +383,24 @@ def append_item(messages: MessageBuffer, item: InputItem) -> None:
             raise build_unsupported_error("encrypted_content", "only its vendor can decrypt it")
     elif item.type != "additional_tools":  # `find_input_tools` reads that.
         raise build_request_error(f"an input item of type {item.type!r} is not supported")
+
+
+def _append_message(messages: MessageBuffer, item: InputItem) -> None:
+    content = _translate_content(item.content)
+    if not (item.role == "assistant" and messages and _extend_output(messages, content)):
+        role = "system" if item.role == "developer" else item.role
+        messages.append(TranslatedMessage(role, content, None, item.tool_call_id, item.name))
+    if item.phase and item.role == "assistant":
+        messages[-1] = message = TranslatedMessage(*msgspec.structs.astuple(messages[-1]))
+        message.phase = item.phase
+    for tool_call in item.tool_calls or ():
+        function = tool_call.function
+        append_tool_call(messages, tool_call.id, function.name, function.arguments)
+
+
+def _encode_arguments(item: InputItem) -> str:
+    arguments = item.arguments
+    return arguments if isinstance(arguments, str) else msgspec.json.encode(arguments).decode()
 
 
 def _list_tool_names(tool: ResponsesTool) -> str:
@@ -361,10 +429,14 @@ def _translate_content(content: str | list[InputPart] | None) -> str | list[Json
 def _translate_part(part: InputPart) -> Part:
     if (text := part.refusal or part.text) is not None:
         return text
+    if isinstance(part.image_url, ImageUrl):
+        return build_image_part(part.image_url.url, part.image_url.detail or part.detail)
     if part.image_url is not None:
         return build_image_part(part.image_url, part.detail)
     if (file_data := part.file_url if part.file_data is None else part.file_data) is not None:
-        return build_file_part(file_data)
+        return build_file_part(file_data, part.filename)
+    if part.file_id is not None:
+        raise build_unsupported_error("file_id", "plas stores no uploaded files")
     raise build_request_error(
         f"a content part of type {part.type!r} needs `text`, `image_url`, `file_data` or `file_url`"
     )
