@@ -30,7 +30,9 @@ def test_results_outlast_an_outage_of_every_node_of_a_role(start_fleet, role):
     assert fleet.send_requests("GET", "/calls/c0") == results
 
 
-def test_results_expire_in_a_cell_without_a_gateway(start_fleet):
+def test_results_expire_in_a_cell_without_a_gateway(start_fleet, monkeypatch):
+    # In a small fleet, the dashboard's samples keep all links open.
+    monkeypatch.setattr("plas.gateway.operations.history.MAX_UNWATCHED_SHARDS", 0)
     retention_s = 3 * IDLE_CELL_TIMEOUT_S
     fleet = start_fleet(3, partial(create_fleet, retention_s))
     fleet.gateway_cell = 0
