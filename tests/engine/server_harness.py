@@ -22,6 +22,26 @@ LARGE_CEILING_US = 10**10
 PROMPT_PARTS = [PromptPart(b'[{"role":"user","content":"hello"}]', None)]
 
 
+def build_dispatch(attempt_id: int, **fields: Any) -> Dispatch:
+    prompt = fields.pop("prompt", pack_segment(attempt_id, PROMPT_TOKENS))
+    dispatch = Dispatch(
+        engine=0,
+        attempt_id=attempt_id,
+        tenant="t",
+        program_id=f"p{attempt_id}",
+        call_id="c",
+        attempt=1,
+        prompt=prompt,
+        prompt_tokens=count_tokens(prompt),
+        sampling=Sampling(1000),
+        attained_service_us=0,
+        ceiling_us=LARGE_CEILING_US,
+        waited_s=0.0,
+        is_streaming=True,
+    )
+    return msgspec.structs.replace(dispatch, **fields)
+
+
 class Harness:
     """A `Server` that records its requests."""
 
@@ -56,24 +76,9 @@ class Harness:
         self._loading.pop(attempt_id, None)
 
     def dispatch_call(self, attempt_id: int, service_us: int = 0, **fields: Any) -> None:
-        prompt = fields.pop("prompt", pack_segment(attempt_id, PROMPT_TOKENS))
         engine = fields.pop("guest", self.engine)
-        command = Dispatch(
-            engine=engine.spec.engine,
-            attempt_id=attempt_id,
-            tenant="t",
-            program_id=f"p{attempt_id}",
-            call_id="c",
-            attempt=1,
-            prompt=prompt,
-            prompt_tokens=count_tokens(prompt),
-            sampling=Sampling(1000),
-            attained_service_us=service_us,
-            ceiling_us=LARGE_CEILING_US,
-            waited_s=0.0,
-            is_streaming=True,
-        )
-        engine.handle_command(msgspec.structs.replace(command, **fields), self.now)
+        fields = {"engine": engine.spec.engine, "attained_service_us": service_us, **fields}
+        engine.handle_command(build_dispatch(attempt_id, **fields), self.now)
         attempt_id, dispatch = self._loading.popitem()
         conversation = assemble_conversation(self.prompt_parts, dispatch.sampling.options)
         self.engine.accept_conversation(attempt_id, conversation, self.now)

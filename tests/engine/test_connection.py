@@ -7,7 +7,7 @@ import socket
 
 import pytest
 
-from plas.engine.adapter.client import ServerClient, ServerError
+from plas.engine.adapter.client import MAX_RETRY_AFTER_S, ServerClient, ServerError
 from plas.engine.adapter.connection import _Connection
 from tests.engine.helpers import TIMEOUT_S
 
@@ -99,3 +99,21 @@ def test_unstreamed_response_needs_no_last_chunk_if_its_document_is_complete():
     assert chunk.choices[0].message.content == "a"
     with pytest.raises(ServerError, match="closed the connection"):
         request_completions([response[:-3]], 1)
+
+
+@pytest.mark.parametrize(
+    ("status", "value", "expected_s"),
+    [
+        (429, "7", 7),
+        (503, "0.5", 0.5),
+        (503, "Fri, 31 Dec 2100 23:59:59 GMT", MAX_RETRY_AFTER_S),
+        (503, "Fri, 31 Dec 1999 23:59:59 GMT", 0),
+        (503, "nan", 0),
+        (400, "7", 0),
+    ],
+)
+def test_rejection_has_the_delay_of_its_retry_after(status, value, expected_s):
+    response = build_response("{}").replace("200 OK", f"{status} No\r\nRetry-After: {value}")
+    with pytest.raises(ServerError) as raised:
+        request_completions([response], 1)
+    assert raised.value.retry_after_s == expected_s

@@ -128,6 +128,28 @@ def test_failed_probe_aborts_no_working_request(fleet):
     assert (call.text, call.attempt_count) == (build_text(0, 4), 1)
 
 
+def test_suspected_server_keeps_its_request_and_does_not_count_as_an_engine(fleet):
+    servers = fleet.create_servers(2)
+    fleet.start("--shards=1")
+    for server in servers:
+        server.token_limit = 0
+    fleet.submit_calls(1, max_tokens=20_000)
+    (suspected,) = wait_until(lambda: [server for server in servers if server.requests])
+    (healthy,) = set(servers) - {suspected}
+    suspected.completion_status, healthy.token_limit = 500, None
+    wait_until(lambda: "gets no new requests" in fleet.read_engine_log())
+    fleet.wait_for_engines(1)
+    fleet.id_prefix = "during"
+    fleet.submit_calls(20)
+    fleet.wait_for_calls(20)
+    suspected.completion_status = 200
+    fleet.wait_for_engines(2)
+    assert (len(suspected.requests), suspected.open_request_count > 0) == (1, True)
+    suspected.token_interval_s, suspected.token_limit = 0.0, None
+    assert fleet.client.wait_for_call("p0", "c0").attempt_count == 1
+    assert "has left" not in fleet.read_engine_log()
+
+
 def test_error_that_follows_a_request_fails_only_that_request(fleet):
     servers = fleet.create_servers(4)
     fleet.start()

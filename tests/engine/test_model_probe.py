@@ -48,7 +48,7 @@ def test_result_does_not_wait_for_the_probe_of_another(monkeypatch):
     async def check_completions():
         breaker = create_breaker()
         async with asyncio.timeout(TIMEOUT_S):
-            await asyncio.gather(*(breaker.check_completion(Completion()) for _ in range(2)))
+            await asyncio.gather(*(breaker.find_wrong_model(Completion()) for _ in range(2)))
 
     asyncio.run(check_completions())
     assert probe.call_count == 2
@@ -62,7 +62,7 @@ def test_result_after_a_hung_probe_gets_its_own(monkeypatch):
     async def check_completions():
         breaker = create_breaker()
         for _ in range(2):
-            await breaker.check_completion(Completion())
+            await breaker.find_wrong_model(Completion())
 
     asyncio.run(check_completions())
     assert probe.call_count == 2
@@ -80,9 +80,9 @@ def test_results_share_a_probe_that_starts_after_them_and_outlasts_a_cancellatio
     async def check_completions():
         breaker = create_breaker()
         async with asyncio.timeout(TIMEOUT_S), asyncio.TaskGroup() as group:
-            group.create_task(breaker.check_completion(Completion()))
+            group.create_task(breaker.find_wrong_model(Completion()))
             await is_started.wait()
-            tasks = [group.create_task(breaker.check_completion(Completion())) for _ in range(20)]
+            tasks = [group.create_task(breaker.find_wrong_model(Completion())) for _ in range(20)]
             await asyncio.sleep(0)
             tasks[0].cancel()
             can_answer.set()
@@ -97,6 +97,6 @@ def test_slow_probe_does_not_delay_a_result(monkeypatch):
     monkeypatch.setattr(health, "fetch_model", lambda *_: asyncio.Event().wait())
 
     async def check_completion():
-        await asyncio.wait_for(create_breaker().check_completion(Completion()), 0.1)
+        await asyncio.wait_for(create_breaker().find_wrong_model(Completion()), 0.1)
 
     asyncio.run(check_completion())

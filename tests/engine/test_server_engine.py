@@ -346,16 +346,16 @@ def test_unstreamed_request_has_time_for_its_output_limit():
     harness = Harness()
     harness.dispatch_call(0, is_streaming=False, sampling=Sampling(50_000))
     harness.advance_time(2 * TOKEN_TIMEOUT_S)
-    assert harness.engine.requests.can_be_full_and_silent(harness.now)
+    assert harness.engine.requests.has_silent_decode(harness.now)
     assert list(harness.open_requests) == [0]
     harness.advance_time(2 * TOKEN_TIMEOUT_S)
     assert harness.get_result(0).outcome == "errored"
 
 
-def test_faulty_server_keeps_its_open_requests_and_returns_new_calls():
+def test_suspected_server_keeps_its_open_requests_and_returns_new_calls():
     harness = Harness(max_num_seqs=2)
     harness.dispatch_call(0)
-    harness.engine.set_faulty(True, 0.0)
+    harness.engine.set_suspected(True, 0.0)
     harness.dispatch_call(1)
     harness.advance_time(1.0)
     assert (list(harness.open_requests), harness.get_result(1).outcome) == ([0], "aborted")

@@ -3,7 +3,8 @@
 import pytest
 
 from plas.engine.adapter.chunks import Delta
-from plas.engine.adapter.gauges import QueueDetector, ServerLoad
+from plas.engine.adapter.gauges import ServerLoad
+from plas.engine.adapter.load_tracker import LoadTracker
 from plas.engine.adapter.slots import QUEUED_DELAY_S, REJECTED_DELAY_S, SlotLimit
 from plas.protocol.engines import Finished, ReturnCalls
 from plas.protocol.priority import Priority
@@ -40,10 +41,10 @@ def test_reported_load_sets_the_slots(
     running_counts, waiting_count, tokens_per_s, prefill_share, expected_slots
 ):
     requests = Harness(max_num_seqs=None).engine.requests
-    detector = QueueDetector(requests)
+    tracker = LoadTracker(requests)
     for now, running_count in enumerate(running_counts):
         requests.total_prefill_s = prefill_share * now
-        detector.record_load(ServerLoad(running_count, waiting_count, tokens_per_s * now), now)
+        tracker.record_load(ServerLoad(running_count, waiting_count, tokens_per_s * now), now)
     assert requests.slots.count == expected_slots
 
 

@@ -8,12 +8,14 @@ from types import SimpleNamespace
 import pytest
 
 from plas.engine.adapter.chunks import Choice, Chunk, Delta, Usage
-from plas.engine.adapter.gauges import QueueDetector, ServerLoad, poll_llama_slots
+from plas.engine.adapter.gauges import ServerLoad, fetch_load
+from plas.engine.adapter.load_tracker import LoadTracker
 from plas.engine.adapter.moves import PREEMPTION_DELAY_S
 from plas.engine.adapter.open_requests import TIMEOUT_GROWTH_RATIO, TOKEN_TIMEOUT_S
 from plas.engine.adapter.slots import QUEUED_DELAY_S
 from plas.protocol.engines import EngineStatus, Finished, Sampling
 from plas.protocol.priority import WAIT_TIMEOUT_CAUSE, Priority
+from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits
 from tests.engine.server_harness import THRESHOLD_S, Harness
 
@@ -125,26 +127,31 @@ def test_silent_request_is_kept_while_the_metrics_show_that_it_runs(
 ):
     harness = Harness(max_num_seqs=None)
     harness.dispatch_call(0, is_streaming=False, sampling=sampling)
-    detector = QueueDetector(harness.engine.requests)
+    tracker = LoadTracker(harness.engine.requests)
     for now in range(1, int(2 * TOKEN_TIMEOUT_S)):
         harness.advance_time(1)
-        if detector.needs_load(now):
-            detector.record_load(ServerLoad(running_count, 0, now * tokens_per_s), now)
+        if tracker.needs_load(now):
+            tracker.record_load(ServerLoad(running_count, 0, now * tokens_per_s), now)
     assert bool(harness.open_requests) == is_kept
 
 
-@pytest.mark.parametrize("is_processing", [False, True])
+@pytest.mark.parametrize(("is_processing", "tokens_per_s"), [(False, 0), (True, 0), (True, 1)])
 @pytest.mark.parametrize("sampling", [UNLIMITED, Sampling(50_000)])
-def test_silent_request_is_kept_while_llama_cpp_shows_a_busy_slot(is_processing, sampling):
+def test_silent_request_is_kept_while_llama_cpp_shows_a_slot_that_advances(
+    is_processing, tokens_per_s, sampling
+):
     async def fetch_slots(_path):
-        return json.dumps([{"is_processing": is_processing}, {"is_processing": False}])
+        output = {"n_decoded": 5 + int(tokens_per_s * harness.now)}
+        slot = {"is_processing": is_processing, "next_token": [output]}
+        return json.dumps([slot, {"is_processing": False}])
 
     harness, client = Harness("llama.cpp"), SimpleNamespace(fetch=fetch_slots)
     harness.dispatch_call(0, is_streaming=False, sampling=sampling)
+    tracker = LoadTracker(harness.engine.requests)
     while harness.now < 2 * TOKEN_TIMEOUT_S:
         harness.advance_time(60)
-        asyncio.run(poll_llama_slots(client, harness.engine.requests, lambda: harness.now))
-    assert bool(harness.open_requests) == is_processing
+        tracker.record_load(asyncio.run(fetch_load(client, "llama.cpp", 1)), harness.now)
+    assert bool(harness.open_requests) == bool(tokens_per_s)
 
 
 @pytest.mark.parametrize(
@@ -153,12 +160,6 @@ def test_silent_request_is_kept_while_llama_cpp_shows_a_busy_slot(is_processing,
         (Sampling(50_000), 1, False),
         (Sampling(50_000), 1, True),
         (Sampling(50_000), 0, True),
-        pytest.param(
-            UNLIMITED,
-            1,
-            True,
-            marks=pytest.mark.xfail(strict=True, reason="metrics name no request"),
-        ),
     ],
 )
 def test_silent_requests_are_kept_if_the_metrics_show_only_one_replica(
@@ -167,12 +168,12 @@ def test_silent_requests_are_kept_if_the_metrics_show_only_one_replica(
     harness = Harness(max_num_seqs=None)
     for attempt_id in range(2):
         harness.dispatch_call(attempt_id, is_streaming=False, sampling=sampling)
-    detector = QueueDetector(harness.engine.requests)
+    tracker = LoadTracker(harness.engine.requests)
     for now in range(30, int(2 * TOKEN_TIMEOUT_S), 30):
         harness.advance_time(30)
         if has_canaries:
             harness.engine.requests.canary_sent_at = now - 5
-        detector.record_load(ServerLoad(running_count, 0, now * running_count), now)
+        tracker.record_load(ServerLoad(running_count, 0, now * running_count), now)
     assert list(harness.open_requests) == [0, 1]
 
 
@@ -180,25 +181,25 @@ def test_silent_requests_are_kept_if_the_metrics_show_only_one_replica(
 def test_idle_metrics_count_only_if_they_show_every_canary(replica_count, is_kept):
     harness = Harness(max_num_seqs=None)
     harness.dispatch_call(0, is_streaming=False, sampling=Sampling(50_000))
-    detector = QueueDetector(harness.engine.requests)
+    tracker = LoadTracker(harness.engine.requests)
     for now in range(1, int(2 * TOKEN_TIMEOUT_S)):
         harness.advance_time(1)
         harness.engine.requests.canary_sent_at = now - now % 8 - 0.5
         counted_tokens = 3 * ((now - 1) // (8 * replica_count))  # The counter lags by one poll.
-        detector.record_load(ServerLoad(0, 0, counted_tokens), now)
+        tracker.record_load(ServerLoad(0, 0, counted_tokens), now)
     assert bool(harness.open_requests) == is_kept
 
 
 def run_with_hung_requests(harness, samplings_by_time, hang_times):
     """A request's attempt ID is the time at which it is sent, and the key of `hang_times`."""
-    detector = QueueDetector(harness.engine.requests)
+    tracker = LoadTracker(harness.engine.requests)
     for now in range(1, int(2 * TOKEN_TIMEOUT_S)):
         harness.advance_time(1)
         if now in samplings_by_time:
             harness.dispatch_call(now, is_streaming=False, sampling=samplings_by_time[now])
-        if detector.needs_load(now):
+        if tracker.needs_load(now):
             count = sum(now < hang_times.get(item, math.inf) for item in harness.open_requests)
-            detector.record_load(ServerLoad(count, 0, now), now)
+            tracker.record_load(ServerLoad(count, 0, now), now)
     return list(harness.open_requests)
 
 
@@ -216,3 +217,25 @@ def test_missing_request_does_not_hide_one_that_hangs_later():
         {20: 20, 1: 99},
     )
     assert 1 not in run_with_hung_requests(Harness(max_num_seqs=None), samplings, hang_times)
+
+
+def test_uncounted_request_without_max_tokens_runs_until_its_deadline():
+    """Counts name no request, so a healthy one on another replica resembles one that is lost."""
+    harness = Harness(max_num_seqs=None)
+    tracker = LoadTracker(harness.engine.requests)
+    for attempt_id in range(2):
+        harness.dispatch_call(attempt_id, is_streaming=False, sampling=UNLIMITED)
+    while harness.open_requests:
+        harness.advance_time(1)
+        tracker.record_load(ServerLoad(1, 0, int(harness.now)), harness.now)
+    assert TOKEN_TIMEOUT_S <= harness.now <= TOKEN_TIMEOUT_S + 2
+
+
+def test_unstreamed_prefill_can_exceed_its_prediction():
+    harness = Harness()
+    harness.dispatch_call(0, is_streaming=False, prompt=pack_segment(0, 90_000))
+    requests = harness.engine.requests
+    prefill_s = requests.predict_prefill_s(requests.by_attempt[0])
+    for ratio, expected in ((3, False), (6, True)):
+        requests.update_predictions(ratio * prefill_s)
+        assert requests.is_stalled(prefill_s, ratio * prefill_s) == expected

@@ -98,7 +98,7 @@ def test_server_that_rejects_the_probe_rejoins_after_a_timeout(monkeypatch):
         raise ProbeRejectedError("rejected")
 
     monkeypatch.setattr(driver, "send_plain_probe", reject_probe)
-    host = SimpleNamespace(count_cell_engines=lambda: 1)
+    host = SimpleNamespace(has_other_engines=lambda _engine: True)
     settings = SimpleNamespace(url="http://127.0.0.1:1", api_key=None)
     server_driver = driver.ServerDriver(host, None, spec=None, settings=settings, model=None)
     confirm_recovery = partial(server_driver._confirm_recovery, None, ProbeRejectedError("first"))

@@ -67,8 +67,15 @@ class PromptCounter(Protocol):
 class SharedEngine(Engine, Protocol):
     """An engine that can also run the calls of further shards."""
 
+    is_suspected: bool
+    """It continues its attempts, but no shard may count it or give it further ones."""
+
     def create_guest(self, index: int) -> Engine:
         """Return an engine with `EngineSpec.is_guest`, whose attempts run on this one."""
 
     def remove_guest(self, index: int) -> None:
         """The guest's attempts must have ended."""
+
+
+def is_suspected(engine: Engine) -> bool:
+    return isinstance(engine, SharedEngine) and engine.is_suspected

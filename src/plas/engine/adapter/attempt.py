@@ -92,11 +92,16 @@ class Attempt:
             return min(max_tokens, self._context_tokens)
         return max_tokens
 
-    def prepare_request(self) -> None:
-        """Bound the service of the next request. The conversation must be loaded."""
+    def count_max_prompt_tokens(self) -> int:
+        """The conversation must be loaded."""
         assert self.conversation is not None
-        max_prompt_tokens = self.conversation.max_prompt_tokens or self._context_tokens
-        max_prompt_tokens = min(max_prompt_tokens, self._context_tokens)
+        return min(
+            self.conversation.max_prompt_tokens or self._context_tokens, self._context_tokens
+        )
+
+    def prepare_request(self) -> None:
+        """Bound the service of the next request."""
+        max_prompt_tokens = self.count_max_prompt_tokens()
         self._bound_us = self._bound_service_us(max_prompt_tokens)
         self._prefill_bound_us = compute_call_service_us(max_prompt_tokens, 0, 1)
 

@@ -16,6 +16,10 @@ CANARY_TIMEOUT_S = 8.0
 """Wall seconds for each token."""
 CANARY_TOKENS = 3
 """The shorter of two intervals counts, so that one delay does not make a server slow."""
+CANARY_CONTEXT_TOKENS = 256
+"""The cache space that it needs, with the system prompt of a chat template."""
+CANARY_RANK = (1 << 31) - 1
+"""The lowest priority, so that the server preempts no call for it."""
 CANARY_MESSAGE = msgspec.Raw(b'{"role":"user","content":"Hello"}')
 RETRY_INTERVAL_S = 0.5
 
@@ -25,22 +29,22 @@ class CanaryResult(msgspec.Struct):
     step_s: float | None = None
     """The time per token in wall seconds, if every token was timed."""
     has_tokens: bool = False
-    rejection_status: int | None = None
-    """That of the last rejection before a timeout."""
+    error: ServerError | None = None
+    """The last error. Without one, a canary that is not answered has timed out."""
 
 
 async def send_canary(
     client: ServerClient, info: ServerInfo, can_be_full: Callable[[], bool]
 ) -> CanaryResult:
-    """Raises `ServerError`, except for a timeout.
+    """A full server queues the canary or rejects it, and both should end in a timeout.
 
-    A full server queues the canary or rejects it. While `can_be_full` returns true, a rejection is
-    retried, so that both end in a timeout.
+    A rejection without `Retry-After` is therefore retried while `can_be_full` returns true.
     """
-    body = encode_request(Request(Conversation([CANARY_MESSAGE]), CANARY_TOKENS), info, None)
+    request = Request(Conversation([CANARY_MESSAGE]), CANARY_TOKENS, rank=CANARY_RANK)
+    body = encode_request(request, info, None)
     loop, completion = asyncio.get_running_loop(), Completion()
     times_by_token_count: dict[int, float] = {}
-    timeout_result = CanaryResult()
+    last_error = None
 
     def record_chunk(chunk: Chunk) -> None:
         earlier_count = completion.token_count
@@ -49,24 +53,21 @@ async def send_canary(
             times_by_token_count[completion.token_count] = loop.time()
             timeout.reschedule(loop.time() + CANARY_TIMEOUT_S)
 
-    async def send_request() -> bool:
-        """Return false if the server is full."""
+    async def send_request() -> ServerError | None:
         try:
             await client.stream_completion(body, record_chunk)
         except ServerError as error:
-            if error.is_overload() and can_be_full():
-                timeout_result.rejection_status = error.status
-                return False
-            if not error.is_invalid_request():
-                raise
-        return True
+            return None if error.is_invalid_request() else error
+        return None
 
     try:
         async with asyncio.timeout(CANARY_TIMEOUT_S) as timeout:
-            while not await send_request():
+            while (last_error := await send_request()) is not None:
+                if last_error.retry_after_s or not (last_error.is_overload() and can_be_full()):
+                    return CanaryResult(error=last_error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
     except TimeoutError:
-        return timeout_result
+        return CanaryResult(error=last_error)
     intervals_s = [end - start for start, end in pairwise(times_by_token_count.values())]
     step_s = min(intervals_s) if len(intervals_s) == CANARY_TOKENS - 1 else None
     return CanaryResult(True, step_s, has_tokens=completion.token_count > 0)

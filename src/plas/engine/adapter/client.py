@@ -2,18 +2,29 @@
 
 import asyncio
 import contextlib
+import errno
 import re
+import time
 from collections.abc import Callable
+from email.utils import parsedate_to_datetime
 from typing import Any
 
 import msgspec
 
 from plas.engine.adapter.attempt import WorkExtent
 from plas.engine.adapter.chunks import Chunk
-from plas.engine.adapter.connection import ConnectError, ConnectionPool, UnterminatedBodyError
+from plas.engine.adapter.connection import (
+    ConnectError,
+    ConnectionPool,
+    ResponseHead,
+    UnterminatedBodyError,
+)
 from plas.protocol.engines import OVERLOAD_STATUSES
 
 FETCH_TIMEOUT_S = 3.0
+MAX_RETRY_AFTER_S = 60.0
+"""A longer `Retry-After` counts as this one, so that one response cannot idle a server for good."""
+UNANSWERED_ERRNOS = (errno.EHOSTUNREACH, errno.EHOSTDOWN, errno.ENETUNREACH)
 INVALID_REQUEST_STATUSES = (400, 413, 422)
 TRUNCATING_FINISH_REASONS = ("abort", "error")
 # The wording of vLLM, SGLang, llama.cpp and LiteLLM.
@@ -38,9 +49,10 @@ _decode_chunk = msgspec.json.Decoder(Chunk).decode
 class ServerError(Exception):
     """A request failed. `status` is the server's HTTP status, if it preceded all output."""
 
-    def __init__(self, message: str, status: int | None = None) -> None:
+    def __init__(self, message: str, status: int | None = None, retry_after_s: float = 0.0) -> None:
         super().__init__(message[:MAX_ERROR_CHARACTERS])
         self.status = status
+        self.retry_after_s = retry_after_s
         prefix = UNQUOTED_PREFIX_PATTERN.match(str(self))
         self._statement = prefix[0] if prefix else ""
 
@@ -58,11 +70,13 @@ class ServerError(Exception):
     def is_unreachable(self) -> bool:
         return isinstance(self.__cause__, ConnectError)
 
-    def is_connection_refused(self) -> bool:
+    def is_unanswered(self) -> bool:
+        """Return whether nothing came back from the server's machine, not even a refusal."""
         cause = self.__cause__
-        return isinstance(cause, ConnectError) and isinstance(
-            cause.__cause__, ConnectionRefusedError
-        )
+        if isinstance(cause, ConnectError):
+            cause = cause.__cause__
+        is_unroutable = isinstance(cause, OSError) and cause.errno in UNANSWERED_ERRNOS
+        return is_unroutable or isinstance(cause, TimeoutError)
 
     def get_work_extent(self) -> WorkExtent:
         if self.status is None:
@@ -163,15 +177,15 @@ class ServerClient:
         buffer = _Buffer()
         try:
             async with asyncio.timeout(timeout_s):
-                status = await self.pool.send_request(
+                head = await self.pool.send_request(
                     path, buffer.append, body, is_idempotent=keeps_alive
                 )
         except TimeoutError as error:
             raise ServerError(f"{path} did not answer within {timeout_s:g} s") from error
         except OSError as error:
             raise ServerError(str(error)) from error
-        if status != 200:
-            raise _build_status_error(status, buffer.data)
+        if head.status != 200:
+            raise _build_status_error(head, buffer.data)
         return bytes(buffer.data)
 
     async def stream_completion(
@@ -181,13 +195,14 @@ class ServerClient:
         parser = _ResponseParser(on_chunk)
         path = "/v1/chat/completions"
         try:
-            status = await self.pool.send_request(
+            head = await self.pool.send_request(
                 path, parser.parse, body, headers, is_idempotent=False
             )
-            if status == 200:
-                parser.parse_document()
+            if head.status != 200:
+                raise _build_status_error(head, parser.data)
+            parser.parse_document()
         except _StreamEndedError:
-            status = 200
+            pass
         except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
             part = "an event of the stream" if parser.is_stream else "the response"
             raise ServerError(f"{part} is not valid: {error}") from error
@@ -198,17 +213,28 @@ class ServerClient:
             if parser.is_finished and (parser.has_usage or not parser.is_stream):
                 return
             raise ServerError(str(error)) from error
-        if status != 200:
-            raise _build_status_error(status, parser.data)
         if not parser.is_finished:
             raise ServerError("the response ended without a finish_reason")
 
 
-def _build_status_error(status: int, body: bytearray) -> ServerError:
+def _build_status_error(head: ResponseHead, body: bytearray) -> ServerError:
     message = body[:MAX_ERROR_CHARACTERS].decode(errors="replace")
     with contextlib.suppress(msgspec.DecodeError, UnicodeError, RecursionError):
         message = _get_error_message(msgspec.json.decode(body))
-    return ServerError(f"HTTP {status}: {message}", status)
+    retry_after_s = _parse_retry_after(head.retry_after) if head.status in OVERLOAD_STATUSES else 0
+    return ServerError(f"HTTP {head.status}: {message}", head.status, retry_after_s)
+
+
+def _parse_retry_after(value: bytes) -> float:
+    """Return the seconds that the header states as a number or a date, or 0 if it is invalid."""
+    try:
+        if value.replace(b".", b"", 1).strip().isdigit():
+            delay_s = float(value)
+        else:
+            delay_s = parsedate_to_datetime(value.decode()).timestamp() - time.time()
+    except (ValueError, OverflowError):
+        return 0.0
+    return min(max(delay_s, 0.0), MAX_RETRY_AFTER_S)
 
 
 def _get_error_message(error: Any) -> str:

@@ -8,7 +8,7 @@ import asyncio
 import socket
 import ssl
 from collections.abc import Callable
-from typing import cast
+from typing import NamedTuple, cast
 from urllib.parse import urlsplit
 
 import httptools
@@ -28,6 +28,12 @@ BodyHandler = Callable[[int, bytes], None]
 """Takes the status and the next piece of the body. An exception in it ends the request."""
 
 
+class ResponseHead(NamedTuple):
+    status: int
+    retry_after: bytes
+    """The value of that header, or empty."""
+
+
 class ConnectError(OSError):
     """No connection was established, so the server has not received the request."""
 
@@ -42,14 +48,15 @@ class _Connection(asyncio.Protocol):
 
     def __init__(self) -> None:
         self._parser: httptools.HttpResponseParser | None = httptools.HttpResponseParser(self)
-        self.status, self._is_chunked = 0, False
+        self.status, self._is_chunked, self._retry_after = 0, False, b""
         self._handle_body: BodyHandler | None = None
-        self._response: asyncio.Future[int] | None = None
+        self._response: asyncio.Future[ResponseHead] | None = None
 
     def send_request(
         self, request: tuple[bytes, bytes], handler: BodyHandler
-    ) -> asyncio.Future[int]:
-        self.status, self._is_chunked, self._handle_body = 0, False, handler
+    ) -> asyncio.Future[ResponseHead]:
+        self.status, self._is_chunked, self._retry_after = 0, False, b""
+        self._handle_body = handler
         self._response = asyncio.get_running_loop().create_future()
         self.transport.writelines(request)
         return self._response
@@ -75,8 +82,11 @@ class _Connection(asyncio.Protocol):
         except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
             self._end_response(ConnectionError(f"the response is not valid HTTP: {error}"))
 
-    def on_header(self, name: bytes, _value: bytes) -> None:
-        self._is_chunked |= name.lower() == b"transfer-encoding"
+    def on_header(self, name: bytes, value: bytes) -> None:
+        name = name.lower()
+        self._is_chunked |= name == b"transfer-encoding"
+        if name == b"retry-after":
+            self._retry_after = value
 
     def on_headers_complete(self) -> None:
         assert self._parser is not None
@@ -101,7 +111,7 @@ class _Connection(asyncio.Protocol):
         if response is None or response.done():
             return
         if error is None:
-            response.set_result(self.status)
+            response.set_result(ResponseHead(self.status, self._retry_after))
         else:
             response.set_exception(error)
 
@@ -126,8 +136,8 @@ class ConnectionPool:
         headers: dict[str, str] | None = None,
         *,
         is_idempotent: bool,
-    ) -> int:
-        """POST the JSON `body`, or GET if it is empty, and return the status. Raises `OSError`.
+    ) -> ResponseHead:
+        """POST the JSON `body`, or GET if it is empty. Raises `OSError`.
 
         A server can close an idle connection at any time, and it is then unknown whether it has
         received the request. Only a request that can be repeated therefore reuses a connection.
@@ -160,20 +170,20 @@ class ConnectionPool:
         handle_body: BodyHandler,
         *,
         keeps_alive: bool,
-    ) -> int:
+    ) -> ResponseHead:
         try:
-            status = await connection.send_request(request, handle_body)
+            head = await connection.send_request(request, handle_body)
         except BaseException:
             connection.transport.abort()
             raise
         if not keeps_alive:
             connection.transport.abort()
-            return status
+            return head
         self._idle[connection] = None
         connection.idle_timer = asyncio.get_running_loop().call_later(
             IDLE_TIMEOUT_S, self._close_connection, connection
         )
-        return status
+        return head
 
     def _take_idle_connection(self) -> _Connection | None:
         while self._idle:

@@ -72,7 +72,7 @@ class ServerDriver:
                 if isinstance(fault, StallError):
                     stall_timeout_s *= 2  # The server can be slower than any measurement shows.
                 rejoin_delay_s = min(2 * rejoin_delay_s or PROBE_INTERVAL_S, MAX_REJOIN_DELAY_S)
-                await asyncio.sleep(rejoin_delay_s)
+                await asyncio.sleep(max(rejoin_delay_s, fault.retry_after_s))
         finally:
             self._client.pool.close()
 
@@ -94,7 +94,7 @@ class ServerDriver:
                 if str(error) != logged_error:
                     logged_error = str(error)
                     logger.warning("server %s is not enrolled: %s", self._settings.url, error)
-            await asyncio.sleep(PROBE_INTERVAL_S)
+                await asyncio.sleep(max(PROBE_INTERVAL_S, error.retry_after_s))
 
     async def _confirm_recovery(
         self, info: ServerInfo, fault: ServerError, elapsed_s: float
@@ -106,7 +106,7 @@ class ServerDriver:
             is_excluded = (
                 isinstance(fault, ProbeRejectedError) and elapsed_s < REJECTED_PROBE_TIMEOUT_S
             )
-            if is_excluded and self._host.count_cell_engines():
+            if is_excluded and self._host.has_other_engines(None):
                 raise
 
     def _log_enrolment(self, info: ServerInfo, spec: EngineSpec) -> None:

@@ -91,7 +91,7 @@ class ServerEngine:
         self.next_event_at = math.inf
         self.limits = limits
         """A reload replaces them."""
-        self.requests = OpenRequests(self.spec, info.max_num_seqs, time_scale)
+        self.requests = OpenRequests(self.spec, info, time_scale)
         self._guests: dict[int, GuestEngine] = {}
         self._pacer = Pacer(self.requests, self.spec.cache_tokens)
         self._server = server
@@ -102,7 +102,8 @@ class ServerEngine:
         self._attempts: dict[int, Attempt] = {}
         self._waiting: dict[int, Attempt] = {}
         self._suspended_ids: set[int] = set()
-        self.is_suspended = self._is_faulty = False
+        self.is_suspended = self.is_suspected = self._is_backing_off = False
+        self.backs_off_until = -math.inf
         self._next_review_at = math.inf
         self._status_reporter = StatusReporter(self.spec, self.requests)
 
@@ -180,7 +181,7 @@ class ServerEngine:
             self._report_status()
 
     def accept_step_time(self, step_s: float, now: float) -> None:
-        """A canary has had its tokens `step_s` apart."""
+        """A canary or the server's load reports have shown tokens `step_s` apart."""
         self.requests.record_step_time(step_s, now)
         self.advance(now)
 
@@ -221,9 +222,14 @@ class ServerEngine:
         self._finish_attempt(self._attempts[attempt_id], outcome, reason, now, status)
         self.advance(now)
 
-    def set_faulty(self, is_faulty: bool, now: float) -> None:
-        """A faulty server gets no new requests, and its open ones go on."""
-        self._is_faulty = is_faulty
+    def set_suspected(self, is_suspected: bool, now: float) -> None:
+        """A suspected server gets no new requests, and its open ones go on."""
+        self.is_suspected, self._next_review_at = is_suspected, now
+        self.advance(now)
+
+    def back_off(self, duration_s: float, now: float) -> None:
+        """Treat the server as full for `duration_s`."""
+        self.backs_off_until = max(self.backs_off_until, now + duration_s)
         self.advance(now)
 
     def abandon_attempts(self, reason: str, now: float) -> None:
@@ -243,7 +249,10 @@ class ServerEngine:
         self.requests.update_predictions(now)
         if is_review_due := now >= self._next_review_at:
             self._review_timeouts(now)
-        if self._waiting and not self._is_faulty:
+        self._is_backing_off = now < self.backs_off_until
+        if self._is_backing_off:
+            self.next_event_at = self.backs_off_until
+        elif self._waiting and not self.is_suspected:
             self._send_requests(now)
         self.next_event_at = min(self.next_event_at, self._next_review_at)
         self._report_status(is_due=is_review_due)
@@ -382,8 +391,8 @@ class ServerEngine:
 
     def _find_return_cause(self, attempt: Attempt, now: float) -> str | None:
         """Return why the waiting `attempt` must return to its shard, if it must."""
-        if self._is_faulty:
-            return "the server is faulty"
+        if self.is_suspected:
+            return "the server is suspected"
         return_at = batching.compute_return_time(
             attempt.progressed_at, attempt.arrived_at, self._settings.promotion_threshold_s
         )
@@ -393,7 +402,7 @@ class ServerEngine:
         if now - attempt.queued_at < requests.get_queue_timeout_s(attempt):
             return None
         has_slot = requests.has_free_slot() and not is_excluded_by_reserve(attempt, requests)
-        return None if has_slot else "the server has no free slot"
+        return None if has_slot and now >= self.backs_off_until else "the server has no free slot"
 
     def _settle_request(self, request: OpenRequest, extent: WorkExtent, now: float) -> None:
         elapsed_us = math.ceil((now - request.sent_at) * max(self.spec.speed, 1.0) * 1e6)
@@ -426,7 +435,7 @@ class ServerEngine:
         """Report a change that placement needs at once. Others wait for a frame or a review."""
         status = self._status_reporter.take_status(
             self._waiting.values(),
-            1 if self._is_faulty else self.requests.slots.count,
+            1 if self._is_backing_off else self.requests.slots.count,
             only_if_urgent=not (is_due or self.reports),
         )
         if status is not None:

@@ -16,9 +16,10 @@ from plas.engine.adapter.conversation import InvalidPromptError, assemble_conver
 from plas.engine.adapter.discovery import probe_cache_salt
 from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.fleet_model import FleetModel
-from plas.engine.adapter.gauges import follow_load
+from plas.engine.adapter.gauges import fetch_load
 from plas.engine.adapter.health import CircuitBreaker
 from plas.engine.adapter.kv_events import KvEvent
+from plas.engine.adapter.load_tracker import POLL_INTERVAL_S, LoadTracker
 from plas.engine.adapter.requests import Request, encode_request, find_repeated_prefill
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.slots import QUEUED_DELAY_S, REJECTED_DELAY_S
@@ -93,11 +94,7 @@ class Enrolment:
         async with self._task_group:
             self._host.add_engine(self.engine, shard)
             subscription = self._task_group.create_task(self._subscribe_to_events())
-            polling = self._task_group.create_task(
-                follow_load(
-                    self._client, self._info, self.engine.requests, self._host.clock.get_time
-                )
-            )
+            polling = self._task_group.create_task(self._follow_load())
             salt_test = self._task_group.create_task(self._test_cache_salt())
             fault = await self._breaker.wait_for_fault()
             for task in (subscription, polling, salt_test, *self._count_tasks):
@@ -153,6 +150,17 @@ class Enrolment:
 
         if self._info.kv_event_endpoint is not None:
             await receive_kv_events(self._info.kv_event_endpoint, deliver_events)
+
+    async def _follow_load(self) -> None:
+        engine, clock = self.engine, self._host.clock
+        tracker = LoadTracker(engine.requests, clock.time_scale)
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            if tracker.needs_load(clock.get_time()):
+                open_count = len(engine.requests.by_attempt)
+                load = await fetch_load(self._client, self._info.kind, open_count)
+                if step_s := tracker.record_load(load, clock.get_time()):
+                    self._host.update_engine(engine, partial(engine.accept_step_time, step_s))
 
     async def _test_cache_salt(self) -> None:
         await self._has_api_keys.wait()
@@ -212,15 +220,20 @@ class Enrolment:
                 self.engine.fail_request(attempt_id, extent, self._host.clock.get_time())
                 await self._handle_error(attempt_id, error)
         else:
-            attempt = self.engine.requests.by_attempt[attempt_id].attempt
-            await self._breaker.check_completion(attempt.output.completion)
-            budget_tokens = dispatch.sampling.thinking_budget_tokens or 0
-            rejection = request.conversation.budget_rejection
-            if rejection and attempt.output.completion.count_reasoning_tokens() > budget_tokens:
-                reason = f"the reasoning exceeds budget_tokens ({budget_tokens}), which the server"
-                self.engine.fail_request(attempt_id, "complete", self._host.clock.get_time())
-                self._end_attempt(attempt_id, "failed", f"{reason} rejects: {rejection}", 400)
-                return
+            await self._complete_request(dispatch, request)
+
+    async def _complete_request(self, dispatch: Dispatch, request: Request) -> None:
+        attempt_id = dispatch.attempt_id
+        completion = self.engine.requests.by_attempt[attempt_id].attempt.output.completion
+        budget_tokens = dispatch.sampling.thinking_budget_tokens or 0
+        rejection = request.conversation.budget_rejection
+        if error := await self._breaker.find_wrong_model(completion):
+            self._end_attempt(attempt_id, "aborted", f"the server failed: {error}")
+        elif rejection and completion.count_reasoning_tokens() > budget_tokens:
+            reason = f"the reasoning exceeds budget_tokens ({budget_tokens}), which the server"
+            self.engine.fail_request(attempt_id, "complete", self._host.clock.get_time())
+            self._end_attempt(attempt_id, "failed", f"{reason} rejects: {rejection}", 400)
+        else:
             self._busy_counts.pop(attempt_id, None)
             self._end_operation(attempt_id, partial(self.engine.complete_request, attempt_id))
 
@@ -306,8 +319,10 @@ class Enrolment:
         if error.is_invalid_request():
             if error.is_context_overflow():
                 reason = f"{CONTEXT_OVERFLOW_PREFIX}{error}"  # Agents parse its start.
+            elif fault := await self._breaker.find_general_rejection():
+                self._end_attempt(attempt_id, "aborted", f"the server failed: {fault}")
+                return
             else:
-                await self._breaker.check_rejection()
                 reason = f"the server rejected the request: {error}"
             self._end_attempt(attempt_id, "failed", reason, error.status)
             return
@@ -320,9 +335,10 @@ class Enrolment:
             delay_s = REJECTED_DELAY_S if is_rejection else QUEUED_DELAY_S
             requests.slots.decrease(len(requests.by_attempt), delay_s, now)
         can_retry = is_rejection and self._busy_counts[attempt_id] < MAX_BUSY_RETRY_COUNT
+        self._breaker.back_off(error)
         # A request that a full server has rejected waits for a slot, and is no sign of a fault.
-        if not (can_retry and is_full and requests.by_attempt):
-            is_healthy = await self._breaker.check_health()
+        if not (can_retry and (error.retry_after_s or (is_full and requests.by_attempt))):
+            is_healthy = bool(error.retry_after_s) or await self._breaker.check_health()
             if not (can_retry and is_healthy):
                 outcome: Outcome = "errored" if is_healthy else "interrupted"
                 if (is_full and not is_rejection) or (not is_healthy and not has_run):

@@ -1,18 +1,23 @@
 """The circuit breaker of one enrolment of a server.
 
-A failed request, a failed probe of `/v1/models` or silence only triggers a canary, which then
-finds the server working, slow, full or faulty. No client's request can therefore remove a healthy
-server, and no probe aborts a request that gets tokens.
+A failed request, a failed probe of `/v1/models` or silence only triggers a canary, so no client's
+request can remove a healthy server. If the canary fails too, the server is suspected: it gets no
+new requests, and its open ones continue. An error says nothing about those. They end early only at
+the stall deadline, when a server whose work would be visible has shown none (journal/suspicion.md).
 """
 
 import asyncio
 import contextlib
 import logging
 import math
-from collections.abc import Awaitable
 from functools import partial
 
-from plas.engine.adapter.canary import CANARY_TIMEOUT_S, send_canary
+from plas.engine.adapter.canary import (
+    CANARY_CONTEXT_TOKENS,
+    CANARY_TIMEOUT_S,
+    CanaryResult,
+    send_canary,
+)
 from plas.engine.adapter.chunks import Completion
 from plas.engine.adapter.client import ServerClient, ServerError
 from plas.engine.adapter.discovery import (
@@ -23,26 +28,19 @@ from plas.engine.adapter.discovery import (
 )
 from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.fleet_model import FleetModel
-from plas.engine.adapter.gauges import ServerLoad, fetch_llama_progress, fetch_load
-from plas.engine.adapter.open_requests import SlotProgress
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.shared_probe import SharedProbe
 from plas.engine.host.server import EngineHost
 
 PROBE_INTERVAL_S = 0.5
 SILENCE_TIMEOUT_S = 2.0
-"""Wall seconds without any token after which a server with a free slot gets a canary."""
+"""Wall seconds without any work after which a server with a free slot gets a canary."""
 STALL_TIMEOUT_S = 8.0
 AMBIGUOUS_SILENCE_TIMEOUT_S = 30.0
-"""Wall seconds without any token after which a server that can be full gets no new requests."""
-GRACEFUL_STOP_STATUSES = (502, 503)
-GRACEFUL_STOP_TIMEOUT_S = 128.0
-"""Wall seconds in which a server that answers with those can complete its silent requests."""
+"""Wall seconds without any work after which a server that can be full is suspected."""
 SOLE_SERVER_STALL_RATIO = 16
-"""The calls of a cell's only server have nowhere to move, so it gets this many stall timeouts. A
+"""The calls of a model's only server have nowhere to move, so it gets this many stall timeouts. A
 server with one slot and a slow prefill looks the same as one that hangs."""
-CONTEXT_ESTIMATE_MARGIN = 2
-"""An opaque request can hold this many times its estimated tokens."""
 
 logger = logging.getLogger(__name__)
 
@@ -64,101 +62,75 @@ class CircuitBreaker:
     ) -> None:
         self._host = host
         self._engine = engine
+        self._requests = engine.requests
         self._client = client
         self._info = info
         self._model = model
         self._stall_timeout_s = stall_timeout_s
-        self._is_open = False
-        self._healthy_until = 0.0
-        self._slot_progress: SlotProgress = {}
-        self._fault: ServerError | None = None
+        self._trusted_until = 0.0
+        self._disqualification: ServerError | None = None
+        """A suspicion that only a new enrolment clears."""
+        self._back_off_error: ServerError | None = None
         self._has_answered = False
         self._has_failure = asyncio.Event()
         self._check_result: asyncio.Future[bool] = asyncio.Future()
-        self._model_probe = SharedProbe(self._find_model_mismatch)
+        self._model_probe = SharedProbe(self._fetch_model_list_error)
 
     async def check_health(self) -> bool:
-        """Return whether the server answers a canary, so that a failure was the request's own.
+        """Return whether the server works, so that a failure was the request's own.
 
         Does not return if `wait_for_fault` does.
         """
         self._has_failure.set()
         return await asyncio.shield(self._check_result)
 
-    async def check_completion(self, completion: Completion) -> None:
-        """Return unless the response is another model's, in which case `wait_for_fault` does."""
+    async def find_wrong_model(self, completion: Completion) -> ServerError | None:
+        """Return an error if the response can be that of another model."""
         self._has_answered = True
         info, name = self._info, completion.model
         if info.response_model and name not in ("", info.model, info.response_model):
-            await self._raise_fault(ModelMismatchError(f"it has answered with the model {name!r}"))
+            return self._disqualify(ModelMismatchError(f"it has answered with the model {name!r}"))
         # A server can repeat the request's `model`, and a proxy can name any of its deployments.
-        if (error := await self._model_probe.fetch_result()) is not None:
-            await self._raise_fault(error)
+        error = await self._model_probe.fetch_result()
+        return self._disqualify(error) if isinstance(error, ModelMismatchError) else None
 
-    async def check_rejection(self) -> None:
-        """Return unless the server rejects all requests, and another one can take its calls."""
+    async def find_general_rejection(self) -> ServerError | None:
+        """Return an error if the server rejects all requests, and another can take its calls."""
         if self._has_answered or self._info.response_model or not self._has_other_engines():
-            return
+            return None
         try:
             await send_probe_variants(self._client, self._info)
             self._has_answered = True
         except ProbeRejectedError as error:
-            await self._raise_fault(error)
+            return self._disqualify(error)
         except ServerError:
             pass  # The next rejection repeats the check.
+        return None
+
+    def back_off(self, error: ServerError | None) -> None:
+        """Send no request and no canary within the `Retry-After` of `error`."""
+        if error is not None and error.retry_after_s:
+            self._back_off_error = error
+            duration_s = error.retry_after_s * self._host.clock.time_scale
+            self._host.update_engine(self._engine, partial(self._engine.back_off, duration_s))
 
     async def wait_for_fault(self) -> ServerError:
-        """Return the fault once the server has one, and none of its requests makes progress."""
+        """Return once a suspected server has no open request, or at the stall deadline."""
         while True:
-            try:
-                await self._wait_for_check_trigger()
-            except ModelMismatchError as error:
-                return error
-            if self._fault is not None:
-                return self._fault
+            await self._wait_for_check_trigger()
+            if self._disqualification is not None and not self._requests.by_attempt:
+                return self._disqualification
             self._has_failure.clear()
             check_result, self._check_result = self._check_result, asyncio.Future()
             try:
-                is_answered = await self._test_server()
-            except ServerError as fault:
-                if not self._can_complete_requests(fault):
-                    return fault
-                if not self._is_open:
-                    logger.warning("%s gets no new requests: %s", self._engine.spec.name, fault)
-                is_answered, self._is_open = False, True
-            self._host.update_engine(self._engine, partial(self._engine.set_faulty, self._is_open))
-            check_result.set_result(is_answered)
-
-    def _can_complete_requests(self, fault: ServerError) -> bool:
-        """A graceful stop completes opaque requests, which are silent until then."""
-        requests, timeout_s = self._engine.requests.by_attempt, self._stall_timeout_s
-        is_refused = fault.is_connection_refused()
-        can_be_stopping = is_refused or fault.status in GRACEFUL_STOP_STATUSES
-        if can_be_stopping and any(request.is_opaque for request in requests.values()):
-            # A shard gets a server from another one only once its last has left.
-            is_last = self._host.count_shard_engines(self._engine) <= 1
-            blocks_shard = is_last and self._has_other_engines()
-            if is_refused and not blocks_shard:
-                return True  # A crash would have closed their connections.
-            if is_refused or not blocks_shard:  # A proxy can also have lost its server.
-                timeout_s = max(timeout_s, GRACEFUL_STOP_TIMEOUT_S)
-        return bool(requests) and not self._is_stalled(timeout_s)
-
-    async def _find_model_mismatch(self) -> ModelMismatchError | None:
-        try:
-            await fetch_model(self._client, self._info.model)
-        except ModelMismatchError as error:
-            return error
-        except ServerError:
-            pass  # A server that stops after a whole response causes no second run.
-        return None
-
-    async def _raise_fault(self, fault: ServerError) -> None:
-        """Make `wait_for_fault` return `fault`, and wait for the cancellation that follows."""
-        self._fault = fault
-        self._has_failure.set()
-        self._host.update_engine(self._engine, partial(self._engine.set_faulty, True))
-        await asyncio.Future()
+                is_healthy, suspicion = await self._check_server()
+            except StallError as error:
+                return error
+            suspicion = self._disqualification or suspicion
+            if suspicion is not None and not self._requests.by_attempt:
+                return suspicion
+            self._set_suspicion(suspicion)
+            check_result.set_result(is_healthy and suspicion is None)
 
     async def _wait_for_check_trigger(self) -> None:
         while True:
@@ -166,139 +138,142 @@ class CircuitBreaker:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(PROBE_INTERVAL_S):
                     await self._has_failure.wait()
-            self._model.check_name(self._info.model)
-            if self._has_failure.is_set() or self._is_open:
+            if self._has_failure.is_set() or self._engine.is_suspected:
                 return
-            has_tokens = self._engine.requests.received_at > started_at
-            is_trusted = asyncio.get_running_loop().time() < self._healthy_until
-            has_slot = self._engine.requests.has_free_slot()
+            is_trusted = asyncio.get_running_loop().time() < self._trusted_until
+            has_slot = self._requests.has_free_slot()
             timeout_s = SILENCE_TIMEOUT_S if has_slot else self._get_stall_timeout_s()
-            if not (has_tokens or is_trusted) and self._is_stalled(timeout_s):
-                is_trusted = await self._test_busy_slots()
-                if not is_trusted:
-                    return
-            try:
-                await fetch_model(self._client, self._info.model)
-            except ModelMismatchError:
-                raise
-            except ServerError as error:
-                if not has_tokens and (not is_trusted or error.is_unreachable()):
-                    return
+            if not is_trusted and self._is_stalled(timeout_s):
+                return
+            error = await self._probe_model_list()
+            has_tokens = self._requests.received_at > started_at
+            if error is not None and not has_tokens and (not is_trusted or error.is_unreachable()):
+                return
 
-    async def _test_busy_slots(self) -> bool:
-        """Return whether llama.cpp runs a request, which a canary could push out of its cache.
+    async def _check_server(self) -> tuple[bool, ServerError | None]:
+        """Return whether the server is known to work, and any reason to suspect it.
 
-        A server that hangs in a step can still answer `/slots`, so only a change shows work.
+        Raises `StallError` at the stall deadline.
         """
-        if self._info.kind != "llama.cpp":
-            return False
-        if not (earlier := await fetch_llama_progress(self._client)):
-            return earlier is None and await self._assume_busy_slot()
-        started_at = self._host.clock.get_time()
-        await asyncio.sleep(PROBE_INTERVAL_S)
-        latest = await fetch_llama_progress(self._client) or {}
-        previous, self._slot_progress = self._slot_progress, latest
-        if previous == earlier == latest:
-            return False
-        self._engine.requests.record_work(started_at)
-        step_counts = (
-            latest[key][1] - output_tokens
-            for key, (_, output_tokens) in earlier.items()
-            if output_tokens and key in latest
-        )
-        if (step_count := max(step_counts, default=0)) > 0:
-            self._record_step_time((self._host.clock.get_time() - started_at) / step_count)
-        interval_s = SILENCE_TIMEOUT_S if latest == earlier else CANARY_TIMEOUT_S
-        self._healthy_until = asyncio.get_running_loop().time() + interval_s
-        return True
+        requests, started_at = self._requests, self._host.clock.get_time()
+        if is_sent := self._can_send_canary():
+            result = await self._send_canary(started_at)
+            if result.is_answered:
+                return True, None
+            error = result.error
+            is_working = requests.has_worked_since(started_at)
+        else:
+            error = await self._probe_model_list() or self._get_back_off_error()
+            is_working = not self._is_stalled(SILENCE_TIMEOUT_S)
+        can_be_busy = error is None or (error.is_overload() and not self._engine.is_suspected)
+        if is_working and can_be_busy:
+            if is_sent:
+                requests.record_work(started_at)
+                self._trust_server()
+            return not is_sent, None
+        stall = StallError(f"no token for a test request in {CANARY_TIMEOUT_S:g} s")
+        if not requests.by_attempt:
+            return False, error or stall
+        if not is_working and await self._is_work_visible(error, is_sent):
+            if self._is_stalled(self._get_stall_timeout_s()):
+                raise stall if is_sent else StallError("it has shown no work")
+        elif is_sent and can_be_busy:
+            self._trust_server()
+        if error is not None and not (error.is_overload() and self._can_be_full()):
+            return False, error
+        is_silent = self._is_stalled(AMBIGUOUS_SILENCE_TIMEOUT_S) and requests.has_free_slot()
+        if is_silent and self._has_other_engines():
+            return False, ServerError(f"it has shown no work for {AMBIGUOUS_SILENCE_TIMEOUT_S:g} s")
+        return False, None
 
-    async def _assume_busy_slot(self) -> bool:
-        """Without `/slots`, probe only `/v1/models` while one request can fill the cache.
-
-        A hang then delays only that call, because a second one brings the canary back.
-        """
-        requests, now = self._engine.requests, self._host.clock.get_time()
-        if self._engine.count_attempts() > 1:
+    def _can_send_canary(self) -> bool:
+        """llama.cpp fails all of its requests when one overflows the cache that its slots share."""
+        requests, info = self._requests, self._info
+        if self._get_back_off_error() is not None:
             return False
-        context_tokens = self._info.context_tokens or math.inf
-        if CONTEXT_ESTIMATE_MARGIN * requests.estimate_sole_context_tokens() < context_tokens:
-            return False
-        try:
-            await fetch_model(self._client, self._info.model)
-        except ModelMismatchError:
-            raise
-        except ServerError:
-            return False
-        requests.record_work(now)
-        return True
+        if info.kind != "llama.cpp" or not requests.by_attempt:
+            return True
+        used_tokens = requests.bound_context_tokens(self._host.clock.get_time())
+        return used_tokens + CANARY_CONTEXT_TOKENS <= (info.context_tokens or math.inf)
 
-    async def _test_server(self) -> bool:
-        """Return whether the server answers a canary. Raises `ServerError` if it has a fault.
+    def _get_back_off_error(self) -> ServerError | None:
+        is_backing_off = self._host.clock.get_time() < self._engine.backs_off_until
+        return self._back_off_error if is_backing_off else None
 
-        A server that is either full or hung keeps its requests, but others get the new ones.
-        """
-        requests, clock = self._engine.requests, self._host.clock
-        started_at = clock.get_time()
-        earlier_load = asyncio.ensure_future(fetch_load(self._client, self._info))
+    async def _send_canary(self, started_at: float) -> CanaryResult:
+        requests, clock = self._requests, self._host.clock
 
-        def can_be_full() -> bool:
+        def has_other_work() -> bool:
             return bool(requests.by_attempt) or requests.received_at >= started_at
 
-        try:
-            result = await send_canary(self._client, self._info, can_be_full)
-            is_working = result.is_answered or await self._is_working(started_at, earlier_load)
-            is_ambiguous = not is_working and await self._can_be_full(earlier_load)
-        finally:
-            earlier_load.cancel()
+        result = await send_canary(self._client, self._info, has_other_work)
+        self.back_off(result.error)
         if result.has_tokens:
             requests.canary_sent_at = started_at
         if result.step_s is not None:
-            self._record_step_time(result.step_s * clock.time_scale)
-        if is_working:
-            requests.record_work(clock.get_time() if result.is_answered else started_at)
-        if is_working or is_ambiguous:
-            self._healthy_until = asyncio.get_running_loop().time() + CANARY_TIMEOUT_S
-        elif not requests.by_attempt or self._is_stalled(self._get_stall_timeout_s()):
-            message = f"no token for a test request in {CANARY_TIMEOUT_S:g} s"
-            raise StallError(message, result.rejection_status)
-        is_suspect = is_ambiguous and self._is_stalled(AMBIGUOUS_SILENCE_TIMEOUT_S)
-        self._is_open = is_suspect and requests.has_free_slot() and self._has_other_engines()
-        return result.is_answered
+            accept_step_time = partial(
+                self._engine.accept_step_time, result.step_s * clock.time_scale
+            )
+            self._host.update_engine(self._engine, accept_step_time)
+        if result.is_answered:
+            requests.record_work(clock.get_time())
+            self._trust_server()
+        return result
 
-    async def _is_working(
-        self, started_at: float, earlier_load: Awaitable[ServerLoad | None]
-    ) -> bool:
-        """Return whether the server has generated tokens since `started_at`."""
-        requests = self._engine.requests
-        if requests.received_at >= started_at:
+    async def _is_work_visible(self, probe_error: ServerError | None, is_canary_sent: bool) -> bool:
+        """Return whether a server that has shown no work would have shown any that it did."""
+        requests = self._requests
+        if requests.reported_running_count:
             return True
-        if (earlier := await earlier_load) is not None:
-            load = await fetch_load(self._client, self._info)
-            if load is None or not (new_tokens := load.output_tokens - earlier.output_tokens):
-                return False
-            if new_tokens > 0:  # A restart resets the counter.
-                batch_size = min(earlier.running_count, load.running_count)
-                elapsed_s = self._host.clock.get_time() - started_at
-                self._record_step_time(elapsed_s * batch_size / new_tokens)
+        if probe_error is not None or not is_canary_sent:
+            return probe_error is not None and probe_error.is_unanswered()
+        has_reports = requests.reported_running_count == 0 or requests.block_stored_at > -math.inf
+        if has_reports or not self._can_be_full():
             return True
-        return requests.block_stored_at >= started_at
+        error = await self._probe_model_list()
+        return error is not None and error.is_unanswered()
 
-    async def _can_be_full(self, earlier_load: Awaitable[ServerLoad | None]) -> bool:
-        """Return whether a server that has shown no work can be busy with opaque requests."""
-        requests = self._engine.requests
-        if requests.block_stored_at > -math.inf or await earlier_load is not None:
-            return False  # Its KV events or its metrics would have shown that.
-        try:
-            await fetch_model(self._client, self._info.model)
-        except ServerError:
+    def _can_be_full(self) -> bool:
+        """Return whether opaque requests can keep a canary from running."""
+        requests = self._requests
+        # With the lowest priority, it also waits behind a request for which the cache is too full.
+        can_wait = self._info.priority_sign and len(requests.by_attempt) > 1
+        has_stated_slot = len(requests.by_attempt) < requests.slots.max_count < math.inf
+        if has_stated_slot and not can_wait:
             return False
-        return requests.can_be_full_and_silent(self._host.clock.get_time())
+        return requests.has_silent_decode(self._host.clock.get_time())
 
-    def _record_step_time(self, step_s: float) -> None:
-        self._host.update_engine(self._engine, partial(self._engine.accept_step_time, step_s))
+    async def _probe_model_list(self) -> ServerError | None:
+        error = await self._fetch_model_list_error()
+        return self._disqualify(error) if isinstance(error, ModelMismatchError) else error
+
+    async def _fetch_model_list_error(self) -> ServerError | None:
+        try:
+            self._model.check_name(self._info.model)
+            await fetch_model(self._client, self._info.model)
+        except ServerError as error:
+            return error
+        return None
+
+    def _disqualify(self, error: ServerError) -> ServerError:
+        self._disqualification = error
+        self._has_failure.set()
+        self._set_suspicion(error)
+        return error
+
+    def _set_suspicion(self, reason: ServerError | None) -> None:
+        engine = self._engine
+        if engine.is_suspected != (reason is not None):
+            if reason is not None:
+                logger.warning("%s gets no new requests: %s", engine.spec.name, reason)
+            self._host.update_engine(engine, partial(engine.set_suspected, reason is not None))
+            self._host.apply_suspicion(engine)
+
+    def _trust_server(self) -> None:
+        self._trusted_until = asyncio.get_running_loop().time() + CANARY_TIMEOUT_S
 
     def _has_other_engines(self) -> bool:
-        return self._host.count_cell_engines() > 1
+        return self._host.has_other_engines(self._engine)
 
     def _get_stall_timeout_s(self) -> float:
         ratio = 1 if self._has_other_engines() else SOLE_SERVER_STALL_RATIO
@@ -306,4 +281,4 @@ class CircuitBreaker:
 
     def _is_stalled(self, timeout_s: float) -> bool:
         clock = self._host.clock
-        return self._engine.requests.is_stalled(timeout_s * clock.time_scale, clock.get_time())
+        return self._requests.is_stalled(timeout_s * clock.time_scale, clock.get_time())

@@ -11,6 +11,7 @@ import msgspec
 from plas.engine.adapter.attempt import Attempt
 from plas.engine.adapter.cache_model import CacheModel
 from plas.engine.adapter.calibration import CHANGE_RATIO, Calibration, Mark
+from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.slots import QUEUED_DELAY_S, SlotLimit
 from plas.engine.simulated.prefix_cache import Node
 from plas.protocol.cost_model import MAX_STEP_TOKENS, PS_PER_S
@@ -24,9 +25,8 @@ call parser can withhold a whole call."""
 TIMEOUT_GROWTH_RATIO = 4
 PREFILL_MARGIN = 4.0
 """A prefill can take this many times its predicted duration before it counts as a wait."""
-
-SlotProgress = dict[int, tuple[int, int]]
-"""The processed prompt tokens and the output tokens of llama.cpp's busy slots, by task ID."""
+SGLANG_REPORT_STEP_COUNT = 15
+"""By default, SGLang updates its load report only after this many decode steps."""
 
 
 class OpenRequest(msgspec.Struct):
@@ -61,11 +61,11 @@ class OpenRequest(msgspec.Struct):
 
 
 class OpenRequests:
-    def __init__(self, spec: EngineSpec, max_slot_count: int | None, time_scale: float) -> None:
+    def __init__(self, spec: EngineSpec, info: ServerInfo, time_scale: float) -> None:
         self.by_attempt: dict[int, OpenRequest] = {}
         self.prefilling: dict[int, OpenRequest] = {}
         """The part of `by_attempt` that has no token yet."""
-        self.slots = SlotLimit(spec.max_num_seqs, max_slot_count, time_scale)
+        self.slots = SlotLimit(spec.max_num_seqs, info.max_num_seqs, time_scale)
         self.cache = CacheModel(spec.cache_tokens)
         self.calibration = Calibration(spec, time_scale)
         self.received_at = -math.inf
@@ -78,8 +78,8 @@ class OpenRequests:
         """When the server's metrics last showed a running request, or omitted a canary."""
         self.polled_at = -math.inf
         """The latest time at which the server has reported its load."""
-        self.slot_progress: SlotProgress = {}
-        """As of `polled_at`."""
+        self.reported_running_count: int | None = None
+        """The result of the latest poll, or None if that has failed."""
         self.prompt_tokens = 0
         self.total_prefill_s = 0.0
         """The predicted time of all prefills that the server has completed."""
@@ -91,6 +91,8 @@ class OpenRequests:
         self._time_scale = time_scale
         self._concurrent_at = -math.inf
         self._silence_started_at: float | None = None
+        self._worked_at = -math.inf
+        self._report_step_count = SGLANG_REPORT_STEP_COUNT if info.kind == "sglang" else 0
 
     def count_decoding(self) -> int:
         return len(self.by_attempt) - len(self.prefilling)
@@ -185,13 +187,18 @@ class OpenRequests:
             return 1 + int(self._step_count - request.first_step), self._updated_at
         return request.attempt.count_decode_tokens(), request.received_at
 
-    def estimate_sole_context_tokens(self) -> int:
-        """Return the prompt and output tokens of the only request if that is opaque, or else 0."""
-        requests = list(self.by_attempt.values())
-        if len(requests) != 1 or not (request := requests[0]).is_opaque:
-            return 0
-        output_tokens = 0 if request.first_step is None else self.get_progress(request)[0]
-        return request.prompt_tokens + min(output_tokens, request.attempt.count_max_output_tokens())
+    def bound_context_tokens(self, now: float) -> int:
+        """Return the most cache tokens that the requests can hold, if they share none."""
+        self.update_predictions(now)
+        token_count = 0
+        for request in self.by_attempt.values():
+            attempt = request.attempt
+            output_tokens = 0 if request.first_step is None else self.get_progress(request)[0]
+            token_count += attempt.count_max_prompt_tokens()
+            token_count += min(
+                int(PREFILL_MARGIN * output_tokens), attempt.count_max_output_tokens()
+            )
+        return token_count
 
     def remove_request(self, request: OpenRequest, output_segment: bytes, now: float) -> None:
         """`output_segment` is empty unless the output is complete."""
@@ -214,8 +221,12 @@ class OpenRequests:
 
     def record_work(self, worked_at: float) -> None:
         """A canary or a report of load has shown work, which opaque requests hide."""
+        self._worked_at = max(self._worked_at, worked_at)
         if self._silence_started_at is not None:
             self._silence_started_at = max(self._silence_started_at, worked_at)
+
+    def has_worked_since(self, started_at: float) -> bool:
+        return max(self.received_at, self._worked_at, self.block_stored_at) >= started_at
 
     def is_stalled(self, timeout_s: float, now: float) -> bool:
         """Return whether the server has shown no work for `timeout_s` beyond any prefill."""
@@ -223,12 +234,11 @@ class OpenRequests:
             return False
         prefilling = (item for item in self.by_attempt.values() if item.can_be_prefilling(now))
         prefill_s = max(map(self.predict_prefill_s, prefilling), default=0.0)
-        return now - self._silence_started_at >= timeout_s + PREFILL_MARGIN * prefill_s
+        report_s = self._report_step_count * self.predict_decode_step_s()
+        return now - self._silence_started_at >= timeout_s + PREFILL_MARGIN * (prefill_s + report_s)
 
-    def can_be_full_and_silent(self, now: float) -> bool:
-        """Return whether opaque requests that are not overdue can be using all of the slots."""
-        if len(self.by_attempt) < self.slots.max_count < math.inf:
-            return False
+    def has_silent_decode(self, now: float) -> bool:
+        """Return whether an opaque request can still be generating its output."""
         return any(
             request.is_opaque and now - request.sent_at < self._bound_silence_s(request)
             for request in self.by_attempt.values()

@@ -30,11 +30,17 @@ class Guests:
         self._servers.pop(engine.spec.engine, None)
         if (server := self.server_by_guest.pop(engine, None)) is not None:
             server.remove_guest(engine.spec.engine)
+        return self.list_guests(engine)
+
+    def list_guests(self, engine: Engine) -> list[Engine]:
         return [guest for guest, server in self.server_by_guest.items() if server is engine]
+
+    def list_unsuspected_servers(self) -> list[SharedEngine]:
+        return [server for server in self._servers.values() if not server.is_suspected]
 
     def create_guest(self, group: EngineGroup, context_tokens: int) -> Engine | None:
         """Return a new guest if `group`, whose shard has `context_tokens`, needs one."""
-        server = max(self._servers.values(), key=_get_context_tokens, default=None)
+        server = max(self.list_unsuspected_servers(), key=_get_context_tokens, default=None)
         if server is None or not 0 < context_tokens < (tokens := _get_context_tokens(server)):
             return None
         engines = (engine for index, engine in group.engines.items() if index not in group.draining)

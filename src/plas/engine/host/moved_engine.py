@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
-from plas.engine.interface import Engine, MovableEngine, PromptCounter
+from plas.engine.interface import Engine, MovableEngine, PromptCounter, is_suspected
 from plas.protocol.engines import (
     CountPrompt,
     Dispatch,
@@ -150,7 +150,7 @@ class EngineMoves:
             source.advance(now)
             moved = self.by_index.get(index)
             engine = moved.engine if moved else source.engines[index]
-            if source.is_suspended or not isinstance(engine, MovableEngine):
+            if source.is_suspended or is_suspected(engine) or not isinstance(engine, MovableEngine):
                 continue
             source.collect_reports(engine)
             self._group_by_engine[index] = destination

@@ -21,7 +21,7 @@ from plas.engine.host.rebalancing import (
     ShardLoad,
     choose_destinations,
 )
-from plas.engine.interface import Engine
+from plas.engine.interface import Engine, SharedEngine, is_suspected
 from plas.protocol.calls import AnyReply, GetPrompt, Prompt
 from plas.protocol.engines import CommandFrame, Dispatch, Hello, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
@@ -145,16 +145,26 @@ class EngineHost:
     def get_engine_shard(self, index: int) -> int:
         return self._group_by_engine[index].shard
 
-    def count_cell_engines(self) -> int:
-        announced_count = sum(owner.engine_count for owner in self._directory.owners)
-        local_count = len(self._group_by_engine) - len(self._guests.server_by_guest)
-        return max(announced_count, local_count)  # Announcements lag.
+    def apply_suspicion(self, engine: SharedEngine) -> None:
+        """Drain a server from its shards while it `is_suspected`, and offer it again afterwards."""
+        index = engine.spec.engine
+        if (group := self._group_by_engine.get(index)) is None:
+            return
+        if engine.is_suspected:
+            for member in (engine, *self._guests.list_guests(engine)):
+                member_group = self._group_by_engine[member.spec.engine]
+                if member.spec.engine in member_group.engines:
+                    member_group.drain_engine(member.spec.engine)
+        elif index in group.draining and not self.is_draining:
+            group.cancel_drain(index, self.clock.get_time())
+        self._schedule_flush()
 
-    def count_shard_engines(self, engine: Engine) -> int:
-        """Return the number of engines in the shard of `engine`."""
-        group, owners = self._group_by_engine[engine.spec.engine], self._directory.owners
-        announced_count = owners[group.shard].engine_count if group.shard < len(owners) else 0
-        return max(announced_count, len(group.list_movable_engines()))
+    def has_other_engines(self, engine: SharedEngine | None) -> bool:
+        """Return whether the cell has a usable engine besides `engine`."""
+        announced_count = sum(owner.engine_count for owner in self._directory.owners)
+        own_count = engine is not None and not engine.is_suspected
+        # Announcements lag.
+        return max(announced_count, len(self._guests.list_unsuspected_servers())) > own_count
 
     def get_cell_model(self) -> str:
         """Return the name of the cell's model, or "" if it is not known yet."""
@@ -291,7 +301,8 @@ class EngineHost:
         for guest in list(self._guests.server_by_guest):
             if guest in self._group_by_engine[guest.spec.engine].drained:
                 self.remove_engine(guest, "drained")
-        engines = [engine for group in self._groups.values() for engine in group.drained]
+        drained = (engine for group in self._groups.values() for engine in group.drained)
+        engines = [engine for engine in drained if not is_suspected(engine)]
         has_drains = any(group.confirmed_drains for group in self._groups.values())
         if self.is_draining or not (engines or has_drains):
             return
@@ -299,7 +310,7 @@ class EngineHost:
         if not loads:
             return
         for group in self._groups.values():
-            group.drained.clear()
+            group.drained[:] = filter(is_suspected, group.drained)
         for engine, shard in zip(engines, choose_destinations(loads, len(engines)), strict=True):
             logger.info("adding %s to shard %d", engine.spec.name, shard)
             self.add_engine(engine, shard)

@@ -1,0 +1,138 @@
+"""What a server's load reports show of its opaque requests: work, speed and a queue."""
+
+import math
+from collections import deque
+from itertools import pairwise
+
+import msgspec
+
+from plas.engine.adapter.gauges import ServerLoad
+from plas.engine.adapter.open_requests import QUEUE_TIMEOUT_S, OpenRequests
+from plas.engine.adapter.slots import QUEUED_DELAY_S
+
+POLL_INTERVAL_S = 1.0
+CONFIRMATION_INTERVAL_S = 5.0
+"""Model seconds between the polls that show that open requests are still running."""
+
+
+class _Sample(msgspec.Struct):
+    time: float
+    total_prefill_s: float
+    load: ServerLoad
+
+
+class LoadTracker:
+    """Updates `requests` from the loads of consecutive polls."""
+
+    def __init__(self, requests: OpenRequests, time_scale: float = 1.0) -> None:
+        self._requests = requests
+        self._half_interval_s = POLL_INTERVAL_S / 2 * time_scale
+        self._queued: deque[_Sample] = deque(maxlen=int(QUEUE_TIMEOUT_S / POLL_INTERVAL_S))
+        """The latest samples, all with waiting requests."""
+        self._decoding: deque[_Sample] = deque(maxlen=3)
+        """The latest samples with new output tokens, all within one silence."""
+        self._previous = ServerLoad(0, 0, 0)
+        self._largest_batch = 0
+        self._confirmed_at = -math.inf
+        """When a report last showed work and all open requests."""
+        self._counted_at = -math.inf
+        """When one last showed all open requests."""
+        self._suspect_ids: set[int] | None = None
+        """The requests that were sent between that poll and the next one."""
+        self._changed_at = math.inf
+        """The time of the first poll that showed the counts of `_previous`."""
+        self._expects_tokens = False
+        """A canary was sent after `_changed_at`, and had tokens before the latest poll."""
+
+    def needs_load(self, now: float) -> bool:
+        requests = self._requests
+        is_silent = now - requests.received_at >= self._half_interval_s
+        is_due = is_silent or now - self._confirmed_at >= CONFIRMATION_INTERVAL_S
+        is_untested = len(requests.by_attempt) > self._largest_batch or not requests.has_free_slot()
+        return bool((is_due and requests.by_attempt) or is_untested or self._queued)
+
+    def record_load(self, load: ServerLoad | None, now: float) -> float | None:
+        """Return the time of a step, if the latest reports measure one."""
+        self._requests.reported_running_count = None if load is None else load.running_count
+        if load is None:
+            self._queued.clear()
+            return None
+        previous, self._previous = self._previous, load
+        sample = _Sample(now, self._requests.total_prefill_s, load)
+        new_tokens = load.output_tokens - previous.output_tokens
+        has_worked = bool(new_tokens) or load.other_counts != previous.other_counts
+        self._confirm_requests(load, has_worked and new_tokens >= 0, now)
+        self._record_activity(load, has_worked, new_tokens, now)
+        self._adjust_slots(sample)
+        return self._measure_step_s(sample) if new_tokens else None
+
+    def _adjust_slots(self, sample: _Sample) -> None:
+        slots, queued, load, now = self._requests.slots, self._queued, sample.load, sample.time
+        if not load.waiting_count:
+            queued.clear()
+            self._largest_batch = max(self._largest_batch, load.running_count)
+            slots.increase(load.running_count, now, is_observed=True)
+            return
+        queued.append(sample)
+        first = queued[0]
+        # Requests also wait behind prefills, or in a server that hangs.
+        is_decoding = (
+            2 * (sample.total_prefill_s - first.total_prefill_s) < now - first.time
+            and load.output_tokens > first.load.output_tokens
+        )
+        batch_sizes = [item.load.running_count for item in queued]
+        is_growing = max(batch_sizes[-2:]) > max(batch_sizes[:-2], default=0)
+        if len(queued) == queued.maxlen and is_decoding and not is_growing:
+            self._largest_batch = max(batch_sizes)
+            slots.decrease(self._largest_batch, QUEUED_DELAY_S, now)
+
+    def _confirm_requests(self, load: ServerLoad, has_worked: bool, now: float) -> None:
+        """Attribute a deficit in the count to the requests that were new when it appeared."""
+        by_attempt = self._requests.by_attempt
+        missing_count = len(by_attempt) - load.running_count - load.waiting_count
+        if missing_count <= 0:
+            self._counted_at, self._suspect_ids = now, None
+        elif self._suspect_ids is None:
+            self._suspect_ids = {
+                attempt_id
+                for attempt_id, request in by_attempt.items()
+                if request.sent_at >= self._counted_at
+            }
+        suspect_ids = by_attempt.keys() & (self._suspect_ids or ())
+        if missing_count <= len(suspect_ids) and has_worked:
+            self._requests.confirm_requests(now, suspect_ids)
+            if not suspect_ids:
+                self._confirmed_at = now
+
+    def _record_activity(
+        self, load: ServerLoad, has_worked: bool, new_tokens: int, now: float
+    ) -> None:
+        """Reports that omit a canary, or whose counter falls, show only one of several replicas."""
+        requests = self._requests
+        if has_worked:
+            requests.record_work(now - self._half_interval_s)
+        is_partial = new_tokens < 0 or (self._expects_tokens and not has_worked)
+        if is_partial or (has_worked and load.running_count):
+            requests.busy_at = now
+        self._changed_at = now if has_worked else min(self._changed_at, now)
+        self._expects_tokens = requests.canary_sent_at > self._changed_at
+        requests.polled_at = now
+
+    def _measure_step_s(self, sample: _Sample) -> float | None:
+        """The shorter of two intervals counts, so that one delay does not make a server slow."""
+        samples, requests = self._decoding, self._requests
+        oldest_request = next(iter(requests.by_attempt.values()), None)
+        busy_since = math.inf if oldest_request is None else oldest_request.sent_at
+        if samples and (
+            samples[0].time <= max(requests.received_at, busy_since)
+            or samples[-1].load.output_tokens > sample.load.output_tokens
+        ):
+            samples.clear()
+        samples.append(sample)
+        if len(samples) < 3:
+            return None
+        batch_size = min(item.load.running_count for item in samples)
+        return batch_size * min(
+            (end.time - start.time) / (end.load.output_tokens - start.load.output_tokens)
+            for start, end in pairwise(samples)
+        )
