@@ -144,3 +144,21 @@ def test_without_keys_loopback_and_listed_hosts_are_served(start_scripted, host)
 def test_a_tenant_key_that_a_browser_has_saved_does_not_serve_a_web_page(https):
     options = {"auth": ("any", "key-a"), "headers": {"Origin": "https://site.example"}}
     assert https.post("/v1/chat/completions", json=BODY, **options).status_code == 401
+
+
+def test_usage_applies_its_filters_and_rejects_others(https):
+    for key in ("key-a", "key-b"):
+        https.post("/v1/chat/completions", json=BODY, headers=authorize(key)).raise_for_status()
+
+    def get_usage(key, query):
+        response = https.get(f"/v1/usage?{query}", headers=authorize(key))
+        if response.is_error:
+            return response.status_code
+        return {item["tenant"]: item["call_count"] > 0 for item in response.json()["tenants"]}
+
+    assert get_usage("key-operator", "") == {"a": True, "b": True}
+    assert get_usage("key-operator", "tenant=b") == {"b": True}
+    assert get_usage("key-a", "tenant=a&model=simulated") == {"a": True}
+    assert get_usage("key-a", "model=other") == {"a": False}
+    assert get_usage("key-a", "tenant=b") == 403
+    assert get_usage("key-a", "start_time=1") == get_usage("key-a", "model=a&model=b") == 400

@@ -17,7 +17,7 @@ from plas.gateway.identifiers import ID_PATTERN, MAX_ID_LENGTH
 from plas.gateway.native import CALL_PATH, PROGRAM_PATH
 from plas.gateway.operations.cluster_status import MAX_PROMPT_TOKENS, ClusterStatus
 from plas.gateway.operations.tenants import TENANT_PATH, TenantDeletion
-from plas.gateway.operations.usage import UsageResponse
+from plas.gateway.operations.usage import FILTER_NAMES, UsageResponse
 from plas.gateway.sampling import ChatTool, JsonObject
 from plas.protocol.chat import ChatMessage
 
@@ -27,6 +27,7 @@ _QUERY_SCHEMAS = {
     "after": {"type": "integer", "minimum": 0, "maximum": native.MAX_SEQUENCE, "default": 0},
     "prompt_tokens": {"type": "integer", "minimum": 1, "maximum": MAX_PROMPT_TOKENS},
     "model": _ID_SCHEMA,
+    "tenant": _ID_SCHEMA,
     "limit": {
         "type": "integer",
         "minimum": 1,
@@ -142,7 +143,15 @@ def _list_endpoints() -> list[Endpoint]:
             _COMMON_ERRORS,
             query_names=("prompt_tokens",),
         ),
-        Endpoint("get", "/v1/usage", "get_usage", "Get usage", UsageResponse, _COMMON_ERRORS),
+        Endpoint(
+            "get",
+            "/v1/usage",
+            "get_usage",
+            "Get usage",
+            UsageResponse,
+            (*_COMMON_ERRORS, 403),
+            query_names=FILTER_NAMES,
+        ),
         Endpoint("get", "/metrics", "get_metrics", "Get Prometheus metrics", None, (401, 403)),
         Endpoint("get", "/health", "check_health", "Check the shards' owners", Health, (503,)),
     ]

@@ -1,15 +1,18 @@
 """`GET /v1/usage`: each tenant's durable totals, in all and by model."""
 
 from collections.abc import Iterable
+from urllib.parse import parse_qsl
 
 import msgspec
 
 from plas.gateway.context import Gateway
+from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.operations.collection import QueryCoalescer, collect_usage
 from plas.protocol.usage import TenantUsage, UsageRecord, sum_usage
 
 USAGE_TIMEOUT_S = 10.0
+FILTER_NAMES = ("tenant", "model")
 
 
 class UsageCounters(msgspec.Struct, kw_only=True):
@@ -42,13 +45,17 @@ class UsageApi:
     async def get_usage(self, exchange: Exchange) -> None:
         """Answer with exact totals or with 503, because a partial sum would be billed."""
         tenant, is_operator = self._gateway.authenticator.identify_caller(exchange)
+        filters = _parse_filters(exchange.query)
+        if filters.get("tenant", tenant) != tenant:
+            self._gateway.authenticator.check_operator(exchange)
         records = await self._queries.fetch_result(None)
         if records is None:
             message = f"a shard did not report its usage within {USAGE_TIMEOUT_S:g} s"
             raise HttpError(503, "shards_unavailable", message, retry_after_s=1.0)
+        is_whole_fleet = is_operator and "tenant" not in filters
         tenants = [
-            _build_tenant_body(name, records.get(name, []))
-            for name in (sorted(records) if is_operator else [tenant])
+            _build_tenant_body(name, _select_model(records.get(name, []), filters.get("model")))
+            for name in (sorted(records) if is_whole_fleet else [filters.get("tenant", tenant)])
         ]
         exchange.respond(200, msgspec.json.encode(UsageResponse(tenants)))
 
@@ -65,6 +72,23 @@ class UsageApi:
         for record in (record for reply in replies if reply for record in reply.records):
             records.setdefault(record.tenant, []).append(record)
         return records
+
+
+def _parse_filters(query: str) -> dict[str, str]:
+    """An ignored filter, such as a time range, would make a caller bill the whole total."""
+    filters: dict[str, str] = {}
+    for name, value in parse_qsl(query, keep_blank_values=True):
+        if name not in FILTER_NAMES or name in filters:
+            raise build_request_error(
+                f"the query parameter {name!r} is unknown or repeated; the totals cover all time, "
+                "and the filters are one `tenant` and one `model`"
+            )
+        filters[name] = value
+    return filters
+
+
+def _select_model(records: list[UsageRecord], model: str | None) -> list[UsageRecord]:
+    return [record for record in records if model in (None, record.model)]
 
 
 def _build_tenant_body(tenant: str, records: list[UsageRecord]) -> TenantUsageBody:
