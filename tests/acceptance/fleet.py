@@ -89,6 +89,10 @@ class Fleet:
         self.write_config()
         for node in self.nodes:
             node.start()
+        command = (sys.executable, "-m", "plas", "init", f"--config={self.config_path}")
+        with (self.directory / "commands.log").open("a") as log:
+            async with asyncio.timeout(RECOVERY_TIMEOUT_S):
+                assert not await _run_command(command, log), "plas init has failed"
         await wait_until_serving(self.urls)
 
     async def inject_faults(self, duration_s: float, seed: int) -> None:

@@ -10,6 +10,7 @@ from tests.engine.helpers import TIMEOUT_S, wait_until
 from tests.engine.server_fleet import Fleet
 from tests.engine.test_context_across_shards import CALL_COUNT, LONG_PROMPT
 from tests.models.test_faults import start_process
+from tests.operations.helpers import run_plas
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a host serves only its own cell")
@@ -33,6 +34,7 @@ def test_long_prompt_runs_on_the_larger_server_of_another_cell(start_cluster, tm
             start_role("scheduler", cell, "--listen", scheduler)
             start_role("engine", cell, "--server-url", server.url)
         start_role("gateway", 0, "--listen", addresses[4])
+        run_plas("init", "--config", config_path).check_returncode()
         url = f"http://{addresses[4]}"
         body = {"messages": [{"role": "user", "content": LONG_PROMPT}], "max_tokens": 4}
         http = fleet.enter_context(httpx.Client(base_url=url, timeout=TIMEOUT_S, trust_env=False))

@@ -4,9 +4,9 @@ import itertools
 
 import pytest
 
+from plas.admin.recovery_plan import Loss
 from plas.deploy.backup_set import check_backup_set
 from plas.runtime.config import ConfigError
-from plas.store.interface import StorePermanentError
 from tests.fault_simulation import test_stale_stores
 
 start_fleet = test_stale_stores.start_fleet
@@ -53,7 +53,8 @@ def test_check_predicts_the_restore_of_backups_that_straddle_a_growth(start_flee
     try:
         check_backup_set(paths, fleet.config)
     except ConfigError:
-        with pytest.raises(StorePermanentError, match="older than a resize"):
-            fleet.simulation.run_for(60)
+        with pytest.raises(ConfigError, match="no store has"):
+            fleet.recover(Loss.RESTORE)
     else:
+        fleet.recover(Loss.RESTORE)
         assert fleet.send_requests("GET", "/calls/c0") == results

@@ -66,6 +66,7 @@ def test_restored_cell_deletes_its_copies_in_a_removed_shard(start_fleet):
     fleet.stop(0, ["store", "scheduler"])
     fleet.restore(0, backup_path)
     fleet.start()
+    fleet.recover()
     fleet.simulation.run_for(20)
     assert count_rows(fleet, shard=1) == [0, 0, 0, 0]
     fleet.resize(1, 2)

@@ -1,4 +1,4 @@
-"""Empty, rolled-back and restored stores, in whole fleets on virtual time."""
+"""What stops a scheduler: empty, rolled-back and restored stores, on virtual time."""
 
 import asyncio
 import random
@@ -9,13 +9,16 @@ from pathlib import Path
 
 import msgspec
 import pytest
+import uvloop
 
-from plas.deploy.backup import back_up_cluster, back_up_store, restore_backup
-from plas.deploy.data_directory import CellSize, Identity, read_identity
+from plas.admin.initialize import initialize_fleet
+from plas.admin.recover import RecoveryOptions, recover_fleet
+from plas.admin.recovery_plan import Loss
+from plas.deploy.backup import back_up_store, restore_backup
+from plas.deploy.data_directory import CellSize, Identity
 from plas.deploy.resize_connection import resize_fleet
 from plas.protocol.slots import SlotMap
-from plas.runtime.config import CellSettings, ClusterConfig
-from plas.store.connect import clear_rollback
+from plas.runtime.config import CellSettings, ClusterConfig, ConfigError
 from plas.store.interface import StorePermanentError
 from tests.fault_simulation.fleet.deployment import Deployment
 from tests.fault_simulation.fleet.environment import patch_environment
@@ -112,6 +115,10 @@ class Fleet(Deployment):
             [(body,)] = connection.execute("SELECT slot_map FROM layout")
         return msgspec.msgpack.decode(body, type=SlotMap)
 
+    def list_epochs(self, cell):
+        with closing(sqlite3.connect(self.get_store_path(cell) / "store.sqlite")) as connection:
+            return connection.execute("SELECT epoch FROM shards").fetchall()
+
     def list_stored_ids(self, cell):
         with closing(sqlite3.connect(self.get_store_path(cell) / "store.sqlite")) as connection:
             return {key[2:] for (key,) in connection.execute("SELECT key FROM programs")}
@@ -129,9 +136,26 @@ class Fleet(Deployment):
         assert not requests.done()
         requests.get_loop().kill()
 
-    def clear_stop(self, cell):
-        self.run_command(clear_rollback(self.config, cell))
-        self.start(cell)
+    def expect_no_reply(self, program_ids=PROGRAM_IDS):
+        requests = [self.start_requests("GET", "/calls/c0", [key]) for key in program_ids]
+        self.simulation.run_for(20)
+        assert not any(task.done() for task in requests)
+        for task in requests:
+            task.get_loop().kill()
+
+    def recover(self, accepted_loss=Loss.ANY, lost_cells=(), **options):
+        """Run `plas recover`, and start the cells again. Return the lines of the plan."""
+        lines, options = [], RecoveryOptions(accepted_loss, lost_cells, **options)
+        uvloop.run(recover_fleet(self.config, self.config_path, options, lines.append))
+        for cell in range(len(self.config.cells)):
+            if self.list_specs(cell, ["store"]) and self.processes[f"store-{cell}"].is_alive:
+                self.start(cell, ["scheduler"])
+        return lines
+
+    def expect_new_results(self, call_id="new"):
+        results = self.run_calls(call_id)
+        assert {type(text) for text in results.values()} == {str}
+        return results
 
 
 @pytest.fixture
@@ -166,7 +190,7 @@ class SeparateRolesFleet(Fleet):
 
 @pytest.mark.parametrize("is_empty", [False, True])
 @pytest.mark.parametrize("witness", ["gateway", "engine", "file"])
-def test_lost_commits_stop_the_cell_until_it_is_cleared(start_fleet, witness, is_empty):
+def test_lost_commits_stop_the_cell_until_it_is_recovered(start_fleet, witness, is_empty):
     fleet = start_fleet(1, RecordingFleet if witness == "file" else Fleet)
     old_copy = fleet.back_up(0)
     fleet.run_calls()
@@ -177,8 +201,10 @@ def test_lost_commits_stop_the_cell_until_it_is_cleared(start_fleet, witness, is
         old_copy.rename(fleet.get_store_path(0))
     fleet.start()
     fleet.expect_stop(0, "lost acknowledged commit")
-    fleet.clear_stop(0)
-    assert {type(text) for text in fleet.run_calls("c1").values()} == {str}
+    with pytest.raises(ConfigError, match=r"lost acknowledged commit.*--accept-loss"):
+        fleet.recover(Loss.NONE)
+    fleet.recover()
+    fleet.expect_new_results()
 
 
 @pytest.mark.parametrize("late_cell", [0, 1])
@@ -197,19 +223,49 @@ def test_restart_of_every_node_needs_no_other_cell(start_fleet, late_cell):
     assert fleet.run_calls() == results
 
 
-def test_empty_store_of_a_grown_fleet_waits_for_the_other_cell_and_stops(start_fleet):
+@pytest.mark.parametrize(("cell_count", "cell"), [(1, 0), (2, 0), (2, 1)])
+def test_empty_store_is_not_served_although_nothing_remembers_it(start_fleet, cell_count, cell):
     fleet = start_fleet()
-    fleet.resize(2)
+    if cell_count > 1:
+        fleet.resize(cell_count)
     fleet.run_calls()
     fleet.stop()
-    shutil.rmtree(fleet.get_store_path(0))
-    fleet.start(0)
-    fleet.gateway_cell = 0
-    request = fleet.start_requests("GET", "/calls/c0", ["p0"])
-    fleet.simulation.run_for(30)
-    assert not request.done()
-    fleet.start(1, ["store", "scheduler"])
-    fleet.expect_stop(0, "cell 0 is older than")
+    fleet.replace_store(cell, None)
+    fleet.start(cell)
+    fleet.expect_no_reply()
+
+
+@pytest.mark.parametrize("cell", [0, 1])
+def test_init_rejects_the_empty_store_of_a_used_fleet(start_fleet, cell):
+    fleet = start_fleet()
+    fleet.resize(2)
+    assert uvloop.run(initialize_fleet(fleet.config)) == []
+    fleet.stop()
+    fleet.replace_store(cell, None)
+    fleet.start(None, ["store"])
+    with pytest.raises(ConfigError, match=f"cell {cell} is empty, but its fleet is not new"):
+        uvloop.run(initialize_fleet(fleet.config))
+
+
+def test_running_gateway_stops_a_store_that_was_emptied_and_initialized_again(start_fleet):
+    fleet = start_fleet()
+    fleet.run_calls()
+    fleet.stop(0, ["store", "scheduler"])
+    fleet.replace_store(0, None)
+    fleet.start(0, ["store"])
+    assert uvloop.run(initialize_fleet(fleet.config)) == [0]
+    fleet.start()
+    fleet.expect_stop(0, "lost acknowledged commit")
+
+
+def test_added_cell_with_an_empty_store_stops_once_another_cell_answers(start_fleet):
+    fleet = start_fleet(1, SeparateRolesFleet)
+    fleet.resize(2)
+    fleet.run_calls()
+    fleet.stop(1)
+    fleet.replace_store(1, None)
+    fleet.start()
+    fleet.expect_stop(1, "cell 1 is older than a resize")
 
 
 def test_retired_cell_serves_nothing_from_an_empty_store(start_fleet):
@@ -242,41 +298,6 @@ def test_gateway_of_an_added_cell_finds_the_map_after_the_first_cell_has_left(st
     assert fleet.run_calls() == results
 
 
-@pytest.mark.parametrize("is_marked", [True, False])
-def test_cell_from_before_a_growth_neither_serves_nor_keeps_moved_programs(start_fleet, is_marked):
-    fleet = start_fleet()
-    fleet.run_calls()
-    fleet.send_requests("POST", "/finish", PROGRAM_IDS[:6])
-    backup_path = fleet.back_up(0)
-    fleet.resize(2)
-    moved_ids = sorted(fleet.list_stored_ids(1))
-    open_ids = [key for key in moved_ids if key not in PROGRAM_IDS[:6]]
-    assert len(moved_ids) > len(open_ids) > 0
-    results = fleet.run_calls("c1", open_ids)
-    fleet.stop()
-    if is_marked:
-        fleet.restore(0, backup_path)
-    else:
-        shutil.rmtree(fleet.get_store_path(0))
-        backup_path.rename(fleet.get_store_path(0))
-        fleet.start(1, ROLES[:3])
-        fleet.simulation.run_for(5)
-    fleet.start(0)
-    fleet.gateway_cell = 0
-    if not is_marked:
-        fleet.expect_stop(0, "cell 0 is older than")
-        fleet.clear_stop(0)
-    repeats = fleet.start_requests("PUT", "/calls/c1?wait_s=60", open_ids)
-    fleet.simulation.run_for(30)
-    fleet.start(1, ROLES[:3])
-    fleet.simulation.run_for(30)
-    assert repeats.result() == results
-    assert fleet.list_stored_ids(0).isdisjoint(moved_ids)
-    fleet.start()
-    fleet.resize(1)
-    assert fleet.run_calls("c1", open_ids) == results
-
-
 def test_resize_purges_the_stale_copies_that_an_earlier_release_has_accepted(start_fleet):
     fleet = start_fleet()
     fleet.run_calls()
@@ -299,21 +320,31 @@ def test_resize_purges_the_stale_copies_that_an_earlier_release_has_accepted(sta
     assert fleet.send_requests("GET", "/calls/c1", moved_ids) == results | {moved_ids[0]: 410}
 
 
-@pytest.mark.parametrize("has_ended", [False, True])
-def test_cell_from_before_a_resize_into_it_stops(start_fleet, has_ended):
-    fleet = start_fleet(2)
-    fleet.run_calls()
-    backup_path = fleet.back_up(0)
-    if not has_ended:
-        fleet.send_requests("PUT", "/calls/c0?wait_s=0", ["a", "b", "c", "d"], tokens=30_000)
-    fleet.apply_sizes([CellSize("sqlite", 1, 1, 1), CellSize("sqlite", 0, 1, 0)])
-    resize = Process(fleet.simulation, "resize").start(resize_fleet(fleet.config)).main_task
-    fleet.simulation.run_for(30)
-    assert resize.done() == has_ended
-    fleet.stop(0)
+def test_restored_store_is_not_served_before_its_recovery(start_fleet):
+    fleet = start_fleet()
+    results, backup_path = fleet.run_calls(), fleet.back_up(0)
+    fleet.stop()
     fleet.restore(0, backup_path)
-    fleet.start(0)
-    fleet.expect_stop(0, "cell 0 is older than a resize")
+    fleet.start()
+    fleet.expect_no_reply()
+    with pytest.raises(ConfigError, match=r"is a backup.*--accept-loss"):
+        fleet.recover(Loss.NONE)
+    fleet.expect_no_reply()
+    fleet.recover()
+    assert fleet.run_calls() == results
+
+
+def test_store_from_before_two_opposite_resizes_stops(start_fleet):
+    fleet = start_fleet(2)
+    old_copy, old_assignment = fleet.back_up(1), fleet.read_slot_map(1).assignment
+    fleet.resize(2, 2)
+    fleet.resize(2, 1)
+    assert fleet.read_slot_map(1).assignment == old_assignment
+    fleet.stop()
+    fleet.replace_store(1, old_copy)
+    fleet.start()
+    with pytest.raises(StorePermanentError, match="cell 1 is older than a resize"):
+        fleet.simulation.run_for(30)
 
 
 def test_unmarked_store_from_before_an_open_resize_stops(start_fleet):
@@ -332,94 +363,6 @@ def test_unmarked_store_from_before_an_open_resize_stops(start_fleet):
     fleet.start()
     with pytest.raises(StorePermanentError, match="cell 1 is older than a resize"):
         fleet.simulation.run_for(30)
-
-
-def test_running_nodes_use_a_restored_cell(start_fleet):
-    fleet = start_fleet(2, RecordingFleet)
-    results = fleet.run_calls()
-    backup_path, fleet.gateway_cell = fleet.back_up(1), 0
-    for index in range(3):
-        fleet.stop(1, ["scheduler"])
-        fleet.start()
-        fleet.run_calls(f"later{index}")
-    fleet.stop(1, ["store", "scheduler"])
-    fleet.restore(1, backup_path)
-    fleet.start()
-    assert fleet.run_calls() == results
-    assert {type(text) for text in fleet.run_calls("new").values()} == {str}
-
-
-@pytest.mark.parametrize("cell_count", [1, 2])
-def test_running_nodes_return_to_the_slot_map_of_a_restored_fleet(start_fleet, cell_count):
-    fleet = start_fleet(cell_count, RecordingFleet)
-    results = fleet.run_calls()
-    backup_path = fleet.data_directory.parent / "backup"
-    back_up_cluster(fleet.data_directory, backup_path)
-    fleet.resize(3, 2)
-    fleet.stop(None, ["store", "scheduler"])
-    fleet.stop(2)
-    shutil.rmtree(fleet.data_directory)
-    restore_backup(backup_path, fleet.data_directory, replaces_original=True)
-    fleet.apply_sizes(read_identity(fleet.data_directory).cell_sizes)
-    fleet.start()
-    assert fleet.run_calls() == results
-    assert {type(text) for text in fleet.run_calls("new").values()} == {str}
-
-
-def test_restored_cell_keeps_every_program_if_the_added_cell_is_lost(start_fleet):
-    fleet = start_fleet(1, RecordingFleet)
-    results, backup_path = fleet.run_calls(), fleet.back_up(0)
-    fleet.resize(2)
-    fleet.gateway_cell = 0
-    fleet.stop(1)
-    fleet.stop(0, ["store", "scheduler"])
-    fleet.restore(0, backup_path)
-    fleet.start(0, ["store", "scheduler"])
-    fleet.simulation.run_for(30)
-    fleet.run_command(clear_rollback(fleet.config, 0))
-    fleet.simulation.run_for(30)
-    assert fleet.run_calls() == results
-
-
-@pytest.mark.parametrize("downtime_s", [5, 60])
-@pytest.mark.parametrize("stopped_roles", [["scheduler"], ROLES])
-def test_restored_cell_with_its_old_configuration_waits_for_an_added_cell(
-    start_fleet, downtime_s, stopped_roles
-):
-    fleet = start_fleet(1, SeparateRolesFleet)
-    backup_path, config_path = fleet.back_up(0), fleet.data_directory / "cluster.toml"
-    old_config = config_path.read_bytes()
-    fleet.resize(2)
-    results, new_config = fleet.run_calls(), config_path.read_bytes()
-    fleet.stop(None, stopped_roles)
-    fleet.stop(0, ["store"])
-    fleet.restore(0, backup_path)
-    config_path.write_bytes(old_config)
-    fleet.start(0, ["store", "scheduler"])
-    fleet.simulation.run_for(downtime_s)
-    config_path.write_bytes(new_config)
-    slot_map = fleet.read_slot_map(1)
-    fleet.start()
-    fleet.simulation.run_for(30)
-    expected = {key: results[key] for key in results if slot_map.locate_program("t", key)[0]}
-    assert expected
-    assert fleet.send_requests("GET", "/calls/c0", list(expected)) == expected
-
-
-def test_fleet_returns_to_before_a_growth_once_the_added_cell_is_given_up(start_fleet):
-    fleet = start_fleet(1, SeparateRolesFleet)
-    results, backup_path = fleet.run_calls(), fleet.back_up(0)
-    old_sizes = fleet.identity.cell_sizes
-    fleet.resize(2)
-    fleet.stop()
-    fleet.restore(0, backup_path)
-    fleet.apply_sizes(old_sizes)
-    fleet.start()
-    repeats = fleet.start_requests("GET", "/calls/c0")
-    fleet.simulation.run_for(20)
-    assert not repeats.done()
-    fleet.clear_stop(0)
-    assert fleet.run_calls() == results
 
 
 @pytest.mark.parametrize("is_empty", [False, True])

@@ -12,7 +12,7 @@ from plas.protocol.settings import HEARTBEAT_INTERVAL_S, HOST_TIMEOUT_S
 from plas.runtime.ports import PortReservations
 from tests.engine.helpers import TIMEOUT_S, wait_until
 from tests.models.fleet import ALIASES, REPOINTED_ALIASES
-from tests.operations.helpers import PLAS, signal_process
+from tests.operations.helpers import PLAS, run_plas, signal_process
 
 
 def start_process(fleet, *arguments, **options):
@@ -75,6 +75,7 @@ def test_second_cell_cannot_choose_another_model(fleet, tmp_path):
         start_role("store", cell, "--data-dir", tmp_path / f"store-{cell}", "--listen", store)
         start_role("scheduler", cell, "--listen", scheduler)
     start_role("gateway", 0, "--listen", addresses[4])
+    run_plas("init", "--config", config_path).check_returncode()
     fleet.http = fleet.enter_context(
         httpx.Client(base_url=f"http://{addresses[4]}", timeout=TIMEOUT_S, trust_env=False)
     )

@@ -110,6 +110,8 @@ def test_restored_store_with_the_same_secret_joins_only_its_configured_nodes(
             ("engine", "--engines", 2),
         ):
             start_process(*PLAS, role, "--config", config_path, *arguments)
+        assert run_plas("recover", "--config", config_path).returncode == 2
+        run_plas("recover", "--config", config_path, "--accept-loss").check_returncode()
         wait_until(lambda: run_plas("status", "--url", url).returncode == 0)
         check_isolation(original.url, url, old_ids, new_ids)
         assert get_status(original.url)["engine_count"] == 4
@@ -141,12 +143,8 @@ def test_cell_stops_if_its_backup_predates_a_resize_into_it(start_cluster, tmp_p
         run_plas("restore", backup_dir, "--data-dir", source_dir).check_returncode()
     (source_dir / "store-0").rename(cluster.data_dir / "store-0")
     arguments = (*ARGUMENTS, "--data-dir", cluster.data_dir, "--clear-rollback")
-    expected = "cell 0 is older than a resize"
-    with pytest.raises(ConfigError, match=expected if is_restored else "lost acknowledged commit"):
+    with pytest.raises(ConfigError, match="--clear-rollback"):
         cluster.start()
-    if not is_restored:  # Clearing the first stop marks the store as restored.
-        with pytest.raises(ConfigError, match=expected):
-            start_cluster(*arguments)
     cluster = start_cluster(*arguments)
     assert list_statuses(cluster.url, create_programs(cluster.url, "new")) == {200}
 

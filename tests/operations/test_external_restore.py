@@ -13,9 +13,6 @@ from plas.deploy.local import LocalCluster
 from plas.protocol.wire import ShardPosition
 from plas.runtime.config import CellSettings, ClusterConfig, ConfigError
 from plas.scheduler.server.position_file import PositionFile, PositionRecord
-from plas.store.interface import Layout
-from plas.store.postgres import migration
-from plas.store.postgres.client import PostgresStore
 from tests.operations.helpers import run_plas
 from tests.store.postgres_server import PostgresServer
 from tests.store.test_postgres_proofs import connect_store
@@ -63,18 +60,3 @@ def test_only_the_own_schema_of_a_retired_cell_is_dropped(tmp_path, fleet_tag, i
     with PostgresServer(tmp_path) as postgres:
         asyncio.run(open_and_drop(postgres.url))
         assert postgres.execute("SELECT to_regnamespace('plas_cell_0') IS NULL") == [(is_dropped,)]
-
-
-def test_interrupted_creation_of_a_schema_does_not_prevent_clearing_it(tmp_path, monkeypatch):
-    async def create_and_clear(store):
-        with monkeypatch.context() as patch:
-            first_migration = next(iter(migration.list_migrations("postgres", None)))
-            patch.setattr(migration, "list_migrations", lambda *_: [first_migration])
-            await store.create_missing_schema(Layout(0, 1, 1))
-        await store.create_missing_schema(Layout(0, 1, 1))
-        await store.set_stop_reason(None)
-        assert await store.read_pending_migration() is None
-        await store.close()
-
-    with PostgresServer(tmp_path) as postgres:
-        asyncio.run(create_and_clear(PostgresStore(postgres.url, 0)))

@@ -69,6 +69,7 @@ def test_roles_join_drain_and_leave_under_load_with_nothing_lost_or_rerun(fleet)
     old = {
         role: fleet.start_role(role, f"old-{role}") for role in ("scheduler", "engine", "gateway")
     }
+    subprocess.run([*PLAS, "init", "--config", fleet.data_dir / "fleet.toml"], check=True)
     wait_until(lambda: is_serving(status_client, old_url, 4))
     results, program_indexes, is_stopping = {}, itertools.count(), threading.Event()
 

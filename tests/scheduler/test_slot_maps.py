@@ -4,9 +4,9 @@ import random
 
 from msgspec.structs import replace
 
-from plas.protocol.slots import CellEntry, add_model_slots, build_initial_map
+from plas.protocol.slots import CellEntry, build_initial_map, has_missed_change
 from plas.scheduler.server.leases import LeaseTable
-from plas.scheduler.server.slot_maps import has_missed_resize, replace_addresses
+from plas.scheduler.server.slot_maps import replace_addresses
 from plas.store.interface import Membership, SchedulerRow
 from tests.store.test_backup_plan import generate_maps
 
@@ -30,46 +30,22 @@ def test_only_schedulers_that_renew_their_lease_are_announced():
         assert leases.list_addresses() == expected
 
 
-def test_store_has_missed_a_resize_only_if_it_lacks_a_map_that_every_shard_has_stored():
+def test_store_has_missed_a_change_only_if_it_lacks_a_map_that_every_shard_has_stored():
+    """These maps lack `min_map_versions`, like those of earlier releases."""
     for seed in range(50):
         maps = generate_maps(random.Random(seed))
         for start in (0, 4, 8):
             before, planned, moving, after, _ = maps[start : start + 5]
             planning = replace(planned, resize=replace(planned.resize, target=None))
-            planned, moving = (
-                replace(item, resize=replace(item.resize, is_stored_by_all_shards=True))
-                for item in (planned, moving)
-            )
-            counts = before.assignment.count_slots(), after.assignment.count_slots()
             for cell in range(4):
-                has_gained = any(shard[0] == cell for shard in counts[1] - counts[0])
-                has_changed = has_gained or any(shard[0] == cell for shard in counts[0] - counts[1])
+                ranges = before.assignment.list_ranges(cell), after.assignment.list_ranges(cell)
                 for stored, offered in ((before, planning), (planning, moving), (moving, after)):
-                    assert not has_missed_resize(stored, offered, cell)
-                for stored, offered in ((before, planned), (before, moving), (planned, after)):
-                    assert has_missed_resize(stored, offered, cell) == has_changed
-                assert has_missed_resize(before, after, cell) == has_changed
-                assert has_missed_resize(before, after, cell, allows_lost_slots=True) == has_gained
-                assert has_missed_resize(before, moving, cell, True) == has_changed
+                    assert not has_missed_change(stored, offered, cell)
+                for stored in (before, planning):
+                    assert has_missed_change(stored, after, cell) == (ranges[0] != ranges[1])
 
 
-def test_intact_store_can_lack_an_open_resize_of_an_earlier_release():
-    for seed in range(50):
-        first, _, _, _, before, planned, moving, after, *_ = generate_maps(random.Random(seed))
-        for cell in range(4):
-            has_changed = has_missed_resize(before, after, cell)
-            for offered in (planned, moving):
-                assert not has_missed_resize(before, offered, cell)
-                assert has_missed_resize(before, offered, cell, True) == has_changed
-                assert has_missed_resize(first, offered, cell) == has_missed_resize(
-                    first, before, cell
-                )
-
-
-def test_slots_of_an_added_model_count_only_once_they_have_been_resized():
-    before, after = (build_initial_map([CellEntry(1)]) for _ in range(2))
-    after.version = 1
-    after.assignment = add_model_slots(before.assignment, 1 << 16, {1: CellEntry(1)})
-    assert not any(has_missed_resize(before, after, cell) for cell in range(2))
-    after.resized_slot_count = 2 << 16
-    assert [has_missed_resize(before, after, cell) for cell in range(2)] == [False, True]
+def test_store_below_its_minimum_version_has_missed_a_change():
+    stored = replace(build_initial_map([CellEntry(1)] * 2), version=5)
+    offered = replace(stored, version=9, min_map_versions={0: 5, 1: 6})
+    assert [has_missed_change(stored, offered, cell) for cell in (0, 1)] == [False, True]

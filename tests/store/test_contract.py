@@ -404,32 +404,55 @@ async def test_removed_shard_loses_its_log_and_can_be_added_again(
     assert (await store.acquire_shard(8, 3, 1)).records == [b"new"]
 
 
-async def test_stop_rejects_every_write_until_it_is_cleared(store: Store) -> None:
-    await store.set_stop_reason("stopped by the test", 5)
+async def expect_rejected_writes(store: Store, error_type: type[Exception], message: str) -> None:
     for operation in (
         store.open(LAYOUT),
-        store.commit([build_batch(1, epoch=5)]),
+        store.commit([build_batch(1)]),
         store.send_heartbeat(SchedulerRow("s", 1, "h:1", False)),
-        store.acquire_shard(0, 5, 1),
+        store.acquire_shard(0, 1, 1),
         store.exchange_slot_map(1, b"map", 1),
     ):
-        with pytest.raises(StorePermanentError, match="stopped by the test"):
+        with pytest.raises(error_type, match=message):
             await operation
-    await store.set_stop_reason(None)
+
+
+async def test_stop_rejects_every_write_until_a_recovery(store: Store) -> None:
+    await store.set_stop_reason("stopped by the test", 0)
+    await expect_rejected_writes(store, StorePermanentError, "stopped by the test")
+    await store.hold(6)
+    assert await store.release(6, SlotMapRow(), 0)
+    assert (await store.read_state()).stop_reason == "stopped by the test"
+    await store.hold(7)
+    assert await store.release(7, SlotMapRow(8, b"recovered", 9), 8)
+    await store.set_stop_reason("delayed", 0)
+    assert await store.commit([build_batch(1, epoch=50)]) == [Outcome(CommitStatus.FENCED)]
+    assert await store.exchange_slot_map(0, b"", 1) == b"recovered"
+    await store.raise_epochs(5000)
+    membership = await store.send_heartbeat(SchedulerRow("s", 1, "h:1", False))
+    assert (membership.map_version, membership.recovery_version) == (8, 8)
+    assert [row.epoch for row in membership.shards] == [5000] * 9
+
+
+async def test_hold_delays_every_write_and_its_release_fences_the_owner(store: Store) -> None:
+    await store.hold(7)
+    await expect_rejected_writes(store, StoreUnavailableError, "plas recover")
+    assert await store.release(7, SlotMapRow(8, b"fitted", 1), 0)
     assert await store.commit([build_batch(1)]) == [Outcome(CommitStatus.FENCED)]
-    assert (await store.acquire_shard(0, 5, 1)).commit_number == 0
+    state = await store.read_state()
+    assert (state.slot_map, state.is_held, state.membership.recovery_version) == (b"fitted", 0, 0)
 
 
-async def test_stop_stores_its_slot_map_and_clearing_it_counts_as_a_restore(store: Store) -> None:
-    scheduler = SchedulerRow("s", 1, "h:1", False)
-    assert (await store.send_heartbeat(scheduler)).restored_at_ms == 0
-    await store.set_stop_reason("stopped by the test", 0, SlotMapRow(7, b"later", 9))
-    await store.set_stop_reason(None)
-    assert await store.exchange_slot_map(0, b"", 1) == b"later"
-    await store.accept_restore(2)
-    membership = await store.send_heartbeat(scheduler)
-    assert (membership.restored_at_ms > 0, membership.is_restore_pending) == (True, False)
-    assert [row.epoch for row in membership.shards] == [2] * 9
+async def test_delayed_hold_or_release_has_no_effect(store: Store) -> None:
+    for hold_version in (5, 7, 5):
+        await store.hold(hold_version)
+    assert not await store.release(5, SlotMapRow(20, b"delayed", 1), 20)
+    assert (await store.read_state()).is_held
+    assert await store.release(7, SlotMapRow(9, b"fitted", 1), 9)
+    state = await store.read_state()
+    for hold_version in (7, 8):
+        await store.hold(hold_version)
+    assert await store.release(7, SlotMapRow(9, b"fitted", 1), 9)
+    assert await store.read_state() == state
 
 
 async def test_commit_of_a_shard_without_a_row_is_missing(store: Store) -> None:

@@ -101,7 +101,7 @@ async def test_stopped_fleet_keeps_its_schema_until_another_adopts_it(postgres):
         with pytest.raises(StorePermanentError, match=OTHER_FLEET):
             await retry_until_available(lambda: second.open(LAYOUT))
         with pytest.raises(StorePermanentError, match=OTHER_FLEET):
-            await second.set_stop_reason("stopped by another fleet")
+            await second.set_stop_reason("stopped by another fleet", 0)
         await retry_until_available(lambda: first.commit([build_batch(1)]))
 
         await second.adopt_schema()

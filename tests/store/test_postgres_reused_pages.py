@@ -20,6 +20,7 @@ from plas.store.interface import (
     StoreUnavailableError,
 )
 from plas.store.migrations.catalog import list_migrations
+from plas.store.postgres.migration import migrate_schema
 from plas.store.postgres.replicated import ReplicatedStore
 from tests.store.test_postgres_lost_rows import assert_read_fails
 from tests.store.test_postgres_proofs import connect_store
@@ -304,7 +305,8 @@ async def create_earlier_schema(store, monkeypatch):
     with monkeypatch.context() as patch:
         migrations = [item for item in list_migrations("postgres", None) if item[0] <= 12]
         patch.setattr("plas.store.postgres.migration.list_migrations", lambda *_: migrations)
-        await store.create_missing_schema(LAYOUT)
+        async with store._pool.use_connection() as connection:
+            await migrate_schema(connection, "plas_cell_0", LAYOUT)
 
 
 @pytest.mark.parametrize("has_lost_chunks", [False, True])

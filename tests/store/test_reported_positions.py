@@ -5,9 +5,14 @@ from contextlib import closing
 import pytest
 
 from plas.protocol.wire import ShardPosition
-from plas.store.interface import SchedulerRow, StorePermanentError
+from plas.store.interface import (
+    SchedulerRow,
+    SlotMapRow,
+    StorePermanentError,
+    StoreUnavailableError,
+)
 from plas.store.rollback import RollbackDetector
-from plas.store.sqlite.restores import record_restore
+from plas.store.sqlite.recovery import record_restore
 from tests.store.memory_store import MemoryStore
 from tests.store.servers import LAYOUT
 from tests.store.writer import build_batch
@@ -39,6 +44,11 @@ def database():
         yield database
 
 
+def recover_store(database, version):
+    database.hold(version)
+    database.release(version, SlotMapRow(), version)
+
+
 @pytest.fixture
 def detector(database):
     return RollbackDetector(AsyncStore(database))
@@ -51,7 +61,7 @@ async def test_later_position_stops_the_cell_once(database, detector, position):
         await detector.send_heartbeat(SCHEDULER)
     with pytest.raises(StorePermanentError, match="lost acknowledged commit"):
         database.check_writable()
-    database.set_stop_reason(None)
+    recover_store(database, 9)
     successor = RollbackDetector(AsyncStore(database))
     successor.report_position(ShardPosition(*position))
     assert (await successor.send_heartbeat(SCHEDULER)).shards[0].epoch > position[2]
@@ -80,11 +90,18 @@ async def test_position_of_a_successor_stops_nothing(database, detector):
 
 async def test_restored_store_gets_an_epoch_above_those_from_before_the_restore(database, detector):
     record_restore(database._connection, 1000)
-    detector.report_position(ShardPosition(0, 0, 7, 500))
-    assert (await detector.send_heartbeat(SCHEDULER)).is_restore_pending
-    await detector.accept_restore()
+    with pytest.raises(StoreUnavailableError, match="restored backup"):
+        database.check_writable()
+    recover_store(database, 1001)
+    detector.report_position(ShardPosition(0, 0, 7000, 500))
     for _ in range(2):
-        assert (await detector.send_heartbeat(SCHEDULER)).shards[0].epoch == 8
-    detector.report_position(ShardPosition(0, 1000, 8, 3))
+        assert (await detector.send_heartbeat(SCHEDULER)).shards[0].epoch == 7001
+    detector.report_position(ShardPosition(0, 1001, 7001, 3))
     with pytest.raises(StorePermanentError, match="lost acknowledged commit 3"):
+        await detector.send_heartbeat(SCHEDULER)
+
+
+async def test_store_from_before_a_recovery_stops(detector):
+    detector.report_position(ShardPosition(0, 5, 1, 1))
+    with pytest.raises(StorePermanentError, match="lost acknowledged commit"):
         await detector.send_heartbeat(SCHEDULER)

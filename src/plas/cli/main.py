@@ -17,9 +17,11 @@ CLIENT_COMMANDS = ("demo", "status", "replay", "bench", "peers", "chaos", "check
 COMMANDS = (
     "demo",
     *SERVER_COMMANDS,
+    "init",
     "status",
     "backup",
     "restore",
+    "recover",
     "reload",
     "resize",
     "workload",

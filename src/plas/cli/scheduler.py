@@ -22,10 +22,10 @@ from plas.scheduler.server.driver import SchedulerServer
 from plas.scheduler.server.log_purger import LogPurger
 from plas.scheduler.server.ownership import Ownership
 from plas.scheduler.server.position_file import PositionFile, build_default_path
-from plas.scheduler.server.store_check import StoreCheck
+from plas.scheduler.server.startup import StartupCheck
 from plas.scheduler.server.upgrade import MigrationGuard
-from plas.store.connect import create_store
-from plas.store.interface import Layout, Store, StorePermanentError, StoreUnavailableError
+from plas.store.connect import build_layout, create_store
+from plas.store.interface import Store, StorePermanentError, StoreUnavailableError
 
 HANDOVER_TIMEOUT_S = 10.0
 
@@ -50,12 +50,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="record the store's progress here, so that an empty or rolled-back store stops the "
         "cell also after a restart of every node; keep it off the store's disk (default: a file in "
         "$STATE_DIRECTORY, or else beside --config)",
-    )
-    parser.add_argument(
-        "--ignore-unlisted-cells",
-        action="store_true",
-        help="after a restore, give up the silent cells that neither the store nor the file lists; "
-        "use it only if the file cannot be stale",
     )
     parser.add_argument(
         "--allow-model-rollback",
@@ -91,7 +85,7 @@ def resolve_advertised_address(address: str) -> str:
 async def _open_store(
     config: ClusterConfig, arguments: argparse.Namespace, store: Store, server: SchedulerServer
 ) -> None:
-    layout = Layout(arguments.cell, config.get_initial_cell_count(), config.shard_count)
+    layout = build_layout(config, arguments.cell)
     guard = MigrationGuard(config, arguments.cell, arguments.listen, store)
     last_message = ""
     while True:
@@ -135,9 +129,7 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
         server.apply_config,
         [rpc.split_address(address)[0]],
     )
-    check = StoreCheck(
-        config, arguments.cell, store, server.slot_maps, arguments.ignore_unlisted_cells
-    )
+    check = StartupCheck(config, arguments.cell, server.slot_maps)
     ownership = Ownership(
         server, store, check, name, address, len(config.cells[arguments.cell].schedulers)
     )

@@ -14,6 +14,9 @@ from urllib.parse import urlsplit
 
 import uvloop
 
+from plas.admin.adopt import adopt_store
+from plas.admin.recover import RecoveryOptions, recover_fleet
+from plas.admin.recovery_plan import Loss
 from plas.cli.node_config import load_node_config
 from plas.deploy.backup import back_up_store
 from plas.deploy.backup_set import check_backup_set
@@ -24,8 +27,8 @@ from plas.runtime.files import sync_path
 from plas.runtime.ports import join_address
 from plas.runtime.reload import reload_on_hangup
 from plas.runtime.security import build_credentials, check_listen_address
-from plas.store.connect import adopt_store, clear_rollback, get_sqlite_address
-from plas.store.interface import Layout, StorePermanentError, StoreUnavailableError
+from plas.store.connect import build_layout, get_sqlite_address
+from plas.store.interface import StorePermanentError, StoreUnavailableError
 from plas.store.postgres.replication import REPLICATED_STORE
 from plas.store.sqlite.server import serve_sqlite
 
@@ -40,7 +43,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     action.add_argument(
         "--clear-rollback",
         action="store_true",
-        help="let schedulers use the running store although it has lost commits, and exit",
+        help="run `plas recover --accept-loss`, giving up each silent cell that the file "
+        "omits or retires, and exit",
     )
     action.add_argument(
         "--adopt",
@@ -76,7 +80,8 @@ def run(arguments: argparse.Namespace) -> int:
     is_replicated = config.cells[arguments.cell].store == REPLICATED_STORE
     try:
         if arguments.clear_rollback:
-            uvloop.run(clear_rollback(config, arguments.cell))
+            options = RecoveryOptions(Loss.ANY, gives_up_retired_cells=True)
+            uvloop.run(recover_fleet(config, arguments.config, options, print))
         elif arguments.adopt:
             uvloop.run(adopt_store(config, arguments.cell))
         elif arguments.check_backups:
@@ -124,7 +129,7 @@ def _renew_certificate_on_hangup(
 async def _run_sqlite(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     address = arguments.listen or get_sqlite_address(config, arguments.cell)
     check_listen_address(config, address)
-    layout = Layout(arguments.cell, config.get_initial_cell_count(), config.shard_count)
+    layout = build_layout(config, arguments.cell)
     credentials = build_credentials(config, arguments.cell)
     _renew_certificate_on_hangup(
         config, urlsplit(config.cells[arguments.cell].store).hostname or ""

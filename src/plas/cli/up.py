@@ -126,7 +126,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add(
         "--clear-rollback",
         action="store_true",
-        help="accept that a store has lost acknowledged commits, and serve again",
+        help="first run `plas recover --accept-loss`, without the cells that no longer run",
     )
     add("--parent-pid", type=int, metavar="PID", help="stop once this parent process has ended")
     add_server_arguments(parser)
@@ -247,6 +247,7 @@ def resolve_identity(
         store_kind=store_kind or "sqlite",
         secret=secrets.token_hex(32),
         operator_key=secrets.token_hex(16),
+        is_new=True,
     )
     if size_request is not None:
         if identity.cell_sizes != size_request.previous_sizes:

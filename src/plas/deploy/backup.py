@@ -16,8 +16,9 @@ import tomli_w
 import uvloop
 from msgspec.structs import replace
 
+from plas.admin.claims import find_latest_map
 from plas.deploy.backup_directory import copy_verified, create_atomically, write_manifest
-from plas.deploy.backup_plan import check_copy, choose_next_cell, find_latest_map, fit_cell_sizes
+from plas.deploy.backup_plan import check_copy, choose_next_cell, fit_cell_sizes
 from plas.deploy.backup_set import CELL_FILE, CellBackup
 from plas.deploy.data_directory import (
     CONFIG_FILE,
@@ -34,7 +35,7 @@ from plas.deploy.sqlite_backup import copy_sqlite_database
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ClusterConfig, ConfigError, load_config
 from plas.store.connect import POSTGRES_SCHEMES
-from plas.store.sqlite.restores import record_restore
+from plas.store.sqlite.recovery import record_restore
 from plas.store.sqlite.server import DATABASE_FILE_NAME
 
 logger = logging.getLogger(__name__)
@@ -93,7 +94,7 @@ def restore_backup(backup_dir: Path, data_dir: Path, replaces_original: bool = F
 
 
 def _mark_restored(store_dir: Path, restored_at_ms: int) -> None:
-    """Without this mark, a node that remembers later commits of the store stops its cell."""
+    """No scheduler serves a store with this mark until `plas recover` has run."""
     if (path := store_dir / DATABASE_FILE_NAME).exists():
         with closing(sqlite3.connect(path)) as connection, connection:
             record_restore(connection, restored_at_ms)

@@ -8,8 +8,9 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from plas.admin.claims import find_latest_map
 from plas.deploy.data_directory import CellSize
-from plas.protocol.slots import SlotMap, SlotRange
+from plas.protocol.slots import SlotMap
 from plas.runtime.config import ConfigError
 
 
@@ -22,10 +23,6 @@ def check_copy(cell: int, slot_map: SlotMap) -> None:
         )
 
 
-def find_latest_map(copies: Mapping[int, SlotMap]) -> SlotMap:
-    return max(copies.values(), key=lambda slot_map: slot_map.version)
-
-
 def choose_next_cell(copies: Mapping[int, SlotMap]) -> int | None:
     """Return a cell that must still be copied, or None if the copies hold every slot.
 
@@ -35,7 +32,8 @@ def choose_next_cell(copies: Mapping[int, SlotMap]) -> int | None:
     latest = find_latest_map(copies)
     for cell, slot_map in copies.items():
         check_copy(cell, slot_map)
-        if cell in latest.cells and _list_ranges(slot_map, cell) != _list_ranges(latest, cell):
+        ranges = slot_map.assignment.list_ranges(cell)
+        if cell in latest.cells and ranges != latest.assignment.list_ranges(cell):
             raise ConfigError(
                 f"cell {cell} has other slots in its slot map (version {slot_map.version}) than in "
                 f"the latest one (version {latest.version}); back up once the resize has ended"
@@ -56,7 +54,3 @@ def fit_cell_sizes(sizes: list[CellSize], slot_map: SlotMap) -> list[CellSize]:
             )
         )
     return fitted
-
-
-def _list_ranges(slot_map: SlotMap, cell: int) -> list[SlotRange]:
-    return [item for item in slot_map.assignment.iterate_ranges() if item[2][0] == cell]

@@ -4,12 +4,11 @@ from pathlib import Path
 
 import msgspec
 
+from plas.admin.claims import find_latest_map, fit_slot_map
 from plas.deploy.backup_directory import verify_backup
-from plas.deploy.backup_plan import find_latest_map
 from plas.deploy.data_directory import read_json
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ClusterConfig, ConfigError
-from plas.scheduler.server.slot_maps import lacks_moved_programs
 
 CELL_FILE = "cell.json"
 
@@ -33,13 +32,13 @@ def check_backup_set(backup_dirs: list[Path], config: ClusterConfig) -> list[int
         if backup.cell in slot_maps:
             raise ConfigError(f"{path} is a second backup of cell {backup.cell}")
         slot_maps[backup.cell] = backup.slot_map or config.build_initial_map()
-    latest = find_latest_map(slot_maps)
-    for cell in latest.cells:
-        if (slot_map := slot_maps.get(cell)) is None:
-            raise ConfigError(f"the backups lack cell {cell}")
-        if lacks_moved_programs(slot_map, latest, cell):
-            raise ConfigError(
-                f"the backup of cell {cell} lacks the programs that a later resize has moved into "
-                "it; back it up again"
-            )
-    return sorted(latest.cells)
+    fit = fit_slot_map(slot_maps, find_latest_map(slot_maps), list(slot_maps))
+    if fit.unclaimed_counts:
+        cell = min(fit.unclaimed_counts)
+        raise ConfigError(
+            f"the backup of cell {cell} lacks the programs that a later resize has moved into it; "
+            "back it up again"
+            if cell in slot_maps
+            else f"the backups lack cell {cell}"
+        )
+    return sorted(fit.slot_map.cells)

@@ -83,6 +83,8 @@ class Identity(msgspec.Struct):
     """Whether the last start or reload has mapped every model name to the only model."""
     is_restored: bool = False
     """True from `plas restore` until the next start."""
+    is_new: bool = False
+    """True until the first start has initialized the stores."""
     absent_models: list[str] = []
     """The retired models of the settings that the restored backup had no cell for."""
 

@@ -9,11 +9,12 @@ from contextlib import suppress
 import msgspec
 import uvloop
 
-from plas.deploy.backup_plan import find_latest_map, fit_cell_sizes
+from plas.admin.claims import find_latest_map
+from plas.admin.stores import STORE_TIMEOUT_S
+from plas.deploy.backup_plan import fit_cell_sizes
 from plas.deploy.data_directory import CellSize, Identity
 from plas.protocol.slots import CellEntry, SlotMap, build_initial_map
 from plas.runtime.config import ConfigError
-from plas.store.connect import CLEAR_TIMEOUT_S
 from plas.store.interface import StorePermanentError, StoreUnavailableError
 from plas.store.postgres.client import get_schema_name
 from plas.store.postgres.pool import PrimaryPool
@@ -49,7 +50,7 @@ def add_restored_cells(identity: Identity, store_url: str) -> bool:
     running = {cell for cell, size in enumerate(sizes) if size.engine_count}
     if not running or any(sizes[cell].store_kind != "url" for cell in running):
         return False  # Another kind of store can have a later map.
-    slot_maps = _read_slot_maps(store_url, running, CLEAR_TIMEOUT_S)
+    slot_maps = _read_slot_maps(store_url, running, STORE_TIMEOUT_S)
     if not slot_maps:
         return False
     # Another fleet can own the schema of a cell that does not run.

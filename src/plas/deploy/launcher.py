@@ -7,7 +7,8 @@ import signal
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Coroutine, Iterator
+from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any, Protocol
 
@@ -16,6 +17,8 @@ import msgspec
 import tomli_w
 import uvloop
 
+from plas.admin.recover import prepare_local_stores
+from plas.admin.recovery_plan import Loss
 from plas.deploy.data_directory import CONFIG_FILE, IDENTITY_FILE, Identity, read_json, write_json
 from plas.deploy.new_stores import check_new_stores
 from plas.deploy.readiness import (
@@ -41,7 +44,6 @@ from plas.runtime.files import write_atomically
 from plas.runtime.ports import PortReservations, join_address
 from plas.runtime.reload import write_reload_status
 from plas.runtime.security import check_certificate, check_listen_address
-from plas.store.connect import clear_rollback
 
 POLL_INTERVAL_S = 0.05
 SERVER_ENROLMENT_TIMEOUT_S = 5.0
@@ -152,8 +154,27 @@ class Launcher:
     def _clear_rollback(self) -> None:
         """Start only the stores, because a scheduler exits while its store records a rollback."""
         self._supervisor.start_children([p for p in self._plan.processes if p.role == "store"])
-        for cell in {process.cell for process in self._plan.processes}:
-            uvloop.run(clear_rollback(self._config, cell))
+        for _ in self._prepare_stores(Loss.ANY):
+            if self._should_stop():
+                return
+            self._supervisor.check_startup()
+            self._supervisor.restart_dead_children()
+            time.sleep(POLL_INTERVAL_S)
+
+    def _prepare_stores(self, accepted_loss: Loss) -> Iterator[str]:
+        """Yield until the stores are initialized or recovered. Raises `ConfigError`."""
+        identity_path, config_path = self._data_dir / IDENTITY_FILE, self._data_dir / CONFIG_FILE
+        is_new = read_json(identity_path, Identity).is_new
+        command = prepare_local_stores(
+            self._config, config_path, is_new, accepted_loss, logger.info
+        )
+        outcome = _start_command(command)
+        while not outcome.done():
+            yield "the stores"
+        outcome.result()
+        if is_new:
+            identity = msgspec.structs.replace(read_json(identity_path, Identity), is_new=False)
+            write_json(identity_path, identity, sync=True)
 
     def _request_reload(self, _signal_number: int, _frame: object) -> None:
         self._is_reload_requested = True
@@ -207,6 +228,7 @@ class Launcher:
     def _iterate_startup(self) -> Iterator[str]:
         """Yield what the cluster is waiting for, until it is ready."""
         models: list[dict[str, Any]] = []
+        yield from self._prepare_stores(Loss.RESTORE)
 
         def has_name(client: httpx.Client) -> bool:
             models[:] = fetch_models(client, self._plan.url)
@@ -309,6 +331,20 @@ class Launcher:
         if errors:
             raise ConfigError(f"{'; '.join(errors)}; everything else is applied")
         logger.info("reloaded the configuration")
+
+
+def _start_command(command: Coroutine[Any, Any, None]) -> Future[None]:
+    """Use a daemon thread, because `command` can wait for ever."""
+    outcome: Future[None] = Future()
+
+    def run_command() -> None:
+        try:
+            outcome.set_result(uvloop.run(command))
+        except Exception as error:
+            outcome.set_exception(error)
+
+    threading.Thread(target=run_command, daemon=True).start()
+    return outcome
 
 
 def _attempt_change(description: str, apply_change: Callable[[], object]) -> str | None:

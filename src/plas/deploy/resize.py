@@ -165,7 +165,7 @@ class Coordinator:
         await self._fleet.gather(wait_for_shard(*shard) for shard in list_shards(slot_map.cells))
 
     async def _add_shards(self, slot_map: SlotMap, target_cells: dict[int, CellEntry]) -> None:
-        if not slot_map.version and len(set(self._cell_models.values())) > 1:
+        if not slot_map.model_table.version and len(set(self._cell_models.values())) > 1:
             return await self._fleet.sleep(POLL_INTERVAL_S)  # The initial map has one model.
         if slot_map.resize is None and target_cells != self._cells:
             self._remaining_model_wait_s -= POLL_INTERVAL_S
@@ -225,7 +225,8 @@ class Coordinator:
         for (cell, _), shard_stats in stats.items():
             desired_counts[table.get_model_index(cell)] += shard_stats.load.desired_engine_count
         resize = replace(resize, target=target, desired_engine_counts=dict(desired_counts))
-        await self._publish_map(slot_map, resize=replace(resize, is_stored_by_all_shards=True))
+        min_map_versions = dict.fromkeys(slot_map.cells, slot_map.version)
+        await self._publish_map(slot_map, resize=resize, min_map_versions=min_map_versions)
 
     async def _move_slots(self, slot_map: SlotMap, resize: Resize, target: Assignment) -> None:
         stats = await self._collect_stats(slot_map.cells)
@@ -265,9 +266,12 @@ class Coordinator:
             assert isinstance(usage, ShardUsage)
             await fleet.fetch(heir_cell, MergeUsage(0, heir_shard, usage.records))
         await self._spread_map(slot_map)  # A store that skips a resize counts as an old backup.
-        slot_count = slot_map.assignment.boundaries[-1]
         await self._publish_map(
-            slot_map, cells=resize.target_cells, resize=None, resized_slot_count=slot_count
+            slot_map,
+            cells=resize.target_cells,
+            resize=None,
+            resized_slot_count=slot_map.assignment.boundaries[-1],
+            min_map_versions=dict.fromkeys(resize.target_cells, slot_map.version),
         )
 
     async def _sweep_shard(self, slot_map: SlotMap, resize: Resize, source: ShardAddress) -> bool:

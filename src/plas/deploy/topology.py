@@ -257,7 +257,7 @@ class ClusterPlan:
         address = join_address(LOOPBACK, self._allocate_port(name))
         # All processes read one configuration file, so it is never stale.
         arguments = ["--name", name, "--listen", address]
-        arguments += ["--allow-model-rollback", "--ignore-unlisted-cells"]
+        arguments += ["--allow-model-rollback"]
         # A scheduler's name can belong to another cell after a restart.
         index = self._list_names("scheduler", cell).index(name)
         path = self.topology.data_dir / f"position-{cell}-{index}.json"

@@ -7,11 +7,10 @@ many slots after the existing ones, and only its own cells get them.
 
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import accumulate, pairwise
 
 import msgspec
-from msgspec.structs import replace
 
 from plas.protocol.base import Message
 from plas.protocol.models import ModelTable
@@ -36,6 +35,9 @@ class Assignment(msgspec.Struct, array_like=True, frozen=True):
 
     def iterate_ranges(self) -> Iterator[SlotRange]:
         return zip(self.boundaries, self.boundaries[1:], self.shards, strict=False)
+
+    def list_ranges(self, cell: int) -> list[SlotRange]:
+        return [item for item in self.iterate_ranges() if item[2][0] == cell]
 
     def count_slots(self) -> Counter[ShardAddress]:
         counts: Counter[ShardAddress] = Counter()
@@ -66,8 +68,8 @@ class Resize(msgspec.Struct, array_like=True, frozen=True):
     desired_engine_counts: dict[int, float] = {}
     """Each model's demand when `target` was planned, by the model's index. A shard's estimate
     changes by the share of it that the shard gains or loses, so their sum stays constant."""
-    is_stored_by_all_shards: bool = False
-    """Whether every shard stored it before `target` was planned. Only 0.4.0 and later do so."""
+    legacy_is_stored_by_all_shards: bool = False
+    """Unused since 0.5.0."""
 
 
 class SlotMap(Message):
@@ -80,15 +82,18 @@ class SlotMap(Message):
     resize: Resize | None = None
     model_table: ModelTable = ModelTable()
     resized_slot_count: int = 0
-    """The number of slots when the last resize ended. Their shards have all stored its map."""
-    skipped_versions: list[tuple[int, int]] = []
-    """For each restore in this map's history, the versions before and after it raised the map."""
+    """The number of slots when the last resize ended."""
+    legacy_skipped_versions: list[tuple[int, int]] = []
+    """Unused since 0.5.0."""
     min_map_versions: dict[int, int] = {}
     """By cell, a version that its store has recorded. A store with an earlier map has lost data."""
 
-    def has_skipped(self, other: "SlotMap") -> bool:
-        """Return whether `other` is no predecessor, but of a history that a restore abandoned."""
-        return any(start < other.version < end for start, end in self.skipped_versions)
+    def get_source(self) -> Assignment:
+        """Return the assignment before the open resize, or else the current one."""
+        return self.resize.source if self.resize else self.assignment
+
+    def has_slots(self, cell: int) -> bool:
+        return bool(self.assignment.list_ranges(cell) or self.get_source().list_ranges(cell))
 
     def get_deciding_cell(self) -> int:
         """Return the cell whose store decides the next version."""
@@ -162,7 +167,7 @@ def add_model_slots(
     shards, start = list_shards(cells), current.boundaries[-1]
     new_range = (start, start + slot_count, shards[0])
     new_ranges = _plan_ranges([new_range], dict.fromkeys(shards, 1.0))
-    return _merge_ranges([*current.iterate_ranges(), *new_ranges])
+    return merge_ranges([*current.iterate_ranges(), *new_ranges])
 
 
 def plan_assignment(
@@ -181,7 +186,7 @@ def plan_assignment(
                 if get_model_index(shard[0]) == index
             },
         )
-    return _merge_ranges(sorted(ranges))
+    return merge_ranges(sorted(ranges))
 
 
 def _plan_ranges(
@@ -214,67 +219,26 @@ def interpolate_assignment(source: Assignment, target: Assignment, progress: flo
     for start, end in pairwise(sorted({*source.boundaries, *target.boundaries})):
         middle = start + round((end - start) * progress)
         ranges += [(start, middle, target.get_shard(start)), (middle, end, source.get_shard(start))]
-    return _merge_ranges(ranges)
+    return merge_ranges(ranges)
 
 
-def revert_shards(
-    current: SlotMap, former: SlotMap, cell: int, lost_cells: Collection[int] = ()
-) -> SlotMap | None:
-    """Return the successor of `current` in which the slots of `cell` have their `former` shards.
+def has_missed_change(stored: SlotMap, offered: SlotMap, cell: int) -> bool:
+    """Return whether the store of `cell`, which has the map `stored`, must not take `offered`.
 
-    Return None if one of them was another cell's, or if a resize is open. The slots of
-    `lost_cells` have no programs, so any former shard of `cell` can take them.
+    A store records a resize before its slots change, and gets a recovery's map from the command.
     """
-    if current.resize or former.resize or cell not in current.cells.keys() & former.cells.keys():
-        return None
-    ranges: list[SlotRange] = []
-    new, old, shard_count = current.assignment, former.assignment, former.get_shard_count(cell)
-    for start, end in pairwise(sorted({*new.boundaries, *old.boundaries})):
-        if (shard := new.get_shard(start))[0] == cell:
-            if start >= old.boundaries[-1]:
-                return None
-            if (former_shard := old.get_shard(start))[0] == cell:
-                shard = former_shard
-            elif former_shard[0] in lost_cells and shard_count:
-                shard = (cell, shard[1] % shard_count)
-            else:
-                return None
-        ranges.append((start, end, shard))
-        if end == new.boundaries[-1]:
-            break
-    entry = replace(current.cells[cell], shard_count=shard_count)
-    return replace(
-        current,
-        version=current.version + 1,
-        cells=current.cells | {cell: entry},
-        assignment=_merge_ranges(ranges),
-    )
+    if offered.version <= stored.version:
+        return False
+    if stored.version < offered.min_map_versions.get(cell, 0):
+        return True
+    # Maps of earlier releases lack the minimum, as do those of a recovery that missed the cell.
+    slot_count = stored.assignment.boundaries[-1]
+    ranges = [item for item in offered.get_source().list_ranges(cell) if item[0] < slot_count]
+    expected = (stored.get_source(), stored.resize and stored.resize.target)
+    return all(ranges != assignment.list_ranges(cell) for assignment in expected if assignment)
 
 
-def remove_cells(current: SlotMap, lost_cells: Collection[int]) -> SlotMap | None:
-    """Return the successor of `current` in which each model's first cell has its lost slots.
-
-    No other slot moves. Return None if a model has only `lost_cells`, or if a resize is open.
-    """
-    if current.resize:
-        return None
-    cells = {cell: entry for cell, entry in current.cells.items() if cell not in lost_cells}
-    get_model_index = current.model_table.get_model_index
-    first_cells = {get_model_index(cell): cell for cell in sorted(cells, reverse=True)}
-    ranges: list[SlotRange] = []
-    for start, end, shard in current.assignment.iterate_ranges():
-        shards = [shard]
-        if shard[0] in lost_cells:
-            if (cell := first_cells.get(get_model_index(shard[0]))) is None:
-                return None
-            shards = list_shards({cell: cells[cell]})
-        ranges += _plan_ranges([(start, end, shard)], dict.fromkeys(shards, 1.0))
-    return replace(
-        current, version=current.version + 1, cells=cells, assignment=_merge_ranges(ranges)
-    )
-
-
-def _merge_ranges(ranges: Iterable[SlotRange]) -> Assignment:
+def merge_ranges(ranges: Iterable[SlotRange]) -> Assignment:
     assignment = Assignment([0], [])
     for start, end, shard in ranges:
         if assignment.shards[-1:] == [shard]:

@@ -24,11 +24,11 @@ class HostSummary(msgspec.Struct, array_like=True, gc=False):
 
 
 class ShardPosition(msgspec.Struct, array_like=True, gc=False):
-    """A state that a shard's store has acknowledged. Only an operator's restore undoes it."""
+    """A state that a shard's store has acknowledged. Only `plas recover` undoes it."""
 
     shard: int
-    restored_at_ms: int
-    """The store's last restore before that state."""
+    recovery_version: int
+    """That of the store's `Membership`."""
     epoch: int
     commit_number: int
 
@@ -80,9 +80,9 @@ class Announcement(Message):
     """Whether the receiver's round trip is far above that of another node with its role."""
     has_store: bool = True
     """Whether the store has answered within the sender's lease. If not, it can have a successor."""
-    restored_at_ms: int = 0
+    recovery_version: int = 0
     commit_numbers: dict[int, int] = {}
-    """By shard. Like `restored_at_ms`, each is a part of a `ShardPosition`."""
+    """By shard. Like `recovery_version`, each is a part of a `ShardPosition`."""
     has_gateway: bool = True
     """Whether a gateway of the sender's own cell is connected."""
     wall_time: float = 0.0

@@ -49,7 +49,7 @@ class Owner(msgspec.Struct):
     has_slow_link: bool = False
     has_store: bool = True
     has_gateway: bool = False
-    restored_at_ms: int = 0
+    recovery_version: int = 0
     commit_number: int = 0
     clock_offset_s: float = 0.0
     """At most the lead of its `Announcement.wall_time` over the local monotonic clock."""
@@ -188,7 +188,7 @@ class Directory:
             ping.echoed_at = time.monotonic() + offset_s
         ping.node_id, ping.listener_id = self._node_id, self.listener_id
         ping.positions = [
-            ShardPosition(shard, owner.restored_at_ms, owner.epoch, owner.commit_number)
+            ShardPosition(shard, owner.recovery_version, owner.epoch, owner.commit_number)
             for shard, owner in self._owners.items()
             if owner.epoch
         ]
@@ -295,13 +295,16 @@ class Directory:
         for shard, epoch, engine_count in announcement.shards:
             owner = self._owners[shard]
             # One scheduler can be connected under two addresses, so an equal epoch keeps the first.
-            # A restored store repeats epochs, until a ping makes its scheduler raise them.
-            is_same = (epoch, announcement.restored_at_ms) == (owner.epoch, owner.restored_at_ms)
+            # A recovered store can repeat epochs, until a ping makes its scheduler raise them.
+            is_same = (epoch, announcement.recovery_version) == (
+                owner.epoch,
+                owner.recovery_version,
+            )
             if epoch > owner.epoch or (is_same and owner.connection is None):
                 if owner.epoch:  # The former owner's position must precede any resent request.
                     connection.send(self._build_ping(connection))
                 owner.connection, owner.epoch, owner.engine_count = connection, epoch, engine_count
-                owner.restored_at_ms = announcement.restored_at_ms
+                owner.recovery_version = announcement.recovery_version
                 owner.commit_number = announcement.commit_numbers.get(shard, 0)
                 owner.has_store = announcement.has_store
                 owner.clock_offset_s = clock_offset_s

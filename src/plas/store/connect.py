@@ -1,22 +1,17 @@
 """Chooses a cell's back end by the scheme of its store URL."""
 
-import asyncio
-import time
-from collections.abc import Awaitable, Callable
-
 from plas.protocol.rpc import split_address
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.security import build_credentials
-from plas.store.interface import Layout, Store, StoreUnavailableError
+from plas.store.interface import Layout, Store
 from plas.store.postgres.client import PostgresStore
 from plas.store.postgres.replicated import ReplicatedStore
 from plas.store.postgres.replication import REPLICATED_STORE, derive_credential
-from plas.store.rollback import RETRY_INTERVAL_S, RollbackDetector
+from plas.store.rollback import RollbackDetector
 from plas.store.sqlite.client import SqliteClient
 
 SQLITE_SCHEME = "sqlite://"
 POSTGRES_SCHEMES = ("postgresql://", "postgres://")
-CLEAR_TIMEOUT_S = 60.0
 
 
 def get_sqlite_address(config: ClusterConfig, cell: int) -> str:
@@ -37,7 +32,11 @@ def get_sqlite_address(config: ClusterConfig, cell: int) -> str:
 
 def create_store(config: ClusterConfig, cell: int) -> RollbackDetector:
     """Return the cell's store. It connects on first use."""
-    return RollbackDetector(create_back_end(config, cell))
+    return RollbackDetector(create_back_end(config, cell), cell >= config.get_initial_cell_count())
+
+
+def build_layout(config: ClusterConfig, cell: int) -> Layout:
+    return Layout(cell, config.get_initial_cell_count(), config.shard_count)
 
 
 def derive_fleet_tag(config: ClusterConfig, cell: int) -> str:
@@ -51,41 +50,3 @@ def create_back_end(config: ClusterConfig, cell: int) -> Store:
     if url.startswith(POSTGRES_SCHEMES):
         return PostgresStore(url, cell, fleet_tag=derive_fleet_tag(config, cell))
     return SqliteClient(get_sqlite_address(config, cell), build_credentials(config, cell))
-
-
-async def clear_rollback(config: ClusterConfig, cell: int) -> None:
-    """End the stop that `RollbackDetector` has recorded. The cell's store can still be starting."""
-    store = create_back_end(config, cell)
-    layout = Layout(cell, config.get_initial_cell_count(), config.shard_count)
-    clear_times_ms: set[int] = set()
-
-    async def clear_stop_once() -> None:
-        """A second clear, after a lost reply, would force the restore."""
-        clear_times_ms.add(await store.read_clear_time())
-        if len(clear_times_ms) == 1:
-            await store.clear_stop(layout)
-
-    await _run_operation(store, cell, clear_stop_once)
-
-
-async def adopt_store(config: ClusterConfig, cell: int) -> None:
-    """Give the cell's schema in an external PostgreSQL to the fleet of `config`."""
-    store = create_back_end(config, cell)
-    if type(store) is not PostgresStore:
-        raise ConfigError(f"only a PostgreSQL URL records its fleet, but cell {cell} has none")
-    await _run_operation(store, cell, store.adopt_schema)
-
-
-async def _run_operation(store: Store, cell: int, operation: Callable[[], Awaitable[None]]) -> None:
-    """Repeat `operation` while `store` is unavailable, and then close `store`."""
-    deadline = time.monotonic() + CLEAR_TIMEOUT_S
-    try:
-        while True:
-            try:
-                return await operation()
-            except StoreUnavailableError as error:
-                if time.monotonic() > deadline:
-                    raise ConfigError(f"cannot reach the store of cell {cell}: {error}") from error
-            await asyncio.sleep(RETRY_INTERVAL_S)
-    finally:
-        await store.close()

@@ -1,8 +1,8 @@
-"""The store of one cell. Only schedulers use it, and every value in it is opaque to it."""
+"""The store of one cell. Only schedulers and commands use it. Every value is opaque to it."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from enum import IntEnum
-from typing import Protocol
+from typing import Any, Protocol
 
 import msgspec
 
@@ -12,6 +12,8 @@ SCHEMA_VERSION = 15
 LOG_PAGE_BYTES = 8 << 20
 """A takeover reads the log in pages, each of which ends once it has this size."""
 MAX_PURGED_ROW_COUNT = 256
+RECOVERY_EPOCH_GAP = 1024
+"""A recovery skips this many epochs, so that it also fences an owner from after the backup."""
 KEY_COLUMNS = {
     "programs": "key",
     "call_index": "call_key",
@@ -25,6 +27,16 @@ MAX_READ_BYTES = 4 << 20
 
 class StoreUnavailableError(Exception):
     """The operation may or may not have taken effect. Repeating it is safe."""
+
+
+class StoreHeldError(StoreUnavailableError):
+    """PostgreSQL raises the same message in `check_writable`."""
+
+    def __init__(self) -> None:
+        super().__init__(
+            "the store is a restored backup, or `plas init` or `plas recover` has not ended; run "
+            "`plas recover --accept-loss`, or repeat the interrupted command"
+        )
 
 
 class StorePermanentError(Exception):
@@ -200,12 +212,57 @@ class Membership(Row):
     schedulers: list[SchedulerRow]
     shards: list[ShardRow]
     map_version: int = 0
+    recovery_version: int = 0
+    """The version of the map with which the store was last recovered, or joined its fleet."""
+
+    def is_initialized(self) -> bool:
+        """A store of a release before 0.5.0 can have served without a stored map."""
+        return self.map_version > 0 or any(row.epoch for row in self.shards)
+
+
+class StoreState(Row):
+    membership: Membership
+    slot_map: bytes = b""
+    stop_reason: str | None = None
     restored_at_ms: int = 0
-    """The Unix time at which an operator last restored the store or cleared its stop, or 0."""
-    is_restore_pending: bool = False
-    """True from a `plas restore` until `Store.accept_restore`."""
-    is_restore_forced: bool = False
-    """Whether an operator has ended the pending restore's wait for other cells."""
+    """The Unix time at which `plas restore` has marked the store."""
+    hold_version: int = 0
+    is_held: bool = False
+
+    def is_restored(self) -> bool:
+        """Return whether the store is a backup that has not been recovered since its restore."""
+        return self.restored_at_ms > self.membership.recovery_version
+
+    def get_max_version(self) -> int:
+        versions = self.membership.map_version, self.membership.recovery_version
+        return max(*versions, self.restored_at_ms, self.hold_version)
+
+
+def build_state(
+    layout: Mapping[str, Any],
+    schedulers: Iterable[Mapping[str, Any]],
+    shards: Iterable[Mapping[str, Any]],
+    recovery_version: int,
+    restored_at_ms: int,
+) -> StoreState:
+    """Convert the rows of those tables, which can lack the columns of later schema versions."""
+    membership = Membership(
+        [
+            SchedulerRow(row["name"], row["incarnation"], "", False, row["heartbeat_count"])
+            for row in schedulers
+        ],
+        [ShardRow(*(row[name] for name in ShardRow.__struct_fields__)) for row in shards],
+        layout.get("map_version", 0),
+        recovery_version,
+    )
+    return StoreState(
+        membership,
+        layout.get("slot_map", b""),
+        layout.get("stop_reason"),
+        restored_at_ms,
+        layout.get("hold_version", 0),
+        bool(layout.get("is_held")),
+    )
 
 
 class SlotMapRow(Row):
@@ -247,8 +304,11 @@ class Store(Protocol):
     async def read_pending_migration(self) -> PendingMigration | None:
         """Return None unless `open` would migrate existing data. This changes nothing."""
 
-    async def open(self, layout: Layout) -> None:
+    async def migrate(self, layout: Layout) -> None:
         """Create, migrate or verify the schema."""
+
+    async def open(self, layout: Layout) -> None:
+        """Like `migrate`, but also verify that the store accepts writes."""
 
     async def commit(self, batches: list[Batch]) -> list[Outcome]:
         """Commit batches of different shards.
@@ -290,27 +350,32 @@ class Store(Protocol):
 
         If `version` is higher than the stored one, first store it with `body`, and create the
         missing shards below `shard_count`. If `body` is then the stored map, the other shards are
-        removed: each loses its owner and its whole log, and gets the next epoch.
+        removed: each loses its owner and its whole log, and gets the next epoch. The first map of
+        an uninitialized store also sets its recovery version.
         """
 
-    async def set_stop_reason(
-        self, reason: str | None, min_epoch: int = 0, slot_map: SlotMapRow | None = None
-    ) -> None:
-        """Make every other write raise `StorePermanentError(reason)`, until `reason` is None.
+    async def set_stop_reason(self, reason: str, recovery_version: int) -> None:
+        """Make every write raise `StorePermanentError(reason)` until a recovery.
 
-        In the same transaction, a stop stores `slot_map` if that is later, and raises every epoch,
-        to at least `min_epoch`. None counts as a restore. It is forced if one was pending
-        in a store that had not stopped.
+        This has no effect if the store has a later recovery version.
         """
 
-    async def clear_stop(self, layout: Layout) -> None:
-        """Like `set_stop_reason(None)`, but also for a missing or an earlier schema."""
+    async def raise_epochs(self, min_epoch: int) -> None: ...
 
-    async def read_clear_time(self) -> int:
-        """Return a time in milliseconds that each `clear_stop` changes. It needs no schema."""
+    async def read_state(self) -> StoreState:
+        """This works on a stopped or held store, at any schema version, and changes nothing."""
 
-    async def accept_restore(self, min_epoch: int = 0) -> None:
-        """Clear `Membership.is_restore_pending`, and raise the epochs below `min_epoch` to it."""
+    async def hold(self, hold_version: int) -> None:
+        """Make every write raise `StoreUnavailableError` until `release`, as `plas restore` does.
+
+        This has no effect unless `hold_version` exceeds those of the map and of earlier holds.
+        """
+
+    async def release(self, hold_version: int, slot_map: SlotMapRow, recovery_version: int) -> bool:
+        """End that hold, store `slot_map` and fence the owners. Return False after a later hold.
+
+        A `recovery_version` other than 0 is stored too. It ends a stop, and accepts a restore.
+        """
 
     async def read_status(self) -> StoreStatus: ...
 

@@ -1,6 +1,7 @@
 """Detects that a store has lost what it acknowledged, and stops the cell."""
 
 import asyncio
+from collections.abc import Iterable
 from contextlib import suppress
 from typing import NoReturn
 
@@ -12,40 +13,58 @@ from plas.store.interface import (
     Membership,
     Outcome,
     SchedulerRow,
-    SlotMapRow,
     Store,
     StorePermanentError,
     StoreUnavailableError,
 )
 
 RETRY_INTERVAL_S = 0.05
+REMEDY = (
+    "bring back the newest data, or accept the loss with `plas recover --accept-loss` or "
+    "`plas up --clear-rollback`, after which acknowledged calls can run again"
+)
 
 Position = tuple[int, int]
-"""The epoch and the commit number of a shard. Neither ever falls."""
+"""The epoch and the commit number of a shard. Within a recovery version, neither ever falls."""
+
+
+def describe_lost_position(membership: Membership, positions: Iterable[ShardPosition]) -> str:
+    """Return "" unless one of `positions`, which were known before `membership`, is ahead of it."""
+    stored = {row.shard: (row.epoch, row.commit_number) for row in membership.shards}
+    for item in positions:
+        position = _get_position(item)
+        if item.recovery_version > membership.recovery_version or (
+            item.recovery_version == membership.recovery_version
+            and _is_behind(stored.get(item.shard, (0, 0)), position)
+        ):
+            return _describe_loss(item.shard, position)
+    return ""
 
 
 class RollbackDetector:
-    """A `Store` that compares each reply with the positions that earlier replies confirmed.
+    """A scheduler's `Store`. It compares each reply with the positions that are known.
 
-    Positions that other nodes remember count too, unless an operator has restored the store since.
-    It then raises the epochs above them, because those nodes ignore an owner with a lower one.
+    Those are confirmed by earlier replies, or reported by other nodes. A recovery voids the earlier
+    ones, but the epochs are raised above them, because those nodes ignore a lower epoch.
 
     It records a rollback in the store itself, so the stop applies to every scheduler and outlasts
     their restarts. `commit` never returns `COMMIT_MISSING`.
     """
 
-    def __init__(self, store: Store) -> None:
-        self.restored_at_ms = 0
-        """That of the last `Membership`."""
+    def __init__(self, store: Store, is_added_cell: bool = False) -> None:
+        """Until an added cell has stored a map, reported positions can be of a former store."""
+        self._recovery_version = 0
         self._store = store
+        self._is_added_cell = is_added_cell
         self._positions: dict[int, Position] = {}
         self._reported_positions: dict[tuple[int, int], Position] = {}
-        """The highest that other nodes have reported, by shard and `restored_at_ms`."""
+        """The highest that other nodes have reported, by shard and recovery version."""
         self._acquisitions: dict[int, Position] = {}
         self._lost: ShardPosition | None = None
         self._last_commit_end = asyncio.Event()
         self._last_commit_end.set()
         self.read_pending_migration = store.read_pending_migration
+        self.migrate = store.migrate
         self.open = store.open
         self.are_keys_absent = store.are_keys_absent
         self.echo_payload = store.echo_payload
@@ -53,15 +72,16 @@ class RollbackDetector:
         self.remove_scheduler = store.remove_scheduler
         self.exchange_slot_map = store.exchange_slot_map
         self.set_stop_reason = store.set_stop_reason
-        self.clear_stop = store.clear_stop
-        self.read_clear_time = store.read_clear_time
-        self.accept_restore = store.accept_restore
+        self.raise_epochs = store.raise_epochs
+        self.read_state = store.read_state
+        self.hold = store.hold
+        self.release = store.release
         self.read_status = store.read_status
         self.close = store.close
 
     def list_positions(self) -> list[ShardPosition]:
         return [
-            ShardPosition(shard, self.restored_at_ms, *position)
+            ShardPosition(shard, self._recovery_version, *position)
             for shard, position in self._positions.items()
         ]
 
@@ -70,10 +90,13 @@ class RollbackDetector:
 
         New commits would soon reach the lost commit number, and so hide the rollback.
         """
-        key, position = (reported.shard, reported.restored_at_ms), _get_position(reported)
+        key, position = (reported.shard, reported.recovery_version), _get_position(reported)
         self._reported_positions[key] = _merge(self._reported_positions.get(key, (0, 0)), position)
         acquired = self._acquisitions.get(reported.shard, (0, 0))
-        if reported.restored_at_ms >= self.restored_at_ms and 0 < reported.epoch <= acquired[0]:
+        if (
+            reported.recovery_version >= self._recovery_version
+            and 0 < reported.epoch <= acquired[0]
+        ):
             is_own_epoch = reported.epoch == acquired[0]
             last = self._positions[reported.shard] if is_own_epoch else acquired
             if reported.commit_number > last[1]:
@@ -95,57 +118,59 @@ class RollbackDetector:
 
     async def send_heartbeat(self, scheduler: SchedulerRow) -> Membership:
         await self._stop_if_lost()
-        confirmed, reported = self._positions.copy(), self._reported_positions.copy()
+        confirmed = self.list_positions()
+        reported = [ShardPosition(*key, *item) for key, item in self._reported_positions.items()]
         membership = await self._store.send_heartbeat(scheduler)
-        self.restored_at_ms = membership.restored_at_ms
-        stored = {row.shard: (row.epoch, row.commit_number) for row in membership.shards}
-        min_epoch = 0
-        for (shard, restored_at_ms), position in reported.items():
-            if restored_at_ms >= self.restored_at_ms:
-                confirmed[shard] = _merge(confirmed.get(shard, (0, 0)), position)
-            elif shard in stored and stored[shard][0] <= position[0]:
-                min_epoch = max(min_epoch, position[0] + 1)
-        for shard in sorted(stored.keys() | confirmed.keys()):
-            await self._check_position(shard, stored.get(shard, (0, 0)), confirmed)
-        if min_epoch and not membership.is_restore_pending:
-            await self._store.accept_restore(min_epoch)
+        if self._is_added_cell and not membership.is_initialized():
+            reported = []
+        if membership.recovery_version > self._recovery_version:
+            self._recovery_version, self._lost = membership.recovery_version, None
+            self._positions, self._acquisitions = {}, {}
+        if problem := describe_lost_position(membership, confirmed + reported):
+            await self.stop_cell(problem)
+        epochs = {row.shard: row.epoch for row in membership.shards}
+        repeated_epochs = [
+            item.epoch
+            for item in reported
+            if item.recovery_version < self._recovery_version
+            and item.epoch >= epochs.get(item.shard, item.epoch + 1)
+        ]
+        if repeated_epochs:
+            await self._store.raise_epochs(max(repeated_epochs) + 1)
             return await self.send_heartbeat(scheduler)
+        for row in membership.shards:
+            self._confirm_position(row.shard, row.epoch, row.commit_number)
         return membership
 
     async def acquire_shard(self, shard: int, epoch: int, incarnation: int) -> Acquisition | None:
-        confirmed = self._positions.copy()
+        confirmed = self._positions.get(shard, (0, 0))  # Replies can arrive out of order.
         acquisition = await self._store.acquire_shard(shard, epoch, incarnation)
         if acquisition is not None:
-            await self._check_position(shard, (epoch, acquisition.commit_number), confirmed)
+            if _is_behind((epoch, acquisition.commit_number), confirmed):
+                await self.stop_cell(_describe_loss(shard, confirmed))
             self._confirm_position(shard, acquisition.epoch, acquisition.commit_number)
             self._acquisitions[shard] = acquisition.epoch, acquisition.commit_number
         return acquisition
 
-    async def stop_cell(
-        self, problem: str, min_epoch: int = 0, missed_map: SlotMapRow | None = None
-    ) -> NoReturn:
-        """Record `problem` in the store, which stops every scheduler, and raise it.
-
-        The store takes `missed_map`, so that it causes no second stop.
-        """
-        reason = (
-            f"{problem}, or accept the loss with `--clear-rollback` of `plas store` or `plas up`, "
-            "after which acknowledged calls can run again"
-        )
+    async def stop_cell(self, problem: str) -> NoReturn:
+        """Record `problem` in the store, which stops every scheduler, and raise it."""
+        reason, recovery_version = f"{problem}; {REMEDY}", self._recovery_version
         while True:
             with suppress(StoreUnavailableError):
-                await self._store.set_stop_reason(reason, min_epoch, missed_map)
+                await self._store.set_stop_reason(reason, recovery_version)
                 raise StorePermanentError(reason)
             await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _stop_if_lost(self) -> None:
         if self._lost is not None:
-            await self._stop_cell(self._lost.shard, _get_position(self._lost))
+            await self.stop_cell(_describe_loss(self._lost.shard, _get_position(self._lost)))
 
     async def _try_commit(self, batches: list[Batch]) -> list[Outcome] | None:
         """Return None if a pipelined batch has overtaken its predecessor."""
-        confirmed = self._positions.copy()
+        confirmed, recovery_version = self._positions.copy(), self._recovery_version
         outcomes = await self._store.commit(batches)
+        if recovery_version != self._recovery_version:
+            raise StoreUnavailableError("the store was recovered during a commit")
         await self._stop_if_lost()
         is_in_order = True
         for batch, outcome in zip(batches, outcomes, strict=True):
@@ -154,30 +179,20 @@ class RollbackDetector:
             elif outcome.status is CommitStatus.COMMIT_MISSING:
                 position = confirmed.get(batch.shard, (0, 0))
                 if position[1] >= batch.number - 1:
-                    await self._stop_cell(batch.shard, position)
+                    await self.stop_cell(_describe_loss(batch.shard, position))
                 is_in_order = False
         return outcomes if is_in_order else None
 
     def _confirm_position(self, shard: int, epoch: int, commit_number: int) -> None:
         self._positions[shard] = _merge(self._positions.get(shard, (0, 0)), (epoch, commit_number))
 
-    async def _check_position(
-        self, shard: int, stored: Position, confirmed: dict[int, Position]
-    ) -> None:
-        """`confirmed` must precede the request, because replies can arrive out of order."""
-        position = confirmed.get(shard, (0, 0))
-        if stored[0] < position[0] or stored[1] < position[1]:
-            await self._stop_cell(shard, position)
-        self._confirm_position(shard, *stored)
 
-    async def _stop_cell(self, shard: int, lost: Position) -> NoReturn:
-        problem = (
-            f"the store has lost acknowledged commit {lost[1]} or epoch {lost[0]} of shard "
-            f"{shard}; bring back its newest data"
-        )
-        # Gateways and engine hosts ignore an owner whose epoch is below one that they have seen.
-        min_epoch = 1 + max(epoch for epoch, _ in (lost, *self._positions.values()))
-        await self.stop_cell(problem, min_epoch)
+def _describe_loss(shard: int, lost: Position) -> str:
+    return f"the store has lost acknowledged commit {lost[1]} or epoch {lost[0]} of shard {shard}"
+
+
+def _is_behind(stored: Position, known: Position) -> bool:
+    return stored[0] < known[0] or stored[1] < known[1]
 
 
 def _get_position(position: ShardPosition) -> Position:

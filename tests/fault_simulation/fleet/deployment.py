@@ -10,6 +10,9 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
+from plas.admin.initialize import initialize_fleet
+from plas.admin.recover import prepare_local_stores
+from plas.admin.recovery_plan import Loss
 from plas.deploy.data_directory import CONFIG_FILE, IDENTITY_FILE, write_json
 from plas.deploy.launcher import encode_config
 from plas.deploy.local_resize import plan_cell_sizes
@@ -53,6 +56,12 @@ class Deployment:
         self.plan = self.resize_process = None
         self._ports = VirtualPorts(first_port)
         self.apply_sizes(identity.cell_sizes)
+        self.config_path = data_directory / CONFIG_FILE
+        if identity.is_restored:
+            command = prepare_local_stores(self.config, self.config_path, False, Loss.RESTORE, str)
+        else:
+            command = initialize_fleet(self.config)
+        Process(simulation, "launcher").start(command)
 
     def list_processes(self, role):
         return [self.processes[spec.name] for spec in self.plan.processes if spec.role == role]

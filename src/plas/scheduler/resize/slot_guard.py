@@ -27,16 +27,18 @@ class SlotGuard:
         """Return whether the shard neither owns the slot of `key` nor is handing it over."""
         slot_map = self.slot_maps.current
         slot = slot_map.compute_key_slot(key, self.address[0])
-        source = slot_map.resize.source if slot_map.resize else slot_map.assignment
+        source = slot_map.get_source()
         return self.address not in (slot_map.assignment.get_shard(slot), source.get_shard(slot))
 
     def is_resizing(self) -> bool:
         return self.slot_maps.current.resize is not None
 
     def accepts_move(self, move: Move) -> bool:
+        """A recovery can have cancelled a move from before the store's minimum version."""
         slot_map = self.slot_maps.current
         resize_id = slot_map.resize.resize_id if slot_map.resize else None
-        return resize_id == move.resize_id and slot_map.version >= move.map_version
+        min_version = slot_map.min_map_versions.get(self.address[0], 0)
+        return resize_id == move.resize_id and min_version <= move.map_version <= slot_map.version
 
     def build_redirect(self, request_id: int) -> Redirect:
         return Redirect(request_id, self.slot_maps.current.version)

@@ -79,7 +79,7 @@ class SchedulerServer:
         """When the store last answered a heartbeat."""
         self.store_status: StoreStatus | None = None
         self._store_status_at = 0.0
-        self.restored_at_ms = 0
+        self.recovery_version = 0
         """That of the last heartbeat's `Membership`."""
         self._host_registry = HostRegistry()
         self._departures = DepartureTracker()
@@ -296,7 +296,7 @@ class SchedulerServer:
             shard.hosts.renews_leases = self._has_store()
             shard.hosts.mark_slow_links(self._peers.slow_peers)
             shard.tick(now, is_reachable)
-            if self.restored_at_ms:
+            if self.recovery_version:
                 shard.purge_stale_programs()
             self._send_output(shard)
             if expires_programs and retention_s is not None:
@@ -413,7 +413,7 @@ class SchedulerServer:
             has_store=self._has_store(),
             has_gateway=self.count_responsive_peers("gateway") > 0,
             wall_time=self._wall_clock.get_time(),
-            restored_at_ms=self.restored_at_ms,
+            recovery_version=self.recovery_version,
             commit_numbers={shard.index: shard.commit_number for shard in shards},
         )
 

@@ -14,7 +14,7 @@ from plas.scheduler.server.clock import read_wait_clock
 from plas.scheduler.server.driver import SchedulerServer
 from plas.scheduler.server.leases import LeaseTable
 from plas.scheduler.server.link_probe import LinkProbe
-from plas.scheduler.server.store_check import StoreCheck
+from plas.scheduler.server.startup import StartupCheck
 from plas.store.interface import Membership, SchedulerRow, ShardRow, Store, StoreUnavailableError
 
 # How long a new scheduler waits for the configured others, so that it does not take all shards.
@@ -29,7 +29,7 @@ class Ownership:
         self,
         server: SchedulerServer,
         store: Store,
-        check: StoreCheck,
+        check: StartupCheck,
         name: str,
         address: str,
         seed_count: int,
@@ -57,9 +57,7 @@ class Ownership:
             while True:
                 try:
                     membership = await self._send_heartbeat()
-                    if offers and membership.is_restore_pending:  # A serving cell was cleared.
-                        await self._store.accept_restore()
-                    elif offers is None and await self._check.poll(membership):
+                    if offers is None and await self._check.poll(membership):
                         self._check.close()
                         offers = tasks.create_task(self._server.slot_maps.store_offers())
                 except StoreUnavailableError:
@@ -99,7 +97,10 @@ class Ownership:
         membership = await self._store.send_heartbeat(self._describe_self())
         self._round_trips_s.append(read_wait_clock() - started_at)
         self._link_probe.observe_heartbeat()
-        self._server.restored_at_ms = membership.restored_at_ms
+        if membership.recovery_version != self._server.recovery_version:
+            self._server.recovery_version = membership.recovery_version
+            for index in list(self._server.shards):  # Their positions are of the former store.
+                self._server.drop_shard(index)
         if membership.map_version > self._server.slot_maps.current.version:
             await self._server.slot_maps.synchronize()
         return membership

@@ -1,10 +1,12 @@
 """A scheduler's record of its store's progress, which outlasts a restart of every node."""
 
 import asyncio
+import glob
 import logging
 import math
 import os
 import time
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import quote
 
@@ -32,9 +34,26 @@ class PositionRecord(msgspec.Struct):
 
 
 def build_default_path(config_path: Path, cell: int, scheduler_name: str) -> Path:
+    name = f"{config_path.stem}.position-{cell}-{quote(scheduler_name, ':')}.json"
+    return _get_directory(config_path) / name
+
+
+def read_position_records(config_path: Path, fleet_id: str) -> list[PositionRecord]:
+    """Return the fleet's readable records at the default paths, and at those of `plas up`."""
+    paths = [
+        *_get_directory(config_path).glob(f"{glob.escape(config_path.stem)}.position-*.json"),
+        *config_path.parent.glob("position-*.json"),
+    ]
+    records = []
+    for path in sorted(paths):
+        with suppress(OSError, msgspec.DecodeError):  # Its scheduler reports that.
+            records.append(msgspec.json.decode(path.read_bytes(), type=PositionRecord))
+    return [record for record in records if record.owner[0] == fleet_id]
+
+
+def _get_directory(config_path: Path) -> Path:
     """systemd sets `STATE_DIRECTORY`. Unrelated fleets would share a directory of the user."""
-    directory = os.environ.get("STATE_DIRECTORY", "").partition(":")[0] or config_path.parent
-    return Path(directory, f"{config_path.stem}.position-{cell}-{quote(scheduler_name, ':')}.json")
+    return Path(os.environ.get("STATE_DIRECTORY", "").partition(":")[0] or config_path.parent)
 
 
 class PositionFile:

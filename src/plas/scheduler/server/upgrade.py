@@ -1,13 +1,14 @@
 """Delays a migration of the store until no node of another release is alive.
 
-A migration cannot be undone, and it stops every earlier scheduler. Only a scheduler starts one.
+A migration cannot be undone, and it stops every earlier scheduler. A scheduler or
+`plas recover` starts one.
 """
 
 import asyncio
 import logging
 import time
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, nullcontext
 from itertools import starmap
 
 import msgspec
@@ -35,10 +36,11 @@ class MigrationGuard:
     """Observes what released nodes do anyway, because they know nothing of this guard.
 
     A scheduler sends heartbeats to the store. It and a store member state their version to whoever
-    connects. A gateway or an engine host keeps connecting to the schedulers, so also to `address`.
+    connects. A gateway or an engine host keeps connecting to the schedulers, so also to `address`,
+    which a command does not have.
     """
 
-    def __init__(self, config: ClusterConfig, cell: int, address: str, store: Store) -> None:
+    def __init__(self, config: ClusterConfig, cell: int, address: str | None, store: Store) -> None:
         self._config = config
         self._cell = cell
         self._address = address
@@ -52,7 +54,7 @@ class MigrationGuard:
             return
         self._deadline = max(self._deadline, time.monotonic() + OBSERVATION_S)
         servers = list(self._iterate_servers())
-        with closing(await self._listen()):
+        with closing(await self._listen(self._address)) if self._address else nullcontext():
             while pending is not None:
                 # The last round starts after the deadline, in case this process was paused.
                 started_at = time.monotonic()
@@ -63,7 +65,7 @@ class MigrationGuard:
                     logger.info("migrating the store from version %d", pending.stored_version)
                     return
 
-    async def _listen(self) -> asyncio.Server:
+    async def _listen(self, address: str) -> asyncio.Server:
         def check_peer(connection: rpc.Connection) -> None:
             assert connection.handshake_error is not None
             self._check_version(
@@ -72,7 +74,7 @@ class MigrationGuard:
 
         try:
             return await rpc.serve(
-                self._address,
+                address,
                 build_credentials(self._config, self._cell),
                 ToScheduler,
                 on_messages=lambda connection, _messages: connection.close(),
@@ -80,7 +82,7 @@ class MigrationGuard:
                 on_rejection=check_peer,
             )
         except OSError as error:
-            raise ConfigError(f"cannot listen on {self._address}: {error}") from error
+            raise ConfigError(f"cannot listen on {address}: {error}") from error
 
     async def _observe_heartbeats(self, previous: PendingMigration) -> PendingMigration | None:
         pending = await self._store.read_pending_migration()

@@ -8,7 +8,6 @@ from xxhash import xxh3_64_intdigest
 from plas.store.interface import SCHEMA_VERSION, Layout, StorePermanentError
 
 FIRST_SCHEMA_VERSION = 6
-FIRST_STOP_REASON_VERSION = 7
 
 
 def list_migrations(

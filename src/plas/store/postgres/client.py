@@ -17,6 +17,7 @@ from plas.store.interface import (
     LOG_PAGE_BYTES,
     MAX_PURGED_ROW_COUNT,
     MAX_READ_BYTES,
+    RECOVERY_EPOCH_GAP,
     Acquisition,
     Batch,
     CommitStatus,
@@ -34,15 +35,15 @@ from plas.store.interface import (
     SlotMapRow,
     StoredProgram,
     StorePermanentError,
+    StoreState,
     StoreUnavailableError,
 )
 from plas.store.postgres.compression import compress_value, decompress_value
 from plas.store.postgres.losses import LossDiagnosis
 from plas.store.postgres.migration import (
-    FIRST_RESTORE_VERSION,
-    clear_earlier_schema,
     migrate_schema,
     read_pending_migration,
+    read_state,
 )
 from plas.store.postgres.pool import OPERATION_TIMEOUT_S, PrimaryPool
 from plas.store.postgres.removed_shards import purge_removed_shard
@@ -120,7 +121,7 @@ class PostgresStore:
         async with self._pool.use_connection() as connection:
             return await read_pending_migration(connection)
 
-    async def open(self, layout: Layout) -> None:
+    async def migrate(self, layout: Layout) -> None:
         self._layout = layout
         # The duration of a migration grows with the store.
         async with self._pool.use_connection(timeout_s=None) as connection:
@@ -128,14 +129,11 @@ class PostgresStore:
             await migrate_schema(connection, self._schema, layout)
             if risk := await connection.fetchval("SELECT find_durability_risk()"):
                 raise StorePermanentError(f"cannot use this PostgreSQL server: {risk}")
-            await connection.execute("SELECT check_writable()")
 
-    async def create_missing_schema(self, layout: Layout) -> None:
-        """Also complete an interrupted creation, but migrate no schema that has had an owner."""
+    async def open(self, layout: Layout) -> None:
+        await self.migrate(layout)
         async with self._pool.use_connection() as connection:
-            has_shards = await connection.fetchval("SELECT to_regclass('shards') IS NOT NULL")
-            if not (has_shards and await connection.fetchval("SELECT max(epoch) FROM shards")):
-                await migrate_schema(connection, self._schema, layout)
+            await connection.execute("SELECT check_writable()")
 
     async def adopt_schema(self) -> None:
         """Give the schema to this client's fleet. The schedulers of its former fleet then stop."""
@@ -252,34 +250,29 @@ class PostgresStore:
             call = "CALL exchange_slot_map($1, $2, $3, NULL)"
             return bytes(await connection.fetchval(call, version, body, shard_count))
 
-    async def set_stop_reason(
-        self, reason: str | None, min_epoch: int = 0, slot_map: SlotMapRow | None = None
-    ) -> None:
+    async def set_stop_reason(self, reason: str, recovery_version: int) -> None:
         async with self._use_schema() as connection:
-            arguments = reason, min_epoch, *msgspec.structs.astuple(slot_map or SlotMapRow())
-            await connection.execute("CALL set_stop_reason($1, $2, $3, $4, $5)", *arguments)
+            await connection.execute("CALL set_stop_reason($1, $2)", reason, recovery_version)
 
-    async def clear_stop(self, layout: Layout) -> None:
-        await self.create_missing_schema(layout)  # A dump can be older than the cell.
-        pending = await self.read_pending_migration()
-        if pending is None or pending.stored_version >= FIRST_RESTORE_VERSION:
-            await self.set_stop_reason(None)
-        else:
-            async with self._pool.use_connection() as connection:
-                await clear_earlier_schema(connection, pending.stored_version)
+    async def raise_epochs(self, min_epoch: int) -> None:
+        async with self._use_schema() as connection:
+            await connection.execute("CALL raise_epochs($1)", min_epoch)
 
-    async def read_clear_time(self) -> int:
-        """The row lock waits for a running clear, and its commit for the standbys."""
+    async def read_state(self) -> StoreState:
         async with self._pool.use_connection() as connection:
-            for table_name in ("layout", "early_clears"):
-                with suppress(asyncpg.UndefinedTableError, asyncpg.UndefinedColumnError):
-                    query = f"SELECT cleared_at_ms FROM {table_name} ORDER BY 1 DESC FOR UPDATE"
-                    return int(await connection.fetchval(query) or 0)
-        return 0
+            # A cached statement would fail once a migration has changed the columns of its table.
+            await connection.reload_schema_state()
+            return await read_state(connection)
 
-    async def accept_restore(self, min_epoch: int = 0) -> None:
+    async def hold(self, hold_version: int) -> None:
         async with self._use_schema() as connection:
-            await connection.execute("CALL accept_restore($1)", min_epoch)
+            await connection.execute("CALL hold_store($1)", hold_version)
+
+    async def release(self, hold_version: int, slot_map: SlotMapRow, recovery_version: int) -> bool:
+        arguments = hold_version, *msgspec.structs.astuple(slot_map), recovery_version
+        async with self._use_schema() as connection:
+            call = f"CALL release_store($1, $2, $3, $4, $5, {RECOVERY_EPOCH_GAP}, NULL)"
+            return bool(await connection.fetchval(call, *arguments))
 
     async def read_status(self) -> StoreStatus:
         async with self._use_schema() as connection:

@@ -6,18 +6,25 @@ from typing import Any
 
 import asyncpg
 
-from plas.store.interface import SCHEMA_VERSION, Layout, PendingMigration, ProgramStatus
+from plas.store.interface import (
+    SCHEMA_VERSION,
+    Layout,
+    Membership,
+    PendingMigration,
+    ProgramStatus,
+    StoreState,
+    StoreUnavailableError,
+    build_state,
+)
 from plas.store.migrations.call_index import EMPTY_IMPORT_STATE, PAGE_ROW_COUNT, index_programs
 from plas.store.migrations.catalog import (
     FIRST_SCHEMA_VERSION,
-    FIRST_STOP_REASON_VERSION,
     check_layout,
     compute_initial_shard,
     list_migrations,
 )
 
 BACKFILL_KEY_COUNT = 1000
-FIRST_RESTORE_VERSION = 12
 
 _HAS_LAYOUT_QUERY = "SELECT to_regclass('layout') IS NOT NULL"
 _DROP_ROUTINES = """
@@ -81,13 +88,22 @@ async def read_pending_migration(connection: asyncpg.Connection) -> PendingMigra
     return PendingMigration(stored_version, {row[0]: row[1] for row in rows})
 
 
-async def clear_earlier_schema(connection: asyncpg.Connection, stored_version: int) -> None:
-    """End the stop of a schema that cannot record a restore. Migration 13 takes over the record."""
-    script = """CREATE TABLE IF NOT EXISTS early_clears (cleared_at_ms bigint NOT NULL);
-                INSERT INTO early_clears VALUES (1000 * date_part('epoch', now()));"""
-    if stored_version >= FIRST_STOP_REASON_VERSION:
-        script += "UPDATE layout SET stop_reason = NULL"
-    await connection.execute(script)
+async def read_state(connection: asyncpg.Connection) -> StoreState:
+    if not await connection.fetchval(_HAS_LAYOUT_QUERY):
+        return StoreState(Membership([], []))
+    layout = await connection.fetchrow(
+        """SELECT *, nullif(current_setting('plas.restored_at_ms', true), '')::bigint
+           AS marked_at_ms FROM layout"""
+    )
+    if layout is None:
+        raise StoreUnavailableError("the table layout is empty, as during a pg_restore")
+    return build_state(
+        dict(layout),
+        map(dict, await connection.fetch("SELECT * FROM schedulers")),
+        map(dict, await connection.fetch("SELECT * FROM shards ORDER BY shard")),
+        layout.get("restored_at_ms", 0),
+        layout["marked_at_ms"] or 0,
+    )
 
 
 async def migrate_schema(connection: asyncpg.Connection, schema: str, layout: Layout) -> None:
@@ -116,7 +132,13 @@ def _build_transaction(schema: str, layout: Layout, version: int, script: str) -
             INSERT INTO shards (shard) SELECT generate_series(0, {layout.shard_count - 1});
             INSERT INTO archive_positions (shard) SELECT shard FROM shards;"""
     if version == SCHEMA_VERSION:
-        for name in ("procedures.sql", "integrity.sql", "durability.sql", "trimming.sql"):
+        for name in (
+            "procedures.sql",
+            "integrity.sql",
+            "durability.sql",
+            "trimming.sql",
+            "recovery.sql",
+        ):
             script += files("plas.store.postgres").joinpath(name).read_text()
     return f"""
         LOCK layout;

@@ -44,10 +44,17 @@ DECLARE
     risk text;
 BEGIN
     PERFORM check_fleet();
-    SELECT schema_version, stop_reason INTO STRICT stored FROM layout;
+    SELECT schema_version, stop_reason, is_held, restored_at_ms INTO STRICT stored FROM layout;
     IF stored.schema_version::text IS DISTINCT FROM current_setting('plas.schema_version', true)
     THEN
         RAISE 'the store has schema version %; upgrade this scheduler', stored.schema_version;
+    -- `plas restore` starts no server, so it records its time as a setting of the data directory.
+    ELSIF stored.is_held
+        OR nullif(current_setting('plas.restored_at_ms', true), '')::bigint > stored.restored_at_ms
+    THEN
+        RAISE object_not_in_prerequisite_state USING MESSAGE =
+            'the store is a restored backup, or `plas init` or `plas recover` has not ended; run '
+            '`plas recover --accept-loss`, or repeat the interrupted command';
     ELSIF stored.stop_reason IS NOT NULL THEN
         RAISE '%', stored.stop_reason;
     END IF;
@@ -494,14 +501,6 @@ EXCEPTION WHEN data_corrupted THEN  -- No scan can pass a page that fails Postgr
 END $$;
 
 -- `scheduler` has the fields of `SchedulerRow`, and `membership` is the JSON form of `Membership`.
--- `plas restore` starts no server, so it records its time as a setting of the data directory.
-CREATE FUNCTION get_restored_at_ms() RETURNS bigint STABLE LANGUAGE plpgsql AS $$
-BEGIN
-    RETURN greatest(
-        (SELECT greatest(restored_at_ms, cleared_at_ms) FROM layout),
-        nullif(current_setting('plas.restored_at_ms', true), '')::bigint);
-END $$;
-
 CREATE PROCEDURE send_heartbeat(scheduler jsonb, OUT membership json) LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM check_writable();
@@ -520,9 +519,7 @@ BEGIN
         ARRAY(SELECT json_build_array(shard, epoch, owner_incarnation, commit_number)
               FROM shards ORDER BY shard),
         (SELECT map_version FROM layout),
-        get_restored_at_ms(),
-        get_restored_at_ms() > (SELECT restored_at_ms FROM layout),
-        get_restored_at_ms() = (SELECT nullif(forced_at_ms, 0) FROM layout) IS TRUE);
+        (SELECT restored_at_ms FROM layout));
     COMMIT;
     PERFORM confirm_replication();
 END $$;
@@ -542,41 +539,15 @@ CREATE PROCEDURE exchange_slot_map(
 ) LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM check_writable();
+    PERFORM FROM layout FOR UPDATE;
+    PERFORM check_writable();  -- A hold can have had the lock.
+    UPDATE layout SET restored_at_ms = new_version
+        WHERE new_version > 0 AND map_version = 0 AND NOT EXISTS (SELECT FROM shards WHERE epoch > 0);
     PERFORM store_slot_map(new_version, new_body, new_shard_count);
     UPDATE layout SET map_version = map_version RETURNING slot_map INTO stored_body;
     IF stored_body = new_body AND new_body <> '' THEN
         PERFORM discard_logs(new_shard_count);
     END IF;
-    COMMIT;
-    PERFORM confirm_replication();
-END $$;
-
-CREATE PROCEDURE set_stop_reason(
-    reason text, min_epoch bigint,
-    new_version bigint DEFAULT 0, new_body bytea DEFAULT '', new_shard_count integer DEFAULT 0
-) LANGUAGE plpgsql AS $$
-DECLARE
-    is_waiting boolean;
-BEGIN
-    PERFORM check_fleet();
-    is_waiting := (SELECT stop_reason IS NULL AND get_restored_at_ms() > restored_at_ms FROM layout);
-    UPDATE layout SET stop_reason = reason;
-    UPDATE layout SET cleared_at_ms = greatest(
-        get_restored_at_ms() + 1, (1000 * date_part('epoch', now()))::bigint) WHERE reason IS NULL;
-    UPDATE layout SET forced_at_ms = cleared_at_ms WHERE reason IS NULL AND is_waiting;
-    PERFORM store_slot_map(new_version, new_body, new_shard_count);
-    PERFORM FROM shards ORDER BY shard FOR UPDATE;
-    UPDATE shards SET epoch = greatest(epoch + 1, min_epoch) WHERE reason IS NOT NULL;
-    COMMIT;
-    PERFORM confirm_replication();
-END $$;
-
-CREATE PROCEDURE accept_restore(min_epoch bigint) LANGUAGE plpgsql AS $$
-BEGIN
-    PERFORM check_writable();
-    UPDATE layout SET restored_at_ms = get_restored_at_ms();
-    PERFORM FROM shards ORDER BY shard FOR UPDATE;
-    UPDATE shards SET epoch = min_epoch WHERE epoch < min_epoch;
     COMMIT;
     PERFORM confirm_replication();
 END $$;

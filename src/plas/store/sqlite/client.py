@@ -19,24 +19,28 @@ from plas.store.interface import (
     SchedulerRow,
     SlotMapRow,
     StorePermanentError,
+    StoreState,
     StoreUnavailableError,
 )
 from plas.store.sqlite.messages import (
-    AcceptRestore,
     Commit,
     EchoPayload,
     ExchangeSlotMap,
     Failure,
     FromStore,
+    Hold,
     LookUpKeys,
+    Migrate,
     Open,
     Operation,
     PurgeLog,
     RaiseEpoch,
-    ReadClearTime,
+    RaiseEpochs,
     ReadLog,
     ReadPendingMigration,
+    ReadState,
     ReadStatus,
+    Release,
     RemoveScheduler,
     Request,
     SendHeartbeat,
@@ -46,7 +50,7 @@ from plas.store.sqlite.messages import (
 
 MAX_MISSED_PINGS = 8
 """The server echoes pings on its event loop, so a slow disk causes no timeout."""
-_LEASE_OPERATIONS = (SendHeartbeat, ExchangeSlotMap, RemoveScheduler, AcceptRestore)
+_LEASE_OPERATIONS = (SendHeartbeat, ExchangeSlotMap, RemoveScheduler, RaiseEpochs)
 """A scheduler's next heartbeat waits for each of these."""
 
 
@@ -62,10 +66,12 @@ class SqliteClient:
         self._lease_channel = _Channel(address, credentials)
         self._echo_channel = _Channel(address, credentials)
         self._has_write_failed = False
-        self._cleared_at_ms: int | None = None
 
     async def read_pending_migration(self) -> PendingMigration | None:
         return (await self._call_at_start(ReadPendingMigration())).pending_migration
+
+    async def migrate(self, layout: Layout) -> None:
+        await self._call_at_start(Migrate(layout))
 
     async def open(self, layout: Layout) -> None:
         await self._call_at_start(Open(layout))
@@ -102,23 +108,22 @@ class SqliteClient:
     async def exchange_slot_map(self, version: int, body: bytes, shard_count: int) -> bytes:
         return (await self._call(ExchangeSlotMap(version, body, shard_count))).slot_map
 
-    async def set_stop_reason(
-        self, reason: str | None, min_epoch: int = 0, slot_map: SlotMapRow | None = None
-    ) -> None:
-        cleared_at_ms = self._cleared_at_ms if reason is None else None
-        await self._call(SetStopReason(reason, min_epoch, slot_map, cleared_at_ms))
+    async def set_stop_reason(self, reason: str, recovery_version: int) -> None:
+        await self._call(SetStopReason(reason, recovery_version))
 
-    async def clear_stop(self, layout: Layout) -> None:
-        """The server has created the schema, with its own `layout`."""
-        await self.set_stop_reason(None)
+    async def raise_epochs(self, min_epoch: int) -> None:
+        await self._call(RaiseEpochs(min_epoch))
 
-    async def read_clear_time(self) -> int:
-        """The server ignores this client's later clears once the returned time is outdated."""
-        self._cleared_at_ms = (await self._call(ReadClearTime())).cleared_at_ms
-        return self._cleared_at_ms
+    async def read_state(self) -> StoreState:
+        state = (await self._call_at_start(ReadState())).state
+        assert state is not None
+        return state
 
-    async def accept_restore(self, min_epoch: int = 0) -> None:
-        await self._call(AcceptRestore(min_epoch))
+    async def hold(self, hold_version: int) -> None:
+        await self._call(Hold(hold_version))
+
+    async def release(self, hold_version: int, slot_map: SlotMapRow, recovery_version: int) -> bool:
+        return (await self._call(Release(hold_version, slot_map, recovery_version))).is_released
 
     async def read_status(self) -> StoreStatus:
         status = (await self._call(ReadStatus())).status

@@ -16,6 +16,7 @@ from plas.store.interface import (
     KEY_COLUMNS,
     LOG_PAGE_BYTES,
     MAX_PURGED_ROW_COUNT,
+    RECOVERY_EPOCH_GAP,
     SCHEMA_VERSION,
     Acquisition,
     Batch,
@@ -28,7 +29,9 @@ from plas.store.interface import (
     SchedulerRow,
     ShardRow,
     SlotMapRow,
+    StoreHeldError,
     StorePermanentError,
+    StoreState,
     StoreUnavailableError,
 )
 from plas.store.sqlite.checksums import (
@@ -41,7 +44,7 @@ from plas.store.sqlite.checksums import (
 )
 from plas.store.sqlite.migration import migrate_database, read_schema_version
 from plas.store.sqlite.reads import CHUNK_BYTES, RECORD_CHUNK, SqliteReader
-from plas.store.sqlite.restores import clear_stop, read_clear_time, read_restore
+from plas.store.sqlite.recovery import read_state, read_versions, set_recovery_version
 
 # A checkpoint delays the commit that triggers it, so checkpoints are small.
 _PRAGMAS = """
@@ -58,6 +61,8 @@ PRAGMA journal_size_limit = 67108864;
 # deletes more than it adds, and heartbeats cover the shards that rarely commit.
 _TRIMMED_ROWS_PER_NEW_ROW = 2
 _TRIMMED_ROWS_PER_HEARTBEAT = 128
+
+_INITIALIZED_QUERY = "SELECT 1 FROM layout, shards WHERE map_version > 0 OR epoch > 0 LIMIT 1"
 
 _TRANSIENT_ERROR_CODES = (
     sqlite3.SQLITE_BUSY,
@@ -121,33 +126,54 @@ class SqliteDatabase:
             create_shard_triggers(self._connection)
 
     def check_writable(self) -> None:
-        [(stop_reason,)] = self._execute("SELECT stop_reason FROM layout")
+        [(stop_reason, is_held)] = self._execute("SELECT stop_reason, is_held FROM layout")
+        recovery_version, restored_at_ms = read_versions(self._connection)
+        if is_held or restored_at_ms > recovery_version:
+            raise StoreHeldError
         if stop_reason is not None:
             raise StorePermanentError(stop_reason)
 
-    def set_stop_reason(
-        self, reason: str | None, min_epoch: int = 0, slot_map: SlotMapRow | None = None
-    ) -> None:
+    def set_stop_reason(self, reason: str, recovery_version: int) -> None:
         with self.transaction():
-            if reason is None:
-                clear_stop(self._connection, round(1000 * self._clock()))
-            else:
+            if read_versions(self._connection)[0] <= recovery_version:
                 self._execute("UPDATE layout SET stop_reason = ?", (reason,))
-                self._store_slot_map(slot_map or SlotMapRow())
-                self._execute("UPDATE shards SET epoch = max(epoch + 1, ?)", (min_epoch,))
 
-    def read_clear_time(self) -> int:
+    def raise_epochs(self, min_epoch: int) -> None:
         with self.transaction():
-            return read_clear_time(self._connection)
-
-    def accept_restore(self, min_epoch: int = 0) -> None:
-        with self.transaction():
-            self._execute("UPDATE restores SET is_pending = FALSE")
             self._execute("UPDATE shards SET epoch = max(epoch, ?)", (min_epoch,))
             self._force_flush(0)
 
+    def read_state(self) -> StoreState:
+        with self.transaction():
+            return read_state(self._connection)
+
+    def hold(self, hold_version: int) -> None:
+        with self.transaction():
+            self._execute(
+                """UPDATE layout SET hold_version = :version, is_held = TRUE
+                   WHERE max(hold_version, map_version) < :version""",
+                {"version": hold_version},
+            )
+            self._force_flush(0)
+
+    def release(self, hold_version: int, slot_map: SlotMapRow, recovery_version: int) -> bool:
+        with self.transaction():
+            update = "UPDATE layout SET is_held = FALSE WHERE is_held AND hold_version = ?"
+            if self._execute(update, (hold_version,)).rowcount:
+                self._store_slot_map(slot_map)
+                self._execute("UPDATE shards SET epoch = epoch + 1 WHERE epoch > 0")
+                if recovery_version:
+                    set_recovery_version(self._connection, recovery_version)
+                    self._execute("UPDATE layout SET stop_reason = NULL")
+                    self._execute("UPDATE shards SET epoch = epoch + ?", (RECOVERY_EPOCH_GAP,))
+            self._force_flush(0)
+            [(stored_version,)] = self._execute("SELECT hold_version FROM layout")
+            return bool(stored_version == hold_version)
+
     def exchange_slot_map(self, version: int, body: bytes, shard_count: int) -> bytes:
         with self.transaction():
+            if version and not self._execute(_INITIALIZED_QUERY).fetchall():
+                set_recovery_version(self._connection, version)
             self._store_slot_map(SlotMapRow(version, body, shard_count))
             self._force_flush(0)
             stored_body = read_slot_map(self._connection)
@@ -203,7 +229,7 @@ class SqliteDatabase:
                 if row.is_maintained_by(scheduler.incarnation):
                     self._trim_log(row.shard, _TRIMMED_ROWS_PER_HEARTBEAT)
             [(map_version,)] = self._execute("SELECT map_version FROM layout")
-            return Membership(schedulers, shards, map_version, *read_restore(self._connection))
+            return Membership(schedulers, shards, map_version, read_versions(self._connection)[0])
 
     def purge_log(self, shard: int) -> int:
         with self.transaction():

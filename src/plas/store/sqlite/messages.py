@@ -15,11 +15,16 @@ from plas.store.interface import (
     PendingMigration,
     SchedulerRow,
     SlotMapRow,
+    StoreState,
 )
 
 
 class ReadPendingMigration(Message):
     pass
+
+
+class Migrate(Message):
+    layout: Layout
 
 
 class Open(Message):
@@ -70,19 +75,26 @@ class ExchangeSlotMap(Message):
 
 
 class SetStopReason(Message):
-    reason: str | None
+    reason: str
+    recovery_version: int
+
+
+class RaiseEpochs(Message):
     min_epoch: int
-    slot_map: SlotMapRow | None = None
-    cleared_at_ms: int | None = None
-    """If set, the request has no effect unless this is the time of the last clear."""
 
 
-class ReadClearTime(Message):
+class ReadState(Message):
     pass
 
 
-class AcceptRestore(Message):
-    min_epoch: int
+class Hold(Message):
+    hold_version: int
+
+
+class Release(Message):
+    hold_version: int
+    slot_map: SlotMapRow
+    recovery_version: int
 
 
 class ReadStatus(Message):
@@ -91,6 +103,7 @@ class ReadStatus(Message):
 
 Operation = (
     ReadPendingMigration
+    | Migrate
     | Open
     | Commit
     | SendHeartbeat
@@ -101,9 +114,11 @@ Operation = (
     | SetStopReason
     | ReadStatus
     | LookUpKeys
-    | AcceptRestore
+    | RaiseEpochs
     | PurgeLog
-    | ReadClearTime
+    | ReadState
+    | Hold
+    | Release
     | EchoPayload
 )
 
@@ -127,7 +142,8 @@ class Success(Message):
     pending_migration: PendingMigration | None = None
     are_keys_absent: bool = False
     first_number: int = 0
-    cleared_at_ms: int = 0
+    state: StoreState | None = None
+    is_released: bool = False
     payload: bytes = b""
 
 

@@ -17,24 +17,28 @@ from plas.store.interface import (
     Layout,
     Lookup,
     ReadProgram,
+    StoreHeldError,
     StorePermanentError,
     StoreUnavailableError,
 )
 from plas.store.sqlite.database import SqliteDatabase
 from plas.store.sqlite.messages import (
-    AcceptRestore,
     Commit,
     EchoPayload,
     ExchangeSlotMap,
     Failure,
+    Hold,
     LookUpKeys,
+    Migrate,
     Open,
     PurgeLog,
     RaiseEpoch,
-    ReadClearTime,
+    RaiseEpochs,
     ReadLog,
     ReadPendingMigration,
+    ReadState,
     ReadStatus,
+    Release,
     RemoveScheduler,
     Request,
     SendHeartbeat,
@@ -45,6 +49,8 @@ from plas.store.sqlite.messages import (
 
 DATABASE_FILE_NAME = "store.sqlite"
 READER_COUNT = 4
+_UNCHECKED_OPERATIONS = (ReadPendingMigration, ReadState, Migrate, SetStopReason, Hold, Release)
+"""These also work on a store that is stopped or held."""
 
 logger = logging.getLogger(__name__)
 
@@ -148,8 +154,11 @@ class SqliteServer:
                 f"the store has schema version {SCHEMA_VERSION}, but the scheduler has version "
                 f"{request.schema_version}; run the same release of plas on both"
             )
-        if _needs_current_schema(request):
-            writer.check_writable()
+        if not isinstance(request.operation, _UNCHECKED_OPERATIONS):
+            try:
+                writer.check_writable()
+            except StoreHeldError as error:  # The group can have the request that releases it.
+                return Failure(request_id, str(error), False)
         match request.operation:
             case ReadPendingMigration():
                 return Success(request_id, pending_migration=self._pending_migration)
@@ -175,16 +184,20 @@ class SqliteServer:
             case ExchangeSlotMap(version, body, shard_count):
                 slot_map = writer.exchange_slot_map(version, body, shard_count)
                 return Success(request_id, slot_map=slot_map)
-            case SetStopReason(reason, min_epoch, stop_map, cleared_at_ms):
-                if cleared_at_ms is None or cleared_at_ms == writer.read_clear_time():
-                    writer.set_stop_reason(reason, min_epoch, stop_map)
-            case ReadClearTime():
-                return Success(request_id, cleared_at_ms=writer.read_clear_time())
-            case AcceptRestore(min_epoch):
-                writer.accept_restore(min_epoch)
+            case SetStopReason(reason, recovery_version):
+                writer.set_stop_reason(reason, recovery_version)
+            case RaiseEpochs(min_epoch):
+                writer.raise_epochs(min_epoch)
+            case ReadState():
+                return Success(request_id, state=writer.read_state())
+            case Hold(hold_version):
+                writer.hold(hold_version)
+            case Release(hold_version, map_row, recovery_version):
+                is_released = writer.release(hold_version, map_row, recovery_version)
+                return Success(request_id, is_released=is_released)
             case ReadStatus():
                 return lambda reader: Success(request_id, status=reader.read_status())
-            case Open(layout):
+            case Migrate(layout) | Open(layout):
                 writer.open(layout)
         return Success(request_id)
 
@@ -211,7 +224,7 @@ def _look_up_keys(request_id: int, lookup: Lookup, reader: SqliteDatabase) -> Su
 
 def _needs_current_schema(request: Request) -> bool:
     return request.schema_version == SCHEMA_VERSION and not isinstance(
-        request.operation, ReadPendingMigration | SetStopReason | ReadClearTime
+        request.operation, ReadPendingMigration | ReadState
     )
 
 

@@ -1,0 +1,1 @@
+"""The operator's commands that act on a whole fleet."""

@@ -1,0 +1,122 @@
+"""Fits a slot map to the data that the stores have. It has no I/O, and moves no data.
+
+A store claims each slot that its own map assigns to it, or that it is handing over. The claim with
+the highest map version wins. journal/explicit-recovery.md gives the reasons.
+"""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from itertools import pairwise
+
+from msgspec.structs import replace
+
+from plas.protocol.slots import CellEntry, Resize, ShardAddress, SlotMap, SlotRange, merge_ranges
+
+Owners = tuple[ShardAddress, ShardAddress]
+"""The source and the target shard of a slot. They are equal unless its programs are moving."""
+
+
+@dataclass
+class Fit:
+    slot_map: SlotMap
+    """It has the version of the base map, and no addresses."""
+    unclaimed_counts: Counter[int] = field(default_factory=Counter)
+    """The slots that no store has, by their cell in the base map."""
+    cancelled_counts: Counter[int] = field(default_factory=Counter)
+    """By cell, the moving slots of which its store lacks the part that it had."""
+    discarded_counts: Counter[int] = field(default_factory=Counter)
+    """By cell, the slots of which another store has a later copy."""
+
+
+def find_latest_map(slot_maps: Mapping[int, SlotMap]) -> SlotMap:
+    return max(slot_maps.values(), key=lambda slot_map: slot_map.version)
+
+
+def fit_slot_map(slot_maps: Mapping[int, SlotMap], base: SlotMap, heirs: Sequence[int]) -> Fit:
+    """`slot_maps` has the map in each cell's store.
+
+    An unclaimed slot stays in its shard of `base` if that cell is one of `heirs`, and otherwise
+    goes to the first of them.
+    """
+    fit = Fit(base)
+    boundaries = {
+        slot
+        for slot_map in (base, *slot_maps.values())
+        for assignment in (slot_map.get_source(), slot_map.assignment)
+        for slot in assignment.boundaries
+    }
+    sources: list[SlotRange] = []
+    targets: list[SlotRange] = []
+    resizes: list[Resize] = []
+    for start, end in pairwise(sorted(boundaries)):
+        if claims := _list_claims(slot_maps, start):
+            winner = max(claims, key=lambda cell: slot_maps[cell].version)
+            source, target = _choose_owners(slot_maps, claims, winner)
+            for cell, _ in set(claims[winner]) - {source, target}:
+                if not _has_recorded_resize(slot_maps.get(cell), slot_maps[winner]):
+                    fit.cancelled_counts[cell] += end - start
+            for cell in claims.keys() - {source[0], target[0]}:
+                fit.discarded_counts[cell] += end - start
+            if source != target and (resize := slot_maps[winner].resize):
+                resizes.append(resize)
+        else:
+            cell, shard = base.assignment.get_shard(start)
+            fit.unclaimed_counts[cell] += end - start
+            if cell not in heirs:
+                cell = heirs[0]
+                shard %= slot_maps.get(cell, base).get_shard_count(cell) or 1
+            source = target = cell, shard
+        sources.append((start, end, source))
+        targets.append((start, end, target))
+    fit.slot_map = _build_map(base, sources, targets, resizes)
+    return fit
+
+
+def _list_claims(slot_maps: Mapping[int, SlotMap], slot: int) -> dict[int, Owners]:
+    """Return the owners of `slot` in the map of each cell that is one of them."""
+    claims = {}
+    for cell, slot_map in sorted(slot_maps.items()):
+        if slot < slot_map.assignment.boundaries[-1]:
+            owners = slot_map.get_source().get_shard(slot), slot_map.assignment.get_shard(slot)
+            if cell in (owners[0][0], owners[1][0]):
+                claims[cell] = owners
+    return claims
+
+
+def _choose_owners(
+    slot_maps: Mapping[int, SlotMap], claims: dict[int, Owners], winner: int
+) -> Owners:
+    """An open move continues only if both of its stores have the slot.
+
+    The target must also have recorded the resize. An earlier copy can have stale programs, which
+    it would keep instead of the imported ones.
+    """
+    source, target = owners = claims[winner]
+    if source == target:
+        return owners
+    target_map = slot_maps.get(target[0])
+    if claims.get(target[0]) != owners or not _has_recorded_resize(target_map, slot_maps[winner]):
+        return source, source
+    return owners if source in claims.get(source[0], ()) else (target, target)
+
+
+def _has_recorded_resize(slot_map: SlotMap | None, moving_map: SlotMap) -> bool:
+    assert moving_map.resize is not None
+    resize = slot_map.resize if slot_map else None
+    return resize is not None and resize.resize_id >= moving_map.resize.resize_id
+
+
+def _build_map(
+    base: SlotMap, sources: list[SlotRange], targets: list[SlotRange], resizes: list[Resize]
+) -> SlotMap:
+    """A resize keeps only its open moves. The next `plas resize` ends it, and plans the others."""
+    assignment, resize = merge_ranges(targets), None
+    if resizes:
+        resize_id = min(item.resize_id for item in resizes)
+        resize = Resize(resize_id, merge_ranges(sources), _list_cells(targets), assignment, 1.0)
+    return replace(base, cells=_list_cells(sources + targets), assignment=assignment, resize=resize)
+
+
+def _list_cells(ranges: list[SlotRange]) -> dict[int, CellEntry]:
+    return {cell: CellEntry(shard + 1) for cell, shard in sorted(item[2] for item in ranges)}

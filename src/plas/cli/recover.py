@@ -1,0 +1,52 @@
+"""Let a fleet serve again after a store has been restored, emptied or rolled back.
+
+It reads every store, prints a plan, and fits the slot map to the data that is left. The stores must
+be running. If it is interrupted, run it again.
+"""
+
+import argparse
+from pathlib import Path
+
+import uvloop
+
+from plas.admin.recover import RecoveryOptions, recover_fleet
+from plas.admin.recovery_plan import Loss
+from plas.cli.options import parse_non_negative_int
+from plas.deploy.data_directory import CONFIG_FILE
+from plas.deploy.topology import DEFAULT_DATA_DIR
+from plas.runtime.config import load_config
+from plas.runtime.logs import configure_logging
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    fleet = parser.add_mutually_exclusive_group()
+    fleet.add_argument("--config", type=Path, metavar="FILE", help="the fleet's TOML file")
+    fleet.add_argument(
+        "--data-dir",
+        type=Path,
+        default=DEFAULT_DATA_DIR,
+        metavar="DIR",
+        help="directory of a running `plas up` (default: %(default)s)",
+    )
+    parser.add_argument(
+        "--accept-loss",
+        action="store_true",
+        help="apply a plan that loses acknowledged results, whose calls can then run again",
+    )
+    parser.add_argument(
+        "--lost-cell",
+        type=parse_non_negative_int,
+        action="append",
+        default=[],
+        metavar="N",
+        help="give up this cell's store instead of waiting for it; can be repeated",
+    )
+
+
+def run(arguments: argparse.Namespace) -> int:
+    configure_logging("info")
+    config_path = arguments.config or arguments.data_dir / CONFIG_FILE
+    options = RecoveryOptions(Loss.ANY if arguments.accept_loss else Loss.NONE, arguments.lost_cell)
+    slot_map = uvloop.run(recover_fleet(load_config(config_path), config_path, options, print))
+    print("recovered; back up every cell now" if slot_map else "no store needs a recovery")
+    return 0

@@ -1,0 +1,50 @@
+-- The routines that stop, hold and recover a store. `layout.restored_at_ms` is its recovery version.
+
+CREATE PROCEDURE set_stop_reason(reason text, recovery_version bigint) LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM check_fleet();
+    UPDATE layout SET
+        stop_reason = CASE WHEN restored_at_ms <= recovery_version THEN reason ELSE stop_reason END;
+    COMMIT;
+    PERFORM confirm_replication();
+END $$;
+
+CREATE PROCEDURE raise_epochs(min_epoch bigint) LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM check_writable();
+    PERFORM FROM shards ORDER BY shard FOR UPDATE;
+    UPDATE shards SET epoch = greatest(epoch, min_epoch);
+    COMMIT;
+    PERFORM confirm_replication();
+END $$;
+
+CREATE PROCEDURE hold_store(new_hold_version bigint) LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM check_fleet();
+    UPDATE layout SET is_held = is_held;
+    UPDATE layout SET hold_version = new_hold_version, is_held = true
+        WHERE greatest(hold_version, map_version) < new_hold_version;
+    COMMIT;
+    PERFORM confirm_replication();
+END $$;
+
+CREATE PROCEDURE release_store(
+    old_hold_version bigint, new_version bigint, new_body bytea, new_shard_count integer,
+    recovery_version bigint, epoch_gap bigint, OUT is_released boolean
+) LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM check_fleet();
+    UPDATE layout SET is_held = is_held RETURNING hold_version = old_hold_version INTO is_released;
+    UPDATE layout SET is_held = false WHERE is_held AND is_released;
+    IF FOUND THEN
+        PERFORM store_slot_map(new_version, new_body, new_shard_count);
+        PERFORM FROM shards ORDER BY shard FOR UPDATE;
+        UPDATE shards SET epoch = epoch + 1 WHERE epoch > 0;
+        IF recovery_version > 0 THEN
+            UPDATE layout SET restored_at_ms = recovery_version, stop_reason = NULL;
+            UPDATE shards SET epoch = epoch + epoch_gap;
+        END IF;
+    END IF;
+    COMMIT;
+    PERFORM confirm_replication();
+END $$;
