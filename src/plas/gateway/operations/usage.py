@@ -8,6 +8,7 @@ import msgspec
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.identifiers import is_valid_id
 from plas.gateway.operations.collection import QueryCoalescer, collect_usage
 from plas.protocol.usage import TenantUsage, UsageRecord, sum_usage
 
@@ -83,6 +84,8 @@ def _parse_filters(query: str) -> dict[str, str]:
                 f"the query parameter {name!r} is unknown or repeated; the totals cover all time, "
                 "and the filters are one `tenant` and one `model`"
             )
+        if not is_valid_id(value):
+            raise build_request_error(f"the query parameter `{name}` is not a valid ID")
         filters[name] = value
     return filters
 
