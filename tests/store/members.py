@@ -14,7 +14,7 @@ from plas.runtime.config import TlsSettings
 from plas.runtime.security import build_credentials
 from plas.store.postgres.replicated import read_member_status
 from plas.store.postgres.replication import derive_credential
-from tests.store.servers import HOST, WAIT_TIMEOUT_S, StoreProcess, StoreServers
+from tests.store.servers import HOST, WAIT_TIMEOUT_S, StoreProcess, StoreServers, wait_until
 
 
 def create_tls_settings(directory: Path) -> TlsSettings:
@@ -61,6 +61,19 @@ def connect_to(
     [port] = [m.postgres_port for m in servers.members if m.name == member.name]
     options = {"password": derive_credential(servers.config, 0, role), **options}
     return psycopg.connect(host=HOST, port=port, user=role, autocommit=True, **options)
+
+
+async def write_checkpoint(
+    servers: StoreServers, primary: StoreProcess, standby: StoreProcess
+) -> None:
+    """Afterwards, the WAL replay of neither member repeats an earlier change."""
+    with connect_to(servers, primary) as connection:
+        connection.execute("CHECKPOINT")
+        [(lsn,)] = connection.execute("SELECT pg_current_wal_flush_lsn()")
+    with connect_to(servers, standby) as connection:
+        query = "SELECT 1 WHERE pg_last_wal_replay_lsn() >= %s"
+        await wait_until(lambda: connection.execute(query, [lsn]).rowcount)
+        connection.execute("CHECKPOINT")
 
 
 def pause_replication(servers: StoreServers, primary: StoreProcess, standby: StoreProcess) -> None:

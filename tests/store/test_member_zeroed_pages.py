@@ -9,7 +9,7 @@ from plas.deploy.member.zeroed_pages import _INVALID_HEADER, PAGE_BYTES
 from plas.store.connect import create_store
 from plas.store.interface import ProgramStatus, ReadProgram, ReadResult, StoredProgram
 from plas.store.postgres.replication import DATABASE
-from tests.store.members import connect_to, wait_for_redundancy
+from tests.store.members import connect_to, wait_for_redundancy, write_checkpoint
 from tests.store.servers import StoreServers, wait_until
 from tests.store.test_member_disks import get_postgres_directory
 from tests.store.writer import build_batch, open_and_acquire, retry_until_available
@@ -59,6 +59,26 @@ async def test_write_after_a_restart_erases_no_row_on_standbys(servers, store, c
     reads = await commit_batch(3, reads=[ReadProgram(key) for key in "ab"])
     assert reads == [ReadResult([StoredProgram(*row)]) for row in rows]
     assert not any("zeroed page at" in standby.log_path.read_text() for standby in standbys)
+
+
+@pytest.mark.parametrize("relation", ["pg_inherits", "plas_cell_0.programs_pkey"])
+async def test_standby_replaces_a_zeroed_page_of_a_catalog_or_an_index(servers, store, relation):
+    await open_and_acquire(store)
+    primary, standby, _ = await wait_for_redundancy(servers)
+    with connect_to(servers, primary, dbname=DATABASE) as connection:
+        [(path,)] = connection.execute("SELECT pg_relation_filepath(%s)", [relation])
+    await write_checkpoint(servers, primary, standby)
+    standby.stop()
+    relation_path = get_postgres_directory(standby) / path
+    with relation_path.open("r+b") as file:
+        file.write(bytes(PAGE_BYTES))
+    standby.start()
+
+    def is_replaced():
+        with suppress(FileNotFoundError):
+            return relation_path.read_bytes()[:24] not in (b"", bytes(24), _INVALID_HEADER)
+
+    await wait_until(is_replaced)
 
 
 async def test_standby_replaces_a_page_that_it_invalidated_before_a_restart(servers, store):

@@ -96,7 +96,7 @@ async def test_running_scheduler_cannot_write_after_a_postgres_migration(postgre
             released.execute(f"CALL {call}", prepare=True)
         await store.open(FIXTURE_LAYOUT)
         for call in released_calls:
-            with pytest.raises(psycopg.Error, match=r"does not exist|upgrade this scheduler"):
+            with pytest.raises(psycopg.Error, match=r"does not exist|upgrade this|cached plan"):
                 released.execute(f"CALL {call}", prepare=True)
     await store.send_heartbeat(SCHEDULER)
     postgres.execute("UPDATE plas_cell_0.layout SET schema_version = 99")

@@ -198,22 +198,26 @@ class Failover:
         self._standby_session_ids.clear()
         try:
             await self._set_standby_names([])
+            has_slots = False
             while not reader.at_eof():
                 status = self.status
                 # A damaged primary that has given way restarts with the leader key.
                 is_chosen = status.is_promoting or self._is_candidate()
                 # A status read before the hook began can predate a crash that shortened the WAL.
-                if (
+                is_elected = (
                     self._status_nonce == self._peers.nonce
                     and can_promote(status, self._peers.get_statuses())
                     and (is_chosen or not status.has_damaged_data)
-                    and not self.delays_promotion()
-                ):
+                )
+                if is_elected and not self.delays_promotion():
                     logger.info("promoting at timeline and LSN %s", status.database.position)
                     self._promoting_ticks = PROMOTION_TICKS
                     self._database.record_promotion(status.database.position)
                     writer.write(b"y")
                     return await self._database.create_slots()
+                if is_elected and not has_slots:  # A peer that gets all its WAL can take over.
+                    await self._database.create_slots()
+                    has_slots = True
                 if is_outranked(status, self._peers.get_statuses()):
                     self._promoting_ticks = 0  # The peer can then take the leader key sooner.
                 await asyncio.sleep(TICK_S / 4)

@@ -12,7 +12,9 @@ from contextlib import AsyncExitStack
 import msgspec
 
 from plas.deploy.member.certificates import write_certificates
+from plas.deploy.member.commit_log import CommitLogScan
 from plas.deploy.member.context import TICK_S, MemberContext, wait_until
+from plas.deploy.member.damage_check import DamageCheck
 from plas.deploy.member.database import Database
 from plas.deploy.member.disk import DiskMonitor
 from plas.deploy.member.etcd import EtcdMember
@@ -35,7 +37,7 @@ from plas.deploy.member.restarts import (
     wait_until_restartable,
 )
 from plas.deploy.member.stalls import Stall, StallDetector, read_activity
-from plas.deploy.member.zeroed_pages import ZeroedPageCheck
+from plas.deploy.member.zeroed_pages import PageScan, TailScan
 from plas.runtime.config import ConfigError
 from plas.store.postgres.replication import choose_first_primary
 
@@ -68,8 +70,13 @@ class MemberSupervisor:
             context, self._peers, self._database, self._etcd, self._etcd_client, self._disk
         )
         self._stalls = StallDetector(self._failover, self._database)
-        self._page_check = ZeroedPageCheck(context, self._peers, self._database, self._failover)
-        self._failover.delays_promotion = self._page_check.delays_promotion
+        self._damage_checks = [
+            DamageCheck(context, self._peers, self._database, self._failover, scan_type)
+            for scan_type in (CommitLogScan, TailScan, PageScan)
+        ]
+        self._failover.delays_promotion = lambda: any(
+            check.delays_promotion() for check in self._damage_checks
+        )
         self._limits = LimitUpdater(context, self._peers, self._failover)
         self._patroni: subprocess.Popen[bytes] | None = None
         self._is_draining = False
@@ -93,7 +100,8 @@ class MemberSupervisor:
                     tasks.create_task(self._failover.run_elections())
                     tasks.create_task(self._disk.run_probes(self._failover.is_primary_slow))
                     tasks.create_task(self._database.run_writeback())
-                    tasks.create_task(self._page_check.run())
+                    for check in self._damage_checks:
+                        tasks.create_task(check.run())
                     tasks.create_task(self._limits.run())
                     tasks.create_task(self._repeat(self._etcd.run_session))
                     tasks.create_task(self._repeat(self._run_patroni))

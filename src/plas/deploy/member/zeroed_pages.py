@@ -1,41 +1,41 @@
-"""Finds the pages that the disk has replaced by zeros, each time PostgreSQL starts.
+"""Finds the pages of tables, indexes and catalogs that the disk has replaced by zeros.
 
 PostgreSQL takes such a page for a new one. If a primary reuses it, the standbys lose its rows too.
 """
 
 import asyncio
 import logging
-import math
 import os
+import re
 import sys
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, ClassVar, NamedTuple
 
 import psycopg
 
-from plas.deploy.member.context import TICK_S, MemberContext, wait_until
+from plas.deploy.member.context import TICK_S, MemberContext
+from plas.deploy.member.damage_check import MAX_PROMOTION_DELAY_S
 from plas.deploy.member.database import Database
-from plas.deploy.member.failover import Failover
-from plas.deploy.member.peers import Peers
-from plas.deploy.member.status import MemberStatus
 from plas.store.postgres.replication import DATABASE
 
 PAGE_BYTES = 8192
 CHUNK_BYTES = 512 * PAGE_BYTES
-MAX_PROMOTION_DELAY_S = 5.0
-"""Applies to the scan and to each comparison."""
+TAIL_BYTES = 128 * PAGE_BYTES
 IDLE_RATIO = 4
-"""After that delay, the scan leaves the disk idle for this multiple of the time of each read."""
+"""Unless a promotion can be waiting, the disk idles for this multiple of the time of each read."""
 
 _ZERO_HEADER = bytes(24)
 _INVALID_HEADER = bytes(8) + b"\xff" * 16  # pg_basebackup would skip a page with a high LSN.
-# A truncation would let a used page return as zeros.
-_FILES_QUERY = """
-SELECT (redo_lsn - '0/0')::bigint AS redo_lsn, ARRAY(
-    SELECT pg_relation_filepath(oid) FROM pg_class WHERE 'vacuum_truncate=false' = ANY (reloptions)
-) AS paths FROM pg_control_checkpoint()
+_RELATION_FILE_PATTERN = re.compile(r"\d+(\.\d+)?")  # A zeroed page of another fork is harmless.
+_REDO_LSN_QUERY = "SELECT (redo_lsn - '0/0')::bigint AS lsn FROM pg_control_checkpoint()"
+_CURRENT_LSN_QUERY = """SELECT (CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn()
+    ELSE pg_current_wal_flush_lsn() END - '0/0')::bigint AS lsn"""
+_UNTRUNCATED_PATHS_QUERY = """
+SELECT pg_relation_filepath(oid) AS path FROM pg_class
+WHERE 'vacuum_truncate=false' = ANY (reloptions)
 """
 _LSNS_QUERY = """
 SELECT pg_read_binary_file(path, byte_offset, 8, true) AS lsn
@@ -51,125 +51,105 @@ class Page(NamedTuple):
     offset: int
 
 
-class ZeroedPageCheck:
+class PageScan:
     """A page of zeros is damaged if a peer has a version from before this member's checkpoint."""
 
-    def __init__(
-        self, context: MemberContext, peers: Peers, database: Database, failover: Failover
-    ) -> None:
+    interval_s: ClassVar[float] = 3600.0
+    guards_promotion: ClassVar[bool] = False
+    max_file_bytes: ClassVar[int] = sys.maxsize
+    """Counted from the end of each file."""
+
+    def __init__(self, context: MemberContext, database: Database) -> None:
         self._context = context
         self._directory = context.postgres_directory
-        self._peers = peers
         self._database = database
-        self._failover = failover
-        self._started_at: float | None = None
-        self._remaining_names: set[str] = set()
-        """The peers with which the run `_started_at` of PostgreSQL has yet to be compared."""
-        self._step_deadline = math.inf
+        self._is_first = True
+        self._pages: list[Page] = []
+        self._redo_lsn = 0
+        """Every change up to this LSN was on the disk before the scan."""
+        self._end_lsn = 0
+        """No change after this LSN preceded the end of the scan."""
+        self._untruncated_paths: set[str] = set()
+        self.is_damaged = False
 
-    def delays_promotion(self) -> bool:
-        return self._has_restarted() or (
-            self._find_peer() is not None and time.monotonic() < self._step_deadline
-        )
-
-    async def run(self) -> None:
-        await wait_until(self._has_restarted)
-        while True:
-            self._started_at = self._failover.status.database.started_at
-            self._remaining_names = {peer.name for peer in self._context.peers}
-            # It is never awaited, because psycopg would wait for a paused peer to cancel a query.
-            check = asyncio.create_task(self._check_pages())
-            try:
-                await wait_until(self._has_restarted)
-            finally:
-                check.cancel()
-
-    def _has_restarted(self) -> bool:
-        return self._failover.status.database.started_at not in (None, self._started_at)
-
-    def _find_peer(self) -> MemberStatus | None:
-        """Return a remaining peer with this member's history, preferably the primary."""
-        local = self._failover.status.database
-        peers = [
-            peer
-            for peer in self._peers.get_statuses()
-            if peer.name in self._remaining_names
-            and peer.database.started_at is not None
-            and peer.database.system_id == local.system_id
-            and peer.database.position[0] == local.position[0]
-            and not (peer.database.promoted_at or local.promoted_at)
-        ]
-        return max(peers, key=lambda peer: peer.database.state == "primary", default=None)
-
-    async def _check_pages(self) -> None:
-        remaining_names = self._remaining_names
-        self._step_deadline = time.monotonic() + MAX_PROMOTION_DELAY_S
-        try:
-            redo_lsn, pages = await self._find_zero_pages()
-            while pages and remaining_names:
-                self._step_deadline = math.inf
-                while (peer := self._find_peer()) is None:
-                    await asyncio.sleep(TICK_S)
-                self._step_deadline = time.monotonic() + MAX_PROMOTION_DELAY_S
-                try:
-                    await self._compare_pages(peer, redo_lsn, pages)
-                    if peer.database.state == "primary":  # A standby can lag.
-                        return
-                except psycopg.Error as error:
-                    logger.warning("cannot compare pages with %s: %s", peer.name, error)
-                remaining_names.remove(peer.name)
-        except (psycopg.Error, OSError) as error:
-            logger.warning("cannot check for zeroed pages: %s", error)
-        finally:
-            remaining_names.clear()
-
-    async def _find_zero_pages(self) -> tuple[int, list[Page]]:
-        """Also return an LSN up to which every change was on the disk before the scan."""
-        async with await self._database.connect(self._context.member, DATABASE) as connection:
-            [(redo_lsn, table_paths)] = await (await connection.execute(_FILES_QUERY)).fetchall()
-        pages: list[Page] = []
-        for path, size_bytes in await asyncio.to_thread(self._list_files, table_paths):
-            for offset in range(0, size_bytes, CHUNK_BYTES):
+    async def find_suspects(self, is_first: bool) -> bool:
+        self._is_first, self._pages = is_first, []
+        [(self._redo_lsn,)] = await self._query_member("postgres", _REDO_LSN_QUERY)
+        idle_from = time.monotonic() + is_first * MAX_PROMOTION_DELAY_S
+        for path, size_bytes in await asyncio.to_thread(self._list_files):
+            first_offset = max(size_bytes - size_bytes % PAGE_BYTES - self.max_file_bytes, 0)
+            for offset in range(first_offset, size_bytes, CHUNK_BYTES):
                 started_at = time.monotonic()
-                chunk = await asyncio.to_thread(_read_chunk, self._directory / path, offset)
-                pages += (Page(path, offset + start) for start in _find_pages(chunk, _ZERO_HEADER))
-                if _find_pages(chunk, _INVALID_HEADER):
-                    logger.error("%s has a page that an earlier scan found zeroed", path)
-                    self._database.damaged_run = self._started_at
-                if started_at > self._step_deadline:
+                await asyncio.to_thread(self._scan_chunk, path, offset)
+                if started_at > idle_from:
                     await asyncio.sleep(IDLE_RATIO * (time.monotonic() - started_at))
-        return redo_lsn, pages
+        [(self._end_lsn,)] = await self._query_member("postgres", _CURRENT_LSN_QUERY)
+        with suppress(psycopg.Error):  # A catalog can be damaged.
+            rows = await self._query_member(DATABASE, _UNTRUNCATED_PATHS_QUERY)
+            self._untruncated_paths = {row.path for row in rows}
+        return bool(self._pages)
 
-    def _list_files(self, table_paths: list[str]) -> list[tuple[str, int]]:
-        """Return the path and the size of each segment file of the tables."""
+    async def compare_suspects(
+        self, peer: psycopg.AsyncConnection[Any], is_comparable: Callable[[], bool]
+    ) -> None:
+        """A truncation lets a used page return as zeros, so the peer must have replayed it."""
+        if self._is_first:  # A standby's files can predate the last checkpoint.
+            cursor = await peer.execute("SELECT 1 WHERE pg_is_in_recovery()")
+            if cursor.rowcount:
+                await peer.execute("CHECKPOINT")
+        pages, deadline = self._pages, time.monotonic() + MAX_PROMOTION_DELAY_S
+        while True:
+            [(peer_lsn,)] = await (await peer.execute(_CURRENT_LSN_QUERY)).fetchall()
+            columns = [page.path for page in pages], [page.offset for page in pages]
+            rows = await (await peer.execute(_LSNS_QUERY, columns)).fetchall()
+            if not is_comparable():
+                return
+            undecided_pages = []
+            for page, (lsn,) in zip(pages, rows, strict=True):
+                if not 0 < _decode_lsn(lsn or b"") <= self._redo_lsn:
+                    continue
+                if peer_lsn >= self._end_lsn or page.path.split(".")[0] in self._untruncated_paths:
+                    self._invalidate_page(page)
+                else:
+                    undecided_pages.append(page)
+            if not (pages := undecided_pages) or time.monotonic() > deadline:
+                return
+            await asyncio.sleep(TICK_S)
+
+    async def _query_member(self, database_name: str, query: str) -> list[Any]:
+        async with await self._database.connect(self._context.member, database_name) as connection:
+            return await (await connection.execute(query)).fetchall()
+
+    def _list_files(self) -> list[tuple[str, int]]:
+        """Return the path and the size of each segment file of each relation."""
         files = []
-        for file_path in self._directory.glob("base/*/*"):
-            path = str(file_path.relative_to(self._directory))
-            if path.partition(".")[0] in table_paths:
+        for path in (*self._directory.glob("global/*"), *self._directory.glob("base/*/*")):
+            if _RELATION_FILE_PATTERN.fullmatch(path.name):
                 with suppress(FileNotFoundError):
-                    files.append((path, file_path.stat().st_size))
+                    files.append((str(path.relative_to(self._directory)), path.stat().st_size))
         return files
 
-    async def _compare_pages(self, peer: MemberStatus, redo_lsn: int, pages: list[Page]) -> None:
-        started_at, member = self._started_at, self._context.members[peer.name]
-        async with await self._database.connect(member, DATABASE) as connection:
-            if peer.database.state == "standby":  # Its files can predate the last checkpoint.
-                await connection.execute("CHECKPOINT")
-            columns = [page.path for page in pages], [page.offset for page in pages]
-            rows = await (await connection.execute(_LSNS_QUERY, columns)).fetchall()
-        if started_at != self._failover.status.database.started_at:
-            return  # A copy or a rewind can have replaced the files.
-        for page, (lsn,) in zip(pages, rows, strict=True):
-            if 0 < _decode_lsn(lsn or b"") <= redo_lsn:
-                self._invalidate_page(page)
+    def _scan_chunk(self, path: str, offset: int) -> None:
+        chunk = _read_chunk(self._directory / path, offset)
+        self._pages += (Page(path, offset + start) for start in _find_pages(chunk, _ZERO_HEADER))
+        if _find_pages(chunk, _INVALID_HEADER):
+            logger.error("%s has a page that an earlier scan found zeroed", path)
+            self.is_damaged = True
 
     def _invalidate_page(self, page: Page) -> None:
         """Make PostgreSQL reject the page, so that no write reuses it before the data is copied."""
         with suppress(FileNotFoundError), (self._directory / page.path).open("r+b") as file:
             if os.pread(file.fileno(), len(_ZERO_HEADER), page.offset) == _ZERO_HEADER:
                 logger.error("%s has a zeroed page at offset %d", *page)
-                self._database.damaged_run = self._started_at
+                self.is_damaged = True
                 os.pwrite(file.fileno(), _INVALID_HEADER, page.offset)
+
+
+class TailScan(PageScan):
+    """Covers the pages that an INSERT tries first, and ends in time for a promotion."""
+
+    interval_s = 60.0
+    max_file_bytes = TAIL_BYTES
 
 
 def _read_chunk(path: Path, offset: int) -> bytes:

@@ -1,0 +1,119 @@
+"""A member whose disk has zeroed a part of `pg_xact` never becomes the primary."""
+
+import random
+
+import pytest
+
+from plas.deploy.member.commit_log import FILE_BYTES, IDS_PER_FILE, iterate_ids_without_status
+from plas.store.connect import create_store
+from plas.store.interface import ProgramStatus, ReadProgram, ReadResult, StoredProgram
+from tests.store.members import connect_to, wait_for_redundancy, write_checkpoint
+from tests.store.servers import StoreServers, wait_until
+from tests.store.test_member_disks import get_postgres_directory
+from tests.store.writer import build_batch, open_and_acquire, retry_until_available
+
+pytestmark = pytest.mark.anyio
+
+SECTOR_BYTES = 512
+IDS_PER_SECTOR = 4 * SECTOR_BYTES
+ROW = ("a", ProgramStatus.DORMANT, b"state")
+
+
+@pytest.fixture
+def servers(tmp_path):
+    with StoreServers(tmp_path, is_replicated=True) as servers:
+        yield servers
+
+
+@pytest.fixture
+async def store(servers):
+    """Sector 1 of `pg_xact` is the newest one, and has the status of the commit of `ROW`."""
+    store = create_store(servers.config, 0)
+    await open_and_acquire(store)
+    advance_to_sector(servers, (await wait_for_redundancy(servers))[0], 1)
+    await commit_batch(store, 1, programs=[ROW])
+    yield store
+    await store.close()
+
+
+async def commit_batch(store, number, **parts):
+    [outcome] = await retry_until_available(lambda: store.commit([build_batch(number, **parts)]))
+    return outcome.reads
+
+
+def advance_to_sector(servers, primary, sector):
+    with connect_to(servers, primary) as connection:
+        connection.execute("SET synchronous_commit = off")
+        connection.execute(
+            f"""DO $$ BEGIN
+                WHILE txid_current() < {sector * IDS_PER_SECTOR} LOOP COMMIT; END LOOP; END $$"""
+        )
+
+
+def zero_sector(member):
+    with (get_postgres_directory(member) / "pg_xact" / "0000").open("r+b") as file:
+        file.seek(SECTOR_BYTES)
+        file.write(bytes(SECTOR_BYTES))
+
+
+def has_found_damage(member):
+    return "pg_xact has lost the commit" in member.log_path.read_text()
+
+
+async def assert_row_survives(servers, store, damaged, number):
+    reads = await commit_batch(store, number, reads=[ReadProgram(ROW[0])])
+    assert reads == [ReadResult([StoredProgram(*ROW)])]
+    assert list(filter(has_found_damage, servers.processes.values())) == [damaged]
+
+
+@pytest.mark.parametrize("is_newest", [False, True])
+async def test_member_with_the_most_wal_passes_it_on_instead_of_a_promotion(
+    servers, store, is_newest
+):
+    primary, *standbys = members = await wait_for_redundancy(servers)
+    if not is_newest:
+        advance_to_sector(servers, primary, 2)
+    for member in (*standbys, primary):
+        member.stop()
+    zero_sector(primary)
+    for member in members:
+        member.start()
+    await assert_row_survives(servers, store, primary, 2)
+
+
+async def test_standby_finds_a_zeroed_sector_to_which_its_replay_has_added(servers, store):
+    primary, standby, _ = await wait_for_redundancy(servers)
+    await write_checkpoint(servers, primary, standby)
+    await commit_batch(store, 2)
+    standby.stop()
+    zero_sector(standby)
+    standby.start()
+    await wait_until(lambda: "copying the primary's data" in standby.log_path.read_text())
+    await assert_row_survives(servers, store, standby, 3)
+
+
+async def test_sector_that_is_zeroed_on_a_running_standby_rules_out_its_promotion(servers, store):
+    primary, *standbys = await wait_for_redundancy(servers)
+    damaged = min(standbys, key=lambda member: member.name)  # It would win a tie.
+    advance_to_sector(servers, primary, 17)  # No later commit rewrites the first page.
+    await write_checkpoint(servers, primary, damaged)
+    zero_sector(damaged)
+    primary.stop()
+    await assert_row_survives(servers, store, damaged, 2)
+    assert "promoting at" not in damaged.log_path.read_text().partition("caught up")[2]
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("boundary", [IDS_PER_FILE, 2**32])
+def test_ids_without_status_are_found_across_files_and_epochs(tmp_path, seed, boundary):
+    generator = random.Random(seed)
+    ids = range(boundary - generator.randrange(1, 99), boundary + generator.randrange(99))
+    statuses = {id_: generator.choice((0, 1, 1, 2)) for id_ in range(boundary - 99, boundary + 99)}
+    files = {}
+    for id_, status in statuses.items():
+        file_index, index = divmod(id_ % 2**32, IDS_PER_FILE)
+        files.setdefault(file_index, bytearray(FILE_BYTES))[index // 4] |= status << index % 4 * 2
+    for file_index, data in files.items():
+        (tmp_path / f"{file_index:04X}").write_bytes(data)
+    expected = [id_ for id_ in ids if not statuses[id_] and id_ % 2**32 > 2]
+    assert list(iterate_ids_without_status(tmp_path, ids.start, ids.stop)) == expected
