@@ -107,7 +107,7 @@ def measure_tenants(seed: int, threshold_s: float, load: float) -> str:
 def measure_weights(seed: int, threshold_s: float, load: float) -> str:
     workload = TwoTenantWorkload("steady", ENGINE_COUNT, load, seed, duration_s=7200)
     simulation = create_simulation(workload, threshold_s, False, 7200)
-    simulation.shard.policy.set_tenants({"heavy": TenantSettings(weight=3)}, 1.0)
+    simulation.shard.pools.first.policy.set_tenants({"heavy": TenantSettings(weight=3)})
     service_s = {"heavy": 0.0, "light": 0.0}
     for outcome in simulation.run().outcomes:
         if (outcome.finish_s or 0) > 2400:

@@ -22,21 +22,21 @@ def test_fcfs_admission_counts_idle_contexts_and_shared_prefixes_once():
     fleet = Fleet("fcfs-admission", 1, cache_share=0.9, retry_after_s=5)
     for program_id in "ab":
         fleet.finish_call(fleet.submit_call(program_id, 20_000, prefix_tokens=40_000))
-    assert fleet.policy.check_admission("t", False, 0.0) is None
+    assert fleet.admit_program("t", False, 0.0) is None
     fleet.submit_call("c", 20_000, prefix_tokens=40_000)
-    assert fleet.policy.check_admission("t", False, 0.0) == ("backlog", 5)
-    fleet.policy.remove_program(fleet.programs["a"], 0.0)
-    assert fleet.policy.check_admission("t", False, 0.0) is None
+    assert fleet.admit_program("t", False, 0.0) == ("backlog", 5)
+    fleet.remove_program(fleet.programs["a"])
+    assert fleet.admit_program("t", False, 0.0) is None
 
 
 def test_fcfs_admission_admits_while_one_engine_has_room_and_frees_finished_contexts():
     fleet = Fleet("fcfs-admission", 2, cache_share=0.9, retry_after_s=5)
     fleet.finish_call(fleet.submit_call("a", 99_000))
     fleet.submit_call("b", 85_000)
-    assert fleet.policy.check_admission("t", False, 0.0) is None
+    assert fleet.admit_program("t", False, 0.0) is None
     fleet.submit_call("c", 6000)
-    assert fleet.policy.check_admission("t", False, 0.0) == ("backlog", 5)
-    fleet.policy.remove_program(fleet.programs["a"], 0.0)
+    assert fleet.admit_program("t", False, 0.0) == ("backlog", 5)
+    fleet.remove_program(fleet.programs["a"])
     assert fleet.commands == [ReleaseContext(0, "t", "a")]
 
 
@@ -67,7 +67,7 @@ def test_returning_programs_precede_new_ones_unless_merged(name, expected):
     new = [fleet.submit_call(program_id, 21_000) for program_id in "ab"]
     assert len(fleet.bound_engines) == 3
     fleet.finish_call(large)
-    fleet.policy.remove_program(large.program, 6.0)
+    fleet.remove_program(large.program)
     fleet.run_pass(9.0)
     assert len(fleet.bound_engines) == 3
     fleet.run_pass(10.0)

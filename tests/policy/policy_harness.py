@@ -6,7 +6,7 @@ from plas.deploy.policies import create_policy
 from plas.protocol.engines import EngineSpec, Finished, Sampling
 from plas.protocol.segments import count_tokens, pack_segment
 from plas.protocol.settings import Limits, PolicySettings
-from plas.scheduler.core.state import EngineHandle, OpenCall, Program
+from plas.scheduler.core.state import EngineHandle, OpenCall, PoolMember, Program
 from plas.scheduler.log.records import CallRecord
 
 THRESHOLD_S = 120
@@ -37,15 +37,17 @@ class Fleet:
     def start_attempt(self, call, engine, now, prefill_us=0, priority=None):
         self.bound_engines[call] = engine
         self.priorities[call] = priority
-        call.program.last_engine = engine.spec.name
+        call.member.last_engine = engine.spec.name
 
     def send_command(self, engine, command):
         self.commands.append(command)
 
-    def add_program(self, program_id, tenant="t", age_s=0.0, **fields):
+    def add_program(self, program_id, tenant="t", age_s=0.0, last_engine="", **fields):
         program = Program(program_id, tenant, program_id, self.now - age_s, self.now, **fields)
         self.programs[program_id] = program
-        self.policy.add_program(program, self.now)
+        member = PoolMember(tenant, program_id, "m", program.attained_service_us, last_engine)
+        program.members["m"] = member
+        self.policy.add_program(program, member, self.now)
         return program
 
     def submit_call(
@@ -60,18 +62,20 @@ class Fleet:
         if program_id not in self.programs:
             self.add_program(program_id, age_s=service_us / 1e6, attained_service_us=service_us)
         else:
-            self.programs[program_id].attained_service_us += service_us
+            self.add_service(self.programs[program_id], service_us)
         context = parent.prompt if parent else pack_segment(1, prefix_tokens)
         prompt = context + pack_segment(next(self._hashes), new_tokens)
         call_id, parent_id = f"c{next(self._hashes)}", parent and parent.record.call_id
         record = CallRecord(call_id, 1, 0, 0, parent_id, True, (), b"", Sampling(10), self.now)
-        call = OpenCall(self.programs[program_id], record, prompt, count_tokens(prompt))
+        program = self.programs[program_id]
+        call = OpenCall(program, program.get_member(), record, prompt, count_tokens(prompt))
         if is_long_stream:
             call.is_streaming, record.sampling = True, Sampling(50_000)
         call.parent_tokens = parent.prompt_tokens if parent else 0
         call.runnable_at = call.wait_started_at = self.now
         call.program.open_calls[call_id] = call
-        call.program.scheduled_count += 1
+        call.member.open_call_count += 1
+        call.member.scheduled_count += 1
         self.policy.enqueue_call(call, self.now)
         return call
 
@@ -80,7 +84,20 @@ class Fleet:
         program = call.program
         del program.open_calls[call.record.call_id]
         program.history[call.record.call_id] = b""
-        program.scheduled_count -= 1
+        call.member.open_call_count -= 1
+        call.member.scheduled_count -= 1
+
+    def add_service(self, program, service_us):
+        program.attained_service_us += service_us
+        program.get_member().service_us += service_us
+
+    def remove_program(self, program):
+        self.policy.remove_program(program, program.get_member(), self.now)
+
+    def admit_program(self, tenant, is_retry, now):
+        if (rejection := self.policy.check_admission(tenant, is_retry, now)) is None:
+            self.policy.record_admission(tenant, is_retry)
+        return rejection
 
     def run_pass(self, now):
         self.now = now
@@ -110,11 +127,11 @@ class PlasFleet(Fleet):
         """Run a program of one call to its end."""
         program = self.add_program(program_id, tenant)
         call = self.submit_call(program_id, prompt_tokens)
-        program.attained_service_us = service_us
+        self.add_service(program, service_us)
         self.finish_call(
             call, Finished(0, 0, service_us, 0, 0, "completed", "", b"", "stop", 0, 0, 0, 0)
         )
-        self.policy.remove_program(program, self.now)
+        self.remove_program(program)
 
     def list_releases(self):
         return [(command.engine, command.program_id) for command in self.commands]

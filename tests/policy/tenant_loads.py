@@ -36,7 +36,7 @@ def simulate_tenants(path, calls, rates, weights):
         engine_count=1, scoring=ScoringWindow(stop_s=DURATION_S), drops_refused=True
     )
     simulation = ShardSimulation(path, settings, 0)
-    simulation.shard.policy.set_tenants(
+    simulation.shard.pools.first.policy.set_tenants(
         {tenant: TenantSettings(weight=weight) for tenant, weight in weights.items()}
     )
     admitted, rejected = Counter(), Counter()

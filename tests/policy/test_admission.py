@@ -13,7 +13,7 @@ from tests.policy.policy_harness import (
 
 
 def get_reason(fleet, tenant, is_retry=False):
-    rejection = fleet.policy.check_admission(tenant, is_retry, fleet.now)
+    rejection = fleet.admit_program(tenant, is_retry, fleet.now)
     return rejection and rejection.reason
 
 
@@ -150,7 +150,7 @@ def test_one_tenant_cannot_take_the_whole_limit_on_active_programs():
     for tenant in "abcdefgh":
         programs = [fleet.add_program(f"{tenant}{index}", tenant) for index in range(200)]
         counts.append(0)
-        while fleet.policy.check_call(programs[counts[-1]], 10, 0) is None:
+        while fleet.policy.check_call(programs[counts[-1]].get_member(), 10, 0) is None:
             fleet.submit_call(programs[counts[-1]].program_id, 10)
             counts[-1] += 1
         assert get_reason(fleet, tenant) == "active_programs"

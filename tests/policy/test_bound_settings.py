@@ -16,7 +16,7 @@ STEP_OVERHEAD_S = 0.008
     [({"max_num_seqs": 1}, 100, 64), ({"token_budget": 128}, 36_000, 36_000 / 128)],
 )
 def test_bound_covers_the_steps_of_one_promotion_per_slot(parameters, prompt_tokens, step_count):
-    policy = Harness(promotion_threshold_s=1, parameters=parameters).shard.policy
+    policy = Harness(promotion_threshold_s=1, parameters=parameters).shard.pools.first.policy
     steps_s = Limits().active_programs_per_engine * step_count * STEP_OVERHEAD_S
     assert steps_s < policy.get_worst_case_bound_s(prompt_tokens) < 8 * steps_s
 
@@ -34,7 +34,7 @@ def test_checker_computes_the_same_bound():
     configured = ConfiguredBound(parameters=harness.settings.parameters)
     assert configured.compute_bound_s(
         bounds, 100, 1
-    ) == harness.shard.policy.get_worst_case_bound_s(100)
+    ) == harness.shard.pools.first.policy.get_worst_case_bound_s(100)
 
 
 @pytest.mark.parametrize(("old_tokens", "new_tokens"), [(8192, 262_144), (262_144, 8192)])
@@ -42,5 +42,5 @@ def test_bound_follows_a_reload_of_the_context_limit(old_tokens, new_tokens):
     limits = Limits(context_tokens=new_tokens)
     shard = Harness(Limits(context_tokens=old_tokens)).shard
     shard.set_limits(limits)
-    expected_s = Harness(limits).shard.policy.get_worst_case_bound_s()
-    assert shard.policy.get_worst_case_bound_s() == expected_s
+    expected_s = Harness(limits).shard.pools.first.policy.get_worst_case_bound_s()
+    assert shard.pools.first.policy.get_worst_case_bound_s() == expected_s

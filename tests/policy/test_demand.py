@@ -35,7 +35,7 @@ def serve_steady_load(shares, duration_s):
     for _ in range(duration_s // 4):
         for fleet, share in shares.items():
             call = fleet.submit_call(f"p{len(fleet.programs)}", 100)
-            call.program.attained_service_us = round(16e6 * share)
+            fleet.add_service(call.program, round(16e6 * share))
             fleet.finish_call(call)
             fleet.run_pass(fleet.now + 4)
 
@@ -77,7 +77,7 @@ def test_the_recompute_of_a_moved_program_is_no_demand():
     call.parent_tokens = 40_000
     recompute_us = fleet.engines[0].spec.cost_model.compute_prefill_us(0, 40_000)
     service_us = recompute_us + 400_000
-    call.program.attained_service_us += service_us
+    fleet.add_service(call.program, service_us)
     report = Finished(0, 0, service_us, 40_100, 9, "completed", "", b"", "stop", 0, 0, 0, 0)
     fleet.finish_call(call, report)
     fleet.run_pass(4.0)

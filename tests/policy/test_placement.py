@@ -71,7 +71,7 @@ def test_uncached_background_call_binds_late_and_a_foreground_one_at_once():
     )
     assert (fleet.get_engine_index(long), fleet.get_engine_index(foreground)) == (None, 0)
     fleet.finish_call(calls[1])
-    fleet.policy.remove_program(calls[1].program, 0)
+    fleet.remove_program(calls[1].program)
     fleet.run_pass(1)
     assert fleet.get_engine_index(long) == 1
     assert fleet.list_releases() == [(1, "long-1")]
@@ -148,9 +148,9 @@ def test_new_owner_sends_a_follow_up_to_the_stored_engine():
     parent = fleet.submit_call("p", 20_000)
     program = parent.program
     successor = PlasFleet(3)
-    program.last_engine = "e2"
+    program.get_member().last_engine = "e2"
     successor.programs["p"] = program
-    successor.policy.add_program(program, 0)
+    successor.policy.add_program(program, program.get_member(), 0)
     assert successor.get_engine_index(successor.submit_call("p", 100, parent)) == 2
 
 
@@ -177,11 +177,11 @@ def count_function_calls(engine_count, program_count):
         fleet.submit_call(f"background-{index}", 100)
     with cProfile.Profile() as profile:
         for index in range(100):
-            fleet.policy.check_admission("t", False, 0)
+            fleet.admit_program("t", False, 0)
             parent = fleet.submit_call(f"p{index}", 5000)
             fleet.finish_call(parent)
             fleet.finish_call(fleet.submit_call(f"p{index}", 100, parent))
-            fleet.policy.remove_program(parent.program, 0)
+            fleet.remove_program(parent.program)
     return pstats.Stats(profile).total_calls
 
 
@@ -237,6 +237,6 @@ def test_inferred_end_releases_a_context_only_if_successors_are_rare(has_success
         call = fleet.submit_call(f"p{index}", 20_000)
         fleet.finish_call(call)
         call.program.has_ended = True
-        fleet.policy.remove_program(call.program, 0)
+        fleet.remove_program(call.program)
     assert fleet.get_engine_index(call) == has_successors
     assert fleet.list_releases() == ([] if has_successors else [(0, "p9")])

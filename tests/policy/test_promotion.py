@@ -43,7 +43,7 @@ def run_until(fleet, end_s, on_bound=lambda call: None):
 def cancel_call(fleet, call):
     """As in a shard, the call is final before its engine confirms the abort."""
     del call.program.open_calls[call.record.call_id]
-    call.program.scheduled_count -= 1
+    call.member.scheduled_count -= 1
     engine = fleet.bound_engines.pop(call, None)
     fleet.policy.release_call(call, engine, engine and ABORTED, fleet.now)
 
@@ -167,7 +167,10 @@ def test_programs_that_resubmit_random_sizes_leave_the_queue_within_the_bound(se
     def submit_calls():
         while idle_programs:
             tokens = rng.choice(sizes)
-            if fleet.policy.check_call(idle_programs[-1], tokens, fleet.now) is not None:
+            if (
+                fleet.policy.check_call(idle_programs[-1].get_member(), tokens, fleet.now)
+                is not None
+            ):
                 return
             call = fleet.submit_call(idle_programs.pop().program_id, tokens)
             due_at[call] = fleet.now + bounds_s[tokens]

@@ -57,7 +57,7 @@ def test_overloaded_tenants_get_service_in_proportion_to_their_weights(
         engine_count=1, policy=policy, scoring=ScoringWindow(stop_s=2400), drops_refused=True
     )
     simulation = ShardSimulation(tmp_path / "tenants.jsonl", settings, 0)
-    simulation.shard.policy.set_tenants({"heavy": TenantSettings(weight=3)})
+    simulation.shard.pools.first.policy.set_tenants({"heavy": TenantSettings(weight=3)})
     service_s = dict.fromkeys(tenant_calls, 0.0)
     for outcome in simulation.run().outcomes:
         if (outcome.finish_s or 0) > 600:

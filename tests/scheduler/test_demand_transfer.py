@@ -14,6 +14,19 @@ from plas.scheduler.resize.slot_guard import SlotGuard
 DESIRED_ENGINE_COUNT = 24.0
 
 
+class OnePool:
+    """Stands for both a shard's pools and its only pool."""
+
+    def __init__(self, changes):
+        self.policy = SimpleNamespace(add_demand=changes.append)
+
+    def __iter__(self):
+        yield self
+
+    def get_served(self, model):
+        return self
+
+
 @settings(derandomize=True)
 @given(st.integers(1, 5), st.integers(1, 5), st.sets(st.floats(0, 1), max_size=5))
 def test_each_shard_ends_with_the_demand_of_its_slots(source_count, target_count, steps):
@@ -21,7 +34,7 @@ def test_each_shard_ends_with_the_demand_of_its_slots(source_count, target_count
     cache = slots.SlotMapCache(initial)
     changes = [[] for _ in range(max(source_count, target_count))]
     transfers = [
-        DemandTransfer(SlotGuard((0, shard), cache), SimpleNamespace(add_demand=items.append))
+        DemandTransfer(SlotGuard((0, shard), cache), OnePool(items))
         for shard, items in enumerate(changes)
     ]
     assert changes == [[] if shard < source_count else [0] for shard in range(len(changes))]

@@ -86,10 +86,10 @@ def test_takeover_rejects_no_program_while_the_hosts_attach(harness):
 
 
 def test_takeover_waits_for_the_hosts_even_if_the_log_names_no_model(harness):
-    harness.shard.hosts.model = ""
+    harness.shard.pools.first.model = ""
     harness.get_usage_records()
     harness.fail_over()
-    assert harness.shard.hosts.model == ""
+    assert harness.shard.pools.first.model == ""
     assert harness.submit("c0")[0].call.status == "waiting"
 
 

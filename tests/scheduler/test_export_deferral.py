@@ -22,7 +22,7 @@ def harness(build_harness):
 def renew_deferral(harness, duration_s):
     [program] = harness.shard.programs.live.values()
     for _ in range(duration_s):
-        harness.shard.lifecycle.runnable_calls.defer_calls(program)
+        harness.shard.lifecycle.defer_calls(program)
         harness.advance(1, harness.host)
 
 

@@ -62,10 +62,10 @@ def test_session_continues_in_a_successor_that_inherits_the_engine(harness):
     harness.restart()
     assert submit(harness, "q", "c1", ends_program=True, **session).program_id == "p"
     harness.host.complete_next()
-    added_programs, add_program = [], harness.shard.policy.add_program
-    harness.shard.policy.add_program = lambda program, now: (
-        added_programs.append((program.program_id, program.last_engine))
-        or add_program(program, now)
+    added_programs, add_program = [], harness.shard.pools.first.policy.add_program
+    harness.shard.pools.first.policy.add_program = lambda program, member, now: (
+        added_programs.append((program.program_id, member.last_engine))
+        or add_program(program, member, now)
     )
     submit(harness, "r", "c2", **session)
     assert submit(harness, "s", "c3", **session).program_id == "r"

@@ -174,8 +174,10 @@ def test_reload_reaches_the_shard_and_its_policy(store):
         server, connection, _ = start_server(store)
         received_settings, tenants = [], {"tenant": TenantSettings(weight=3)}
         shard = server.shards[0]
-        shard.tenant_limits.replace_settings = lambda *fields: received_settings.append(fields[:2])
-        shard.policy.set_tenants = received_settings.append
+        shard.pools.first.tenant_limits.replace_settings = lambda *fields: received_settings.append(
+            fields[:2]
+        )
+        shard.pools.first.policy.set_tenants = received_settings.append
         server.apply_config(build_config(limits=Limits(context_tokens=50), tenants=tenants))
         server.receive_messages(connection, [build_submit(1)])
         await wait_until(lambda: connection.error_codes == {1: "context_limit_exceeded"})

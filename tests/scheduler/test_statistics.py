@@ -5,8 +5,8 @@ import pytest
 from plas.gateway.operations.shard_states import compute_utilization
 from plas.protocol import calls
 from plas.protocol.routing import build_program_key
-from plas.scheduler.core import statistics
 from plas.scheduler.core.state import Program
+from plas.scheduler.pools import statistics
 from plas.scheduler.server.stats_reply import build_stats
 
 
@@ -23,7 +23,9 @@ def run_call(harness, call_id):
 
 def reject_program(harness, tenant):
     program = Program(build_program_key(tenant, "p"), tenant, "p", harness.now, harness.now)
-    harness.shard.statistics.record_rejection(program, "backlog", harness.now)
+    harness.shard.statistics.record_rejection(
+        program, harness.shard.pools.first.statistics, "backlog", harness.now
+    )
 
 
 @pytest.mark.parametrize("is_finished", [False, True])
@@ -61,8 +63,8 @@ def test_utilization_refers_to_the_engines_of_its_window(harness, service_s, exp
     """Three of four engines have just left. A report can include work from before the window."""
     harness.restart()
     harness.now += 10
-    harness.shard.statistics.tick(harness.now, 4.0)
-    harness.shard.counters.service_us += service_s * 1_000_000
+    harness.shard.pools.first.statistics.tick(harness.now, 4.0)
+    harness.shard.pools.first.counters.service_us += service_s * 1_000_000
     assert compute_utilization([read_stats(harness)]) == pytest.approx(expected, rel=0.05)
 
 

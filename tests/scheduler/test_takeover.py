@@ -81,7 +81,7 @@ def test_old_tokens_in_a_snapshot_do_not_restart_the_wait(harness):
 @pytest.mark.parametrize("log_limits", [None, LogLimits(compaction_interval_s=1.0)])
 def test_next_owner_gets_the_policys_measurements(build_harness, log_limits):
     def get_scale():
-        return msgspec.msgpack.decode(harness.shard.policy.save_state())["scale"][:2]
+        return msgspec.msgpack.decode(harness.shard.pools.first.policy.save_state())["scale"][:2]
 
     harness = build_harness(log_limits=log_limits)
     initial_scale = get_scale()

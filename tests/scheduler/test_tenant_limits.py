@@ -43,7 +43,7 @@ def test_shard_enforces_its_share_of_a_limit_on_concurrent_programs(policy_name)
     assert start_program(harness) is start_program(harness) is None
     admitted_id = harness.program_id
     assert start_program(harness)
-    assert harness.shard.tenant_limits.check_new_program("other", harness.now) is None
+    assert harness.shard.pools.first.tenant_limits.check_new_program("other", harness.now) is None
     harness.program_id = admitted_id
     harness.send(calls.CancelCall, "a")
     assert start_program(harness) is None

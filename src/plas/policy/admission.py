@@ -61,7 +61,6 @@ class Admission:
         if now < self._contended_at + RESERVE_DURATION_S:
             reserved_share = ratio_to_mean**USAGE_EXPONENT * self._compute_reserved_share()
         if not must_yield and self._has_capacity(tenant, heaviest_share, reserved_share, is_retry):
-            tenants.record_admission(tenant, is_retry)
             return None
         if not is_retry:
             tenants.record_rejection(tenant)

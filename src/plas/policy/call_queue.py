@@ -43,7 +43,7 @@ class CallQueue:
     def add_call(
         self, call: OpenCall, priority_class: PriorityClass, cost_us: int, key: float
     ) -> None:
-        state = get_program_state(call.program)
+        state = get_program_state(call.member)
         state.tenant.waiting_us += cost_us
         self.call_count += 1
         call.policy_state = QueueEntry(priority_class, cost_us)
@@ -80,7 +80,7 @@ class CallQueue:
 
     def remove_call(self, call: OpenCall) -> QueueEntry:
         entry = _get_entry(call)
-        state = get_program_state(call.program)
+        state = get_program_state(call.member)
         state.tenant.waiting_us -= entry.cost_us
         self.call_count -= 1
         self.require_promotion(call)
@@ -114,7 +114,7 @@ class CallQueue:
         the cost of one slot. Its fan-outs could otherwise take the whole fleet at top priority.
         """
         while (call := self._not_promoted.peek(now - threshold_s)) is not None:
-            state = get_program_state(call.program)
+            state = get_program_state(call.member)
             if state.next_promotion_at > now and delays_others(state.tenant):
                 self._not_promoted.push(call, now - threshold_s + DISPATCH_WINDOW_S)
                 continue

@@ -7,7 +7,7 @@ import msgspec
 
 from plas.policy.engines import EngineLoad, EnginePool
 from plas.policy.tenants import Tenant
-from plas.policy.views import OpenCall, Program
+from plas.policy.views import OpenCall, PoolMember, Program
 from plas.protocol.priority import FOREGROUND, PriorityClass
 from plas.protocol.segments import SEGMENT_BYTES
 
@@ -18,11 +18,12 @@ MAX_RETURN_SHARE = 0.2
 
 
 class ProgramState(msgspec.Struct, gc=False, eq=False):
-    """A program's `policy_state`."""
+    """A `PoolMember.policy_state`."""
 
     tenant: Tenant
     counted_service_us: int
-    """The attained service that the measurements include."""
+    counted_total_us: int
+    """The service in this model, and in all models, that the measurements include."""
     loads: list[EngineLoad] = []
     """The engines that hold one of its contexts, as far as they have reported."""
     last_load: EngineLoad | None = None
@@ -52,9 +53,9 @@ class Binding(msgspec.Struct, gc=False):
     expires_at: float = 0.0
 
 
-def get_program_state(program: Program) -> ProgramState:
-    assert isinstance(program.policy_state, ProgramState)
-    return program.policy_state
+def get_program_state(member: PoolMember) -> ProgramState:
+    assert isinstance(member.policy_state, ProgramState)
+    return member.policy_state
 
 
 def get_binding(call: OpenCall) -> Binding:
@@ -90,23 +91,24 @@ class ContextTracker:
         self._branch_returns = _ReturnRate()
         self._successors = _ReturnRate()
 
-    def add_program(self, program: Program, tenant: Tenant) -> None:
-        program.policy_state = state = ProgramState(tenant, program.attained_service_us)
-        self._states[program.tenant, program.program_id] = state
-        self._successors.return_count += bool(program.last_engine and not state.counted_service_us)
+    def add_program(self, program: Program, member: PoolMember, tenant: Tenant) -> None:
+        counted_total_us = program.attained_service_us if member.service_us else 0
+        member.policy_state = state = ProgramState(tenant, member.service_us, counted_total_us)
+        self._states[member.tenant, member.program_id] = state
+        self._successors.return_count += bool(member.last_engine and not member.service_us)
 
-    def remove_program(self, program: Program) -> list[EngineLoad]:
-        """Return the engines that should release the contexts of `program`."""
-        state = self._states.pop((program.tenant, program.program_id))
-        program.policy_state = None
+    def remove_program(self, program: Program, member: PoolMember) -> list[EngineLoad]:
+        """Return the engines that should release the contexts of `member`."""
+        state = self._states.pop((member.tenant, member.program_id))
+        member.policy_state = None
         self.deactivate(state)
         return self._successors.abandon_contexts(state) if program.has_ended else state.loads
 
     def find_cached_engine(self, call: OpenCall) -> EngineLoad | None:
-        state = get_program_state(call.program)
+        state = get_program_state(call.member)
         if state.last_load is None:
             # The program is a successor, has been idle, or was served by the shard's last owner.
-            return self._pool.by_name.get(call.program.last_engine)
+            return self._pool.by_name.get(call.member.last_engine)
         if not call.parent_tokens:
             return None
         load = state.branch_loads.get(call.record.parent or "", state.last_load)
@@ -137,7 +139,7 @@ class ContextTracker:
         deadline_weight: float = 0.0,
         prefill_us: int = 0,
     ) -> None:
-        state = get_program_state(call.program)
+        state = get_program_state(call.member)
         if call.record.parent == state.abandoned_call_id:
             state.abandoned_call_id = ""
             self._branch_returns.return_count += 1
@@ -160,7 +162,7 @@ class ContextTracker:
 
     def release_call(self, call: OpenCall, shared_tokens: int, now: float) -> EngineLoad:
         """Unbind `call`. The context of a program's last call stays active for `idle_grace_s`."""
-        state = get_program_state(call.program)
+        state = get_program_state(call.member)
         binding = get_binding(call)
         call.policy_state = None
         state.bound_count -= 1

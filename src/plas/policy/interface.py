@@ -1,4 +1,4 @@
-"""What a shard requires of a scheduling policy: admission and placement.
+"""What a shard requires of the scheduling policy of one model: admission and placement.
 
 The shard owns durability, accounting and failure handling. A policy keeps only soft state, which
 it rebuilds from `add_engine`, `add_program`, `adopt_call` and `enqueue_call` after a takeover.
@@ -8,7 +8,7 @@ Its measurements come back through `restore_state`. Times are model seconds.
 from collections.abc import Callable, Mapping
 from typing import Literal, NamedTuple, Protocol
 
-from plas.policy.views import EngineHandle, OpenCall, Program
+from plas.policy.views import EngineHandle, OpenCall, PoolMember, Program
 from plas.protocol.engines import EngineCommand, EngineStatus, Finished
 from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
 from plas.protocol.settings import Limits, PolicySettings, TenantSettings
@@ -52,9 +52,12 @@ class Policy(Protocol):
     def update_engine(self, engine: EngineHandle, status: EngineStatus, now: float) -> None: ...
 
     def check_admission(self, tenant: str, is_retry: bool, now: float) -> Rejection | None:
-        """Return None to admit a new program. `is_retry` says that it was rejected before."""
+        """Return None to accept a new program. `is_retry` says that it was rejected before."""
 
-    def check_call(self, program: Program, prompt_tokens: int, now: float) -> float | None:
+    def record_admission(self, tenant: str, is_retry: bool) -> None:
+        """Every model that the new program is expected to use has accepted it."""
+
+    def check_call(self, member: PoolMember, prompt_tokens: int, now: float) -> float | None:
         """Return None to admit a further call of an admitted program, or else the retry delay.
 
         `prompt_tokens` lacks the outputs of the calls that the call extends and that are not final.
@@ -66,17 +69,14 @@ class Policy(Protocol):
     def apply_limits(self) -> None:
         """A reload has set the fields of the `Limits` with which the policy was created."""
 
-    def add_program(self, program: Program, now: float) -> None:
-        """The program became live: it was admitted, taken over, or has returned from idle."""
+    def add_program(self, program: Program, member: PoolMember, now: float) -> None:
+        """The program has its first call in this model, was taken over, or returns from idle."""
 
-    def remove_program(self, program: Program, now: float) -> None:
+    def remove_program(self, program: Program, member: PoolMember, now: float) -> None:
         """The program finished or went idle. It has no queued or bound call."""
 
     def enqueue_call(self, call: OpenCall, now: float) -> None:
         """The call is runnable. The policy calls `start_attempt` for it, now or later."""
-
-    def compute_priority(self, call: OpenCall, now: float) -> Priority:
-        """Return the priority of a call that the shard itself binds to a guest engine."""
 
     def adopt_call(self, call: OpenCall, engine: EngineHandle, now: float) -> None:
         """The call was bound by an earlier owner. `engine` can be draining, and so removed."""

@@ -45,13 +45,9 @@ class LoadMonitor:
         self.admission.max_queue_load = parameters.max_queue_load
         self.slowdown_target = parameters.compute_slowdown_target(self._relaxation)
 
-    def add_service(
-        self, tenant: Tenant, earlier_us: int, attained_us: int, priority_class: PriorityClass
-    ) -> None:
-        """Record that a program's attained service has risen from `earlier_us` to `attained_us`."""
-        self.scale.add_service(earlier_us, attained_us)
-        self.demand.service_us += attained_us - earlier_us
-        tenant.add_service(attained_us - earlier_us, priority_class)
+    def add_service(self, tenant: Tenant, service_us: int, priority_class: PriorityClass) -> None:
+        self.demand.service_us += service_us
+        tenant.add_service(service_us, priority_class)
 
     def measure_load(self, overflow_us: float, now: float) -> None:
         """`overflow_us` is the cost of promoting the bound calls that exceed their caches."""

@@ -26,7 +26,7 @@ An engine that holds only a few contexts needs that headroom for those which are
 
 def _follows_siblings(call: OpenCall, load: EngineLoad) -> bool:
     """Return whether siblings pin its context on `load`, so that pausing it would free little."""
-    sibling_count = get_program_state(call.program).bound_count
+    sibling_count = get_program_state(call.member).bound_count
     new_tokens = sibling_count * (call.prompt_tokens - call.parent_tokens)
     return sibling_count > 0 and new_tokens <= PAUSE_RANGE * load.spec.cache_tokens
 

@@ -32,7 +32,7 @@ from plas.policy.promotion import (
 )
 from plas.policy.slots import ActiveSlots, count_slots
 from plas.policy.tiers import TieredPlacement
-from plas.policy.views import EngineHandle, OpenCall, Program
+from plas.policy.views import EngineHandle, OpenCall, PoolMember, Program
 from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.engines import EngineSpec, EngineStatus, Finished, ReleaseContext
 from plas.protocol.priority import (
@@ -102,44 +102,46 @@ class PlasPolicy:
         state = self._tenants.ensure_tenant(tenant)
         rejection = self._slots.check_new_program(state, now)
         rejection = rejection or self._admission.check_new_program(state, is_retry, now)
-        if rejection is None:
-            self._monitor.demand.admitted_count += 1
-        elif not is_retry:
+        if rejection is not None and not is_retry:
             self._monitor.demand.rejected_count += 1
         return rejection
 
-    def check_call(self, program: Program, prompt_tokens: int, now: float) -> float | None:
-        state = None if program.policy_state is None else get_program_state(program)
+    def record_admission(self, tenant: str, is_retry: bool) -> None:
+        self._tenants.record_admission(self._tenants.ensure_tenant(tenant), is_retry)
+        self._monitor.demand.admitted_count += 1
+
+    def check_call(self, member: PoolMember, prompt_tokens: int, now: float) -> float | None:
+        state = None if member.policy_state is None else get_program_state(member)
         if state is None or not state.call_count:
-            if state is not None and not program.open_calls:
+            if state is not None and not member.open_call_count:
                 state.max_slot_count = 1.0
-            return self._slots.check_call(program.tenant)
+            return self._slots.check_call(member.tenant)
         slot_count = count_slots(min(prompt_tokens, self._limits.context_tokens))
         if slot_count <= state.max_slot_count:
             return None
-        if (retry_after_s := self._slots.check_call(program.tenant)) is None:
-            self._raise_slots(program, slot_count)  # The call can wait for its dependencies.
+        if (retry_after_s := self._slots.check_call(member.tenant)) is None:
+            self._raise_slots(member, slot_count)  # The call can wait for its dependencies.
         return retry_after_s
 
-    def add_program(self, program: Program, now: float) -> None:
-        tenant = self._tenants.ensure_tenant(program.tenant)
+    def add_program(self, program: Program, member: PoolMember, now: float) -> None:
+        tenant = self._tenants.ensure_tenant(member.tenant)
         tenant.program_count += 1
-        self._contexts.add_program(program, tenant)
-        if program.attained_service_us and self._monitor.scale.scale_us == math.inf:
+        self._contexts.add_program(program, member, tenant)
+        if member.service_us and self._monitor.scale.scale_us == math.inf:
             self._monitor.scale.add_restored_program(program.attained_service_us)
 
-    def remove_program(self, program: Program, now: float) -> None:
-        state = get_program_state(program)
+    def remove_program(self, program: Program, member: PoolMember, now: float) -> None:
+        state = get_program_state(member)
         state.tenant.program_count -= 1
-        self._release_contexts(program, self._contexts.remove_program(program), state.prefix)
+        self._release_contexts(member, self._contexts.remove_program(program, member), state.prefix)
 
     def enqueue_call(self, call: OpenCall, now: float) -> None:
-        program = call.program
+        member = call.member
         state = self._add_call(call)
         is_restart = len(call.record.depends_on) > 1 or not call.parent_tokens
-        if is_restart and state.branch_loads and len(program.open_calls) == 1:
-            self._release_contexts(program, self._contexts.abandon_contexts(state), call.prompt)
-        priority = self.compute_priority(call, now)
+        if is_restart and state.branch_loads and member.open_call_count == 1:
+            self._release_contexts(member, self._contexts.abandon_contexts(state), call.prompt)
+        priority = self._compute_priority(call, now)
         priority_class = priority.get_class()
         is_short = priority_class is FOREGROUND and call.prompt_tokens < SHORT_PREFILL_TOKENS
         load = cached = self._contexts.find_cached_engine(call)
@@ -159,28 +161,28 @@ class PlasPolicy:
             self._queue.require_promotion(call)
         elif cached is not None and priority_class is BACKGROUND and state.call_count == 1:
             # Its context would be evicted before it resumes, after displacing others.
-            self._release_contexts(program, [cached], frees_host=False)
+            self._release_contexts(member, [cached], frees_host=False)
 
     def adopt_call(self, call: OpenCall, engine: EngineHandle, now: float) -> None:
         self._add_call(call)
-        priority_class = self.compute_priority(call, now).get_class()
+        priority_class = self._compute_priority(call, now).get_class()
         self._contexts.bind_call(call, self._pool.get_load(engine), priority_class)
 
     def release_call(
         self, call: OpenCall, engine: EngineHandle | None, report: Finished | None, now: float
     ) -> None:
-        program = call.program
-        state = get_program_state(program)
+        member = call.member
+        state = get_program_state(member)
         state.call_count -= 1
         self._pool.call_count -= 1
         self._pool.prompt_tokens -= call.prompt_tokens
         if not state.call_count:
-            self._slots.remove_program(program.tenant, state.max_slot_count)
+            self._slots.remove_program(member.tenant, state.max_slot_count)
         if engine is None:
             self._queue.remove_call(call)
             state.next_promotion_at = min(state.next_promotion_at, now)
             return
-        self._count_service(program, get_binding(call).priority_class)
+        self._count_service(call)
         if report is not None and report.prefill_tokens and not state.branch_loads:
             self._discount_recompute(call, engine, report)
         # What a call without a parent has found in the cache belongs to other programs too.
@@ -262,42 +264,43 @@ class PlasPolicy:
         self._admission.total_speed = self._promotions.costs.total_speed
         self._next_schedule_at = now
 
-    def _raise_slots(self, program: Program, slot_count: float) -> None:
-        """Make `program`, which has a queued or bound call, take at least `slot_count` slots."""
-        state = get_program_state(program)
+    def _raise_slots(self, member: PoolMember, slot_count: float) -> None:
+        """Make `member`, which has a queued or bound call, take at least `slot_count` slots."""
+        state = get_program_state(member)
         if slot_count > state.max_slot_count:
-            self._slots.add_slots(program.tenant, slot_count - state.max_slot_count)
+            self._slots.add_slots(member.tenant, slot_count - state.max_slot_count)
             state.max_slot_count = slot_count
 
     def _add_call(self, call: OpenCall) -> ProgramState:
-        state = get_program_state(call.program)
+        state = get_program_state(call.member)
         self._contexts.deactivate(state)
         if not state.call_count:
-            self._slots.add_program(call.program.tenant, state.max_slot_count)
+            self._slots.add_program(call.member.tenant, state.max_slot_count)
         state.call_count += 1
-        self._raise_slots(call.program, count_slots(call.prompt_tokens + call.record.output_tokens))
+        self._raise_slots(call.member, count_slots(call.prompt_tokens + call.record.output_tokens))
         self._pool.call_count += 1
         self._pool.prompt_tokens += call.prompt_tokens
         return state
 
-    def compute_priority(self, call: OpenCall, now: float) -> Priority:
+    def _compute_priority(self, call: OpenCall, now: float) -> Priority:
         target = self._monitor.slowdown_target
-        scale_us = self._monitor.scale.scale_us * get_program_state(call.program).tenant.scale_ratio
+        scale_us = self._monitor.scale.scale_us * get_program_state(call.member).tenant.scale_ratio
         return compute_priority(call, target, scale_us, self._overdue_wait_s, now)
 
     def _update_priority(self, call: OpenCall, queued_class: PriorityClass, now: float) -> Priority:
         """Return the priority of a queued call, which never returns to the foreground."""
         if queued_class is BACKGROUND:
             return BACKGROUND_PRIORITY
-        return self.compute_priority(call, now)
+        return self._compute_priority(call, now)
 
-    def _count_service(self, program: Program, priority_class: PriorityClass) -> None:
-        state = get_program_state(program)
-        attained_us = program.attained_service_us
-        self._monitor.add_service(
-            state.tenant, state.counted_service_us, attained_us, priority_class
-        )
-        state.counted_service_us = attained_us
+    def _count_service(self, call: OpenCall) -> None:
+        """Load counts this model's service. The scale, like priority, counts that of all models."""
+        state = get_program_state(call.member)
+        service_us, total_us = call.member.service_us, call.program.attained_service_us
+        new_us = service_us - state.counted_service_us
+        self._monitor.add_service(state.tenant, new_us, get_binding(call).priority_class)
+        self._monitor.scale.add_service(state.counted_total_us, total_us, new_us)
+        state.counted_service_us, state.counted_total_us = service_us, total_us
 
     def _discount_recompute(self, call: OpenCall, engine: EngineHandle, report: Finished) -> None:
         """Exclude from the demand the context that a program recomputes after it has moved here."""
@@ -308,7 +311,7 @@ class PlasPolicy:
     def _handle_incomplete_attempt(
         self, call: OpenCall, report: Finished | None, now: float
     ) -> None:
-        state = get_program_state(call.program)
+        state = get_program_state(call.member)
         timed_out_from = now - self._settings.promotion_threshold_s
         if report is not None and report.finish_reason == WAIT_TIMEOUT_CAUSE:
             # The engine's clock can run at another rate than the shard's.
@@ -325,7 +328,7 @@ class PlasPolicy:
 
     def _release_contexts(
         self,
-        program: Program,
+        member: PoolMember,
         loads: list[EngineLoad],
         kept_prompt: bytes = b"",
         frees_host: bool = True,
@@ -333,14 +336,14 @@ class PlasPolicy:
         for load in loads:
             if load.is_usable:
                 command = ReleaseContext(
-                    load.spec.engine, program.tenant, program.program_id, kept_prompt, frees_host
+                    load.spec.engine, member.tenant, member.program_id, kept_prompt, frees_host
                 )
                 self._dispatcher.send_command(load.handle, command)
 
     def _queue_call(self, call: OpenCall, priority_class: PriorityClass, key: float) -> None:
         spec = load.spec if (load := self._pool.least_loaded) else ASSUMED_SPEC
         # The siblings of a fan-out share one recompute of their parent's context.
-        shared_tokens = call.parent_tokens if call.program.scheduled_count > 1 else 0
+        shared_tokens = call.parent_tokens if call.member.scheduled_count > 1 else 0
         cost_us = estimate_promotion_us(spec, call.prompt_tokens, shared_tokens)
         self._queue.add_call(call, priority_class, int(cost_us), key)
 
@@ -355,7 +358,7 @@ class PlasPolicy:
             cached = self._contexts.find_cached_engine(call)
             load = self._placement.select_for_promotion(call, cached, free_before)
             load.promotions_end_at = max(load.promotions_end_at, now) + cost_s / load.spec.speed
-            get_program_state(call.program).promoted_at = now
+            get_program_state(call.member).promoted_at = now
             entry = self._queue.remove_call(call)
             priority = self._update_priority(call, entry.priority_class, now)
             overdue_in_s = max(call.wait_started_at + self._overdue_wait_s - now, 0.0)

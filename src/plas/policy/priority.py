@@ -37,7 +37,8 @@ class ServiceScale:
     def __init__(self, foreground_share: float) -> None:
         self.scale_us = math.inf
         self.mean_us = 0.0
-        """The mean service of recent programs."""
+        """The mean service that this model has given to recent programs."""
+        self._total_us = self._other_models_us = 0.0
         self.foreground_share = foreground_share
         self._differences = [0.0] * (len(BIN_BOUNDS_US) + 1)
         """The sum up to an index is the number of recent programs that have passed that bound."""
@@ -56,8 +57,13 @@ class ServiceScale:
         indexes = range(len(self._differences))
         self._differences = [saved.differences.get(index, 0.0) for index in indexes]
 
-    def add_service(self, earlier_us: int, attained_us: int) -> None:
-        """Record that a program's attained service has risen from `earlier_us` to `attained_us`."""
+    def add_service(self, earlier_us: int, attained_us: int, own_us: int) -> None:
+        """Record that a program's attained service has risen from `earlier_us` to `attained_us`.
+
+        This model has given `own_us` of the difference.
+        """
+        self._total_us += attained_us - earlier_us
+        self._other_models_us += attained_us - earlier_us - own_us
         self._differences[bisect(BIN_BOUNDS_US, float(earlier_us))] += 1
         self._differences[bisect(BIN_BOUNDS_US, float(attained_us))] -= 1
 
@@ -65,6 +71,8 @@ class ServiceScale:
         """Recompute `scale_us`, and multiply the weight of all records so far by `decay`."""
         counts = list(accumulate(self._differences))[:-1]
         self._differences = [decay * difference for difference in self._differences]
+        self._total_us *= decay
+        self._other_models_us *= decay
         restored_us, self._restored_us = sorted(self._restored_us), []
         if not counts[0]:
             if restored_us:
@@ -75,10 +83,11 @@ class ServiceScale:
         last_index = len(counts) - 1
         quantile_index = bisect(totals, self.foreground_share * totals[-1], hi=last_index)
         median_index = bisect(counts, -counts[0] / 2, hi=last_index, key=neg)
-        self.mean_us = totals[-1] * (2 ** (1 / BINS_PER_DOUBLING) - 1) / counts[0]
+        mean_total_us = totals[-1] * (2 ** (1 / BINS_PER_DOUBLING) - 1) / counts[0]
+        self.mean_us = mean_total_us * (1 - self._other_models_us / max(self._total_us, 1.0))
         median_us = BIN_BOUNDS_US[median_index]
         # Among programs of similar length, only recomputes would take one beyond the scale.
-        similarity = min(median_us / self.mean_us, 1)
+        similarity = min(median_us / mean_total_us, 1)
         median_ratio = MEDIAN_RATIO * max(2 * similarity**2, 1)
         self.scale_us = max(BIN_BOUNDS_US[quantile_index], median_ratio * median_us)
 

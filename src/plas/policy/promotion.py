@@ -158,7 +158,7 @@ class PromotionCosts:
 
 
 def _get_program_wait_start(call: OpenCall) -> float:
-    promoted_at = get_program_state(call.program).promoted_at
+    promoted_at = get_program_state(call.member).promoted_at
     return max(call.wait_started_at, promoted_at)
 
 

@@ -1,6 +1,6 @@
 """The parts of a shard's state that a policy reads. Times are model seconds.
 
-Each view has a `policy_state`, which belongs to the policy and which the shard never reads.
+A `policy_state` belongs to the policy, and the shard never reads it.
 A policy narrows it to its own type.
 """
 
@@ -18,24 +18,35 @@ class EngineHandle(Protocol):
 
 
 class Program(Protocol):
+    """A program's totals over all models, from which its priority follows."""
+
     tenant: str
-    program_id: str
     admitted_at: float
     last_active_at: float
     attained_service_us: int
     """The work that engines have reported for the program."""
     delay_s: float
     """How much longer the program's final calls took than they would have alone."""
-    last_engine: str
-    """The name of the engine of the latest attempt, which survives a takeover."""
-    scheduled_count: int
-    """The number of calls that the policy has queued or bound."""
     has_ended: bool
     """Whether the gateway has inferred its end. A successor can still continue its context."""
-    policy_state: object
 
     @property
     def open_calls(self) -> Collection[str]: ...
+
+
+class PoolMember(Protocol):
+    """A program's state in the policy's own model."""
+
+    tenant: str
+    program_id: str
+    service_us: int
+    """This model's share of `Program.attained_service_us`."""
+    last_engine: str
+    """The name of the engine of the latest attempt, which survives a takeover."""
+    open_call_count: int
+    scheduled_count: int
+    """The number of calls that the policy has queued or bound."""
+    policy_state: object
 
 
 class CallRecord(Protocol):
@@ -64,6 +75,9 @@ class OpenCall(Protocol):
 
     @property
     def program(self) -> Program: ...
+
+    @property
+    def member(self) -> PoolMember: ...
 
     @property
     def record(self) -> CallRecord: ...

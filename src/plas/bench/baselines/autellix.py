@@ -5,7 +5,7 @@ import msgspec
 from plas.bench.baselines.base import BaselinePolicy
 from plas.engine.simulated.policies.fcfs import read_parameters
 from plas.policy.interface import Dispatcher
-from plas.policy.views import EngineHandle, OpenCall, Program
+from plas.policy.views import EngineHandle, OpenCall, PoolMember, Program
 from plas.protocol.engines import Finished
 from plas.protocol.priority import Priority
 from plas.protocol.settings import Limits, PolicySettings
@@ -22,9 +22,9 @@ class _ProgramState(msgspec.Struct, gc=False):
     """Of its completed calls. The ratio promotion compares it with the program's service."""
 
 
-def _get_state(program: Program) -> _ProgramState:
-    assert isinstance(program.policy_state, _ProgramState)
-    return program.policy_state
+def _get_state(member: PoolMember) -> _ProgramState:
+    assert isinstance(member.policy_state, _ProgramState)
+    return member.policy_state
 
 
 class PinnedRoutingPolicy(BaselinePolicy):
@@ -32,19 +32,19 @@ class PinnedRoutingPolicy(BaselinePolicy):
         super().__init__(settings, limits, dispatcher)
         self._parameters = read_parameters(settings, PinnedRoutingParameters)
 
-    def add_program(self, program: Program, now: float) -> None:
-        super().add_program(program, now)
-        program.policy_state = _ProgramState(program.last_engine)
+    def add_program(self, program: Program, member: PoolMember, now: float) -> None:
+        super().add_program(program, member, now)
+        member.policy_state = _ProgramState(member.last_engine)
 
     def release_call(
         self, call: OpenCall, engine: EngineHandle | None, report: Finished | None, now: float
     ) -> None:
         super().release_call(call, engine, report, now)
         if report is not None:
-            _get_state(call.program).wait_s += report.queue_s
+            _get_state(call.member).wait_s += report.queue_s
 
     def _route_call(self, call: OpenCall, now: float) -> None:
-        state = _get_state(call.program)
+        state = _get_state(call.member)
         if call.prompt_tokens <= self._parameters.max_unpinned_tokens:
             load = self._find_least_loaded()
         else:

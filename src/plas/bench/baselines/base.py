@@ -8,7 +8,7 @@ from operator import attrgetter
 import msgspec
 
 from plas.policy.interface import Dispatcher, Rejection
-from plas.policy.views import EngineHandle, OpenCall, Program
+from plas.policy.views import EngineHandle, OpenCall, PoolMember, Program
 from plas.protocol.engines import EngineStatus, Finished
 from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
 from plas.protocol.settings import Limits, PolicySettings, TenantSettings
@@ -59,21 +59,21 @@ class BaselinePolicy(ABC):
         program_limit = self._limits.live_programs_per_engine * max(len(self._loads), 1)
         return PROGRAM_LIMIT_REJECTION if self._program_count >= program_limit else None
 
-    def add_program(self, program: Program, now: float) -> None:
+    def record_admission(self, tenant: str, is_retry: bool) -> None:
+        return
+
+    def add_program(self, program: Program, member: PoolMember, now: float) -> None:
         self._program_count += 1
 
-    def remove_program(self, program: Program, now: float) -> None:
+    def remove_program(self, program: Program, member: PoolMember, now: float) -> None:
         self._program_count -= 1
-        program.policy_state = None
+        member.policy_state = None
 
     def enqueue_call(self, call: OpenCall, now: float) -> None:
         if self._loads:
             self._route_call(call, now)
         else:
             self._calls_without_engine[call] = None
-
-    def compute_priority(self, call: OpenCall, now: float) -> Priority:
-        return BACKGROUND_PRIORITY
 
     def adopt_call(self, call: OpenCall, engine: EngineHandle, now: float) -> None:
         if engine in self._loads:
@@ -93,7 +93,7 @@ class BaselinePolicy(ABC):
             for call in calls:
                 self._route_call(call, now)
 
-    def check_call(self, program: Program, prompt_tokens: int, now: float) -> float | None:
+    def check_call(self, member: PoolMember, prompt_tokens: int, now: float) -> float | None:
         return None
 
     def save_state(self) -> bytes:
@@ -136,7 +136,7 @@ class BaselinePolicy(ABC):
             loads = (load for load in self._loads.values() if _can_hold(load.handle, call))
             engine = min(loads, key=get_call_count, default=self._loads[engine]).handle
         self._loads[engine].call_count += 1
-        cached_tokens = call.parent_tokens if call.program.last_engine == engine.spec.name else 0
+        cached_tokens = call.parent_tokens if call.member.last_engine == engine.spec.name else 0
         prefill_us = engine.spec.cost_model.compute_prefill_us(
             cached_tokens, call.prompt_tokens - cached_tokens
         )

@@ -49,7 +49,7 @@ class CacheAwarePolicy(BaselinePolicy):
 
     def _match_prefix(self, call: OpenCall) -> tuple[EngineLoad | None, int]:
         if call.parent_tokens:
-            return self._loads_by_name.get(call.program.last_engine), call.parent_tokens
+            return self._loads_by_name.get(call.member.last_engine), call.parent_tokens
         for prefix in reversed(_list_prefixes(call)):
             engine = self._engines_by_prefix.get(prefix)
             if engine is not None and engine in self._loads:

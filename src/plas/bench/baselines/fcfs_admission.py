@@ -32,7 +32,7 @@ class StickyAdmissionPolicy(WorkingSetPolicy):
         return super().check_admission(tenant, is_retry, now)
 
     def _route_call(self, call: OpenCall, now: float) -> None:
-        context = get_context(call.program)
+        context = get_context(call.member)
         resize_context(context, call)
         if context.working_set is None:
             self._restore_assignment(context)

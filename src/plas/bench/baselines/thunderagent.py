@@ -15,7 +15,7 @@ from plas.bench.baselines.working_set import (
 )
 from plas.engine.simulated.policies.fcfs import read_parameters
 from plas.policy.interface import Dispatcher
-from plas.policy.views import EngineHandle, OpenCall, Program
+from plas.policy.views import EngineHandle, OpenCall, PoolMember, Program
 from plas.protocol.engines import Finished
 from plas.protocol.settings import Limits, PolicySettings, PositiveFloat
 
@@ -64,15 +64,15 @@ class ThunderAgentPolicy(WorkingSetPolicy):
         """The global queue: new programs, and paused ones with or without a waiting call."""
         self._next_pass_at = -math.inf
 
-    def remove_program(self, program: Program, now: float) -> None:
-        self._paused.pop(get_context(program), None)
-        super().remove_program(program, now)
+    def remove_program(self, program: Program, member: PoolMember, now: float) -> None:
+        self._paused.pop(get_context(member), None)
+        super().remove_program(program, member, now)
 
     def release_call(
         self, call: OpenCall, engine: EngineHandle | None, report: Finished | None, now: float
     ) -> None:
         super().release_call(call, engine, report, now)
-        context = get_context(call.program)
+        context = get_context(call.member)
         if context.is_marked and not context.running_count:
             self._pause_program(context)
 
@@ -89,7 +89,7 @@ class ThunderAgentPolicy(WorkingSetPolicy):
                 self._pause_programs(working_set)
 
     def _route_call(self, call: OpenCall, now: float) -> None:
-        context = get_context(call.program)
+        context = get_context(call.member)
         resize_context(context, call)
         if context.working_set is None and context not in self._paused:
             self._restore_assignment(context)
@@ -108,8 +108,8 @@ class ThunderAgentPolicy(WorkingSetPolicy):
         """Return the queue in groups, in the order in which they are resumed."""
         waiting = [context for context in self._paused if context.waiting_calls]
         return [
-            [context for context in waiting if context.program.last_engine],
-            [context for context in waiting if not context.program.last_engine],
+            [context for context in waiting if context.member.last_engine],
+            [context for context in waiting if not context.member.last_engine],
             [context for context in self._paused if not context.waiting_calls],
         ]
 

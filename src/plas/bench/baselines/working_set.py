@@ -6,7 +6,7 @@ import msgspec
 
 from plas.bench.baselines.base import BaselinePolicy
 from plas.policy.interface import Dispatcher
-from plas.policy.views import EngineHandle, OpenCall, Program
+from plas.policy.views import EngineHandle, OpenCall, PoolMember, Program
 from plas.protocol.engines import Finished, ReleaseContext
 from plas.protocol.segments import SEGMENT_BYTES, count_tokens
 from plas.protocol.settings import Limits, PolicySettings
@@ -18,7 +18,7 @@ MAX_SHARED_SEGMENTS = 3
 class Context(msgspec.Struct, gc=False, eq=False):
     """A program's latest context. It counts whether the program is in a call or in a tool."""
 
-    program: Program
+    member: PoolMember
     idle_since: float
     tokens: int = RESERVED_TOKENS_PER_PROGRAM
     prefixes: tuple[tuple[bytes, int], ...] | None = None
@@ -30,9 +30,9 @@ class Context(msgspec.Struct, gc=False, eq=False):
     """Whether it is paused when its calls end."""
 
 
-def get_context(program: Program) -> Context:
-    assert isinstance(program.policy_state, Context)
-    return program.policy_state
+def get_context(member: PoolMember) -> Context:
+    assert isinstance(member.policy_state, Context)
+    return member.policy_state
 
 
 class WorkingSet(msgspec.Struct, gc=False, eq=False):
@@ -101,21 +101,21 @@ class WorkingSetPolicy(BaselinePolicy):
         for context in list(working_set.contexts):
             working_set.remove_context(context)
 
-    def add_program(self, program: Program, now: float) -> None:
-        super().add_program(program, now)
-        program.policy_state = Context(program, now)
+    def add_program(self, program: Program, member: PoolMember, now: float) -> None:
+        super().add_program(program, member, now)
+        member.policy_state = Context(member, now)
 
-    def remove_program(self, program: Program, now: float) -> None:
-        context = get_context(program)
+    def remove_program(self, program: Program, member: PoolMember, now: float) -> None:
+        context = get_context(member)
         if context.working_set is not None:
             if self.releases_finished_contexts:
                 self._release_context(context)
             context.working_set.remove_context(context)
-        super().remove_program(program, now)
+        super().remove_program(program, member, now)
 
     def adopt_call(self, call: OpenCall, engine: EngineHandle, now: float) -> None:
         super().adopt_call(call, engine, now)
-        context = get_context(call.program)
+        context = get_context(call.member)
         context.running_count += 1
         resize_context(context, call)
         if context.working_set is None and not context.waiting_calls:
@@ -125,7 +125,7 @@ class WorkingSetPolicy(BaselinePolicy):
         self, call: OpenCall, engine: EngineHandle | None, report: Finished | None, now: float
     ) -> None:
         super().release_call(call, engine, report, now)
-        context = get_context(call.program)
+        context = get_context(call.member)
         if engine is not None:
             context.running_count -= 1
             context.idle_since = now
@@ -135,19 +135,19 @@ class WorkingSetPolicy(BaselinePolicy):
 
     def _restore_assignment(self, context: Context) -> None:
         """Assign a program that was taken over, or was idle, to its last engine if that exists."""
-        load = self._loads_by_name.get(context.program.last_engine)
+        load = self._loads_by_name.get(context.member.last_engine)
         if load is not None:
             self._working_sets[load.handle].add_context(context)
 
     def _release_context(self, context: Context) -> None:
         assert context.working_set is not None
-        engine, program = context.working_set.engine, context.program
-        command = ReleaseContext(engine.spec.engine, program.tenant, program.program_id)
+        engine, member = context.working_set.engine, context.member
+        command = ReleaseContext(engine.spec.engine, member.tenant, member.program_id)
         self._dispatcher.send_command(engine, command)
 
     def _find_emptiest(self) -> WorkingSet:
         return max(self._working_sets.values(), key=get_free_tokens)
 
     def _start_call(self, call: OpenCall, working_set: WorkingSet, now: float) -> None:
-        get_context(call.program).running_count += 1
+        get_context(call.member).running_count += 1
         self._bind_call(call, working_set.engine, now)

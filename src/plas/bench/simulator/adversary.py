@@ -184,7 +184,7 @@ def run_case(case: Case) -> list[Wait]:
         for index, group in enumerate(case.groups):
             # A preempted call resumes with its output as part of its prompt.
             context_tokens = group.prompt_tokens + group.output_tokens
-            bound_s = simulation.shard.policy.get_worst_case_bound_s(context_tokens)
+            bound_s = simulation.shard.pools.first.policy.get_worst_case_bound_s(context_tokens)
             bounds_s[index] = max(bounds_s[index], bound_s)
 
     with tempfile.TemporaryDirectory() as directory:

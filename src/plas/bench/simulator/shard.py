@@ -93,7 +93,8 @@ class ShardSimulation:
         self._now = end
         while self._takeover_times and self._takeover_times[0] <= end:
             self._takeover_times.popleft()
-            cast(ReplaceablePolicy, self.shard.policy).take_over(self.shard, end)
+            for pool in self.shard.pools:
+                cast(ReplaceablePolicy, pool.policy).take_over(pool, end)
         self._engines.advance(end)
         self._exchange_messages()
 
@@ -131,7 +132,7 @@ class ShardSimulation:
         sample.engine_count = self._engines.count_engines()
         self._timeline.append(sample)
         if (start_s := self._settings.engine_start_s) is not None:
-            desired_count = self.shard.policy.get_desired_engine_count()
+            desired_count = sum(pool.policy.get_desired_engine_count() for pool in self.shard.pools)
             self._engines.follow_demand(desired_count, start_s, self._now)
 
     def _end_run(self) -> None:

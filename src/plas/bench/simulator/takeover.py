@@ -5,8 +5,8 @@ from typing import Any, cast
 from plas.deploy.policies import create_policy
 from plas.policy.interface import Dispatcher, Policy
 from plas.protocol.settings import Limits, PolicySettings
-from plas.scheduler.core.shard import Shard
 from plas.scheduler.core.state import CallPhase
+from plas.scheduler.pools.pool import ModelPool
 
 
 class ReplaceablePolicy:
@@ -19,22 +19,27 @@ class ReplaceablePolicy:
     def __getattr__(self, name: str) -> Any:
         return getattr(self._policy, name)
 
-    def take_over(self, shard: Shard, now: float) -> None:
-        """Give a new policy what a new owner of `shard` would, in the same order."""
+    def take_over(self, pool: ModelPool, now: float) -> None:
+        """Give a new policy what a new owner of the shard would, in the same order."""
         saved_state = self._policy.save_state()
         self._policy = policy = create_policy(*self._arguments)
         policy.restore_state(saved_state, now)
-        programs = sorted(shard.programs.live.values(), key=lambda item: item.attained_service_us)
-        calls = [call for program in programs for call in program.open_calls.values()]
+        members = sorted(pool.members.items(), key=lambda item: item[1].attained_service_us)
+        calls = [
+            call
+            for member, program in members
+            for call in program.open_calls.values()
+            if call.member is member
+        ]
         for call in calls:
             call.policy_state = None
-        for program in programs:
-            policy.add_program(program, now)
-        for engine in shard.hosts.iterate_usable_engines():
+        for member, program in members:
+            policy.add_program(program, member, now)
+        for engine in pool.engines.usable:
             policy.add_engine(engine, now)
-        for program in programs:
+        for member, program in members:
             for attempt in program.attempts.values():
-                if attempt.scheduled_call is not None and attempt.engine is not None:
+                if attempt.member is member and attempt.scheduled_call and attempt.engine:
                     policy.adopt_call(attempt.scheduled_call, attempt.engine, now)
         for call in calls:
             if call.phase is CallPhase.QUEUED:

@@ -1,15 +1,12 @@
 """Admits new calls, and with a first call its program."""
 
-from plas.policy.interface import Policy
 from plas.protocol.call_keys import get_root
-from plas.protocol.calls import Counters, Submit, Wait
+from plas.protocol.calls import Submit, Wait
 from plas.protocol.segments import count_tokens, find_context_overflow
 from plas.protocol.settings import Limits
-from plas.scheduler.core import submission
+from plas.scheduler.core import model_selection, submission
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.commits import CommitQueue
-from plas.scheduler.core.enrolment import Enrolment
-from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.model_names import (
     adds_model_name,
@@ -21,9 +18,12 @@ from plas.scheduler.core.route_check import check_route, continues_retired_part
 from plas.scheduler.core.state import OpenCall, Program, Waiter
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import RequestError
-from plas.scheduler.core.tenant_limits import TenantLimits
 from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from plas.scheduler.core.waiters import Waiters
+from plas.scheduler.log.records import CallSummary
+from plas.scheduler.pools.admission import PoolAdmission
+from plas.scheduler.pools.pool import ModelPool
+from plas.scheduler.pools.registry import ModelPools
 
 NO_ENGINES_RETRY_AFTER_S = 1.0
 """In wall seconds."""
@@ -39,32 +39,25 @@ class Admission:
     def __init__(
         self,
         limits: Limits,
-        policy: Policy,
+        pools: ModelPools,
         commits: CommitQueue,
         programs: Programs,
         lifecycle: Lifecycle,
         waiters: Waiters,
-        counters: Counters,
         statistics: Statistics,
-        enrolment: Enrolment,
         aliases: Aliases,
-        hosts: HostLinks,
         volatile_prompts: VolatilePrompts,
-        tenant_limits: TenantLimits,
     ) -> None:
         self._limits = limits
-        self._policy = policy
+        self._pools = pools
+        self._pool_admission = PoolAdmission(pools)
         self._commits = commits
         self._programs = programs
         self._lifecycle = lifecycle
         self._waiters = waiters
-        self._counters = counters
         self._statistics = statistics
-        self._enrolment = enrolment
         self._aliases = aliases
-        self._hosts = hosts
         self._volatile_prompts = volatile_prompts
-        self._tenant_limits = tenant_limits
 
     def select_program(self, program: Program, request: Submit) -> Program:
         """Return the live program that `request` continues by its alias, or else `program`."""
@@ -73,7 +66,7 @@ class Admission:
         target = self._aliases.find(request.tenant, request.alias)
         if target is None:
             return program
-        program.last_engine = target.last_engine
+        program.inherited_engines = target.last_engines
         aliased = self._programs.live.get(target.program_key)
         if aliased is None or submission.find_program_error(aliased, request, self._limits):
             return program
@@ -83,33 +76,38 @@ class Admission:
 
     def admit_call(self, program: Program, request: Submit, waiter: Waiter, now: float) -> None:
         """Open the call of `request`, or raise `RequestError` and at most renew the program."""
-        table = self._enrolment.model_table
+        table = self._pools.route_table
         if continues_retired_part(table, program, request):
             self._programs.renew_retention(program, now)
         check_route(table, program, request)
         if request.requires_program and not (program.call_count or program.is_deleted):
             raise RequestError("program_not_found", f"program {program.program_id!r} is unknown")
-        call = self._build_call(program, request, now)
+        if error := submission.find_program_error(program, request, self._limits):
+            raise error
+        pool = model_selection.select_pool(self._pools, program, request)
+        call = self._build_call(program, pool, request, now)
         if not program.call_count:
-            self._admit_program(program, now)
+            self._admit_program(program, pool, now)
         else:
-            self._admit_further_call(call, now)
+            self._admit_further_call(call, pool, now)
         program.is_inferred = request.is_inferred and (
             program.is_inferred or not program.call_count
         )
         program.retains_prompts |= request.retains_prompt
         record_model_name(program, request)
+        model_selection.bind_alias(program, request.model_name, pool.model)
         program.call_count += 1
-        self._counters.calls_admitted += 1
+        pool.counters.calls_admitted += 1
+        self._programs.mark_active(program, now)
+        self._join_pool(call, pool, now)
         if request.is_session_alias:
             program.session_alias = request.alias
             self._aliases.register_session(program)
         elif request.alias:
             self._aliases.consume(request.tenant, request.alias)
-        self._programs.mark_active(program, now)
         stored_content = b"" if request.is_volatile else request.content
         self._commits.add_prompt(program, call.record, stored_content)
-        if request.is_volatile and self._hosts.has_servers():
+        if request.is_volatile and pool.engines.has_servers():
             self._volatile_prompts.add_content(call, request.content)
         self._lifecycle.open_call(call)
         self._waiters.add_call_waiter(call, waiter, now)
@@ -117,26 +115,37 @@ class Admission:
             self._lifecycle.start_calls([call], now)
             self._programs.retire_if_done(program, now)  # The call can already be cancelled.
 
-    def record_resubmission(self, program: Program, request: Submit, now: float) -> None:
-        """Store a further model name of an admitted call, so that a rollout cannot redirect it."""
-        adds_name = adds_model_name(self._enrolment.model_table, program, request)
+    def record_resubmission(
+        self, program: Program, request: Submit, call: OpenCall | CallSummary, now: float
+    ) -> None:
+        """Bind a further alias of an admitted call, so that a rollout cannot redirect it."""
+        pool = model_selection.check_repeated_call(self._pools, program, request, call)
+        binds_alias = pool and model_selection.needs_binding(
+            program, request.model_name, pool.model
+        )
+        adds_name = adds_model_name(self._pools.route_table, program, request)
         resubmission_hash = find_resubmission_hash(program, request)
-        if not (adds_name or resubmission_hash):
+        if not (binds_alias or adds_name or resubmission_hash):
             return
         if program.is_live:
             self._commits.mark_changed(program)
         else:
             submission.reserve_snapshot(self._commits, program)
             self._programs.unload(program, now)
+        if pool is not None:
+            model_selection.bind_alias(program, request.model_name, pool.model)
         if adds_name:
             record_model_name(program, request)
         if resubmission_hash:
             program.resubmission_hashes += (resubmission_hash,)
 
-    def _build_call(self, program: Program, request: Submit, now: float) -> OpenCall:
-        record = submission.build_call_record(program, request, self._limits, now)
+    def _build_call(
+        self, program: Program, pool: ModelPool, request: Submit, now: float
+    ) -> OpenCall:
+        record = submission.build_call_record(program, request, pool.model, self._limits, now)
         call = OpenCall(
             program,
+            self._pools.build_member(program, pool.model),
             record,
             runnable_at=now,
             wait_started_at=now,
@@ -145,44 +154,66 @@ class Admission:
         if submission.is_parent_completed(program, record):
             if record.parent is not None and not submission.extends_last_call(program, record):
                 submission.reserve_scan(self._commits, program, len(program.history))
-            self._lifecycle.runnable_calls.resolve_prompt(call)
+            pool.runnable_calls.resolve_prompt(call)
             if message := submission.find_prompt_overflow(call, self._limits):
                 raise RequestError("context_limit_exceeded", message)
         elif (parent := program.open_calls.get(record.parent or "")) is not None:
             parent_tokens = parent.prompt_tokens or parent.known_prompt_tokens
             new_tokens, limit_tokens = count_tokens(record.segments), self._limits.context_tokens
             message = find_context_overflow(new_tokens, limit_tokens)
-            if message and not self._lifecycle.runnable_calls.accepts_any_estimate(call):
+            if message and not pool.runnable_calls.accepts_any_estimate(call):
                 raise RequestError("context_limit_exceeded", message)
             call.known_prompt_tokens = min(parent_tokens + new_tokens, limit_tokens - 1)
         return call
 
-    def _admit_program(self, program: Program, now: float) -> None:
-        rejection: tuple[str, float] | None
-        if self._enrolment.expects_service(now):
-            is_retry = self._statistics.was_rejected(program)
-            rejection = self._tenant_limits.check_new_program(program.tenant, now)
-            rejection = rejection or self._policy.check_admission(program.tenant, is_retry, now)
+    def _admit_program(self, program: Program, pool: ModelPool, now: float) -> None:
+        statistics = self._statistics
+        is_retry = statistics.was_rejected(program)
+        if not pool.expects_service(now):
+            reason, retry_after_s = "no_engines", NO_ENGINES_RETRY_AFTER_S * statistics.time_scale
+        elif outcome := self._pool_admission.admit_program(program, pool, is_retry, now):
+            pool, (reason, retry_after_s) = outcome
         else:
-            rejection = ("no_engines", NO_ENGINES_RETRY_AFTER_S * self._statistics.time_scale)
-        if rejection is not None:
-            reason, retry_after_s = rejection
-            self._counters.programs_rejected += 1
-            self._statistics.record_rejection(program, reason, now)
-            cause = REJECTION_CAUSES.get(reason, "the fleet is overloaded")
-            message = f"{cause}, so program {program.program_id!r} was not admitted"
-            raise RequestError("program_rejected", message, retry_after_s)
-        self._counters.programs_admitted += 1
-        self._statistics.record_admission(program, now)
+            statistics.record_admission(program, pool.statistics, now)
+            return
+        statistics.record_rejection(program, pool.statistics, reason, now)
+        cause = REJECTION_CAUSES.get(reason, "the fleet is overloaded")
+        if len(self._pools.list_served()) > 1:
+            cause += f" in the model {pool.model!r}"
+        message = f"{cause}, so program {program.program_id!r} was not admitted"
+        raise RequestError("program_rejected", message, retry_after_s)
 
-    def _admit_further_call(self, call: OpenCall, now: float) -> None:
+    def _admit_further_call(self, call: OpenCall, pool: ModelPool, now: float) -> None:
         program, prompt_tokens = call.program, call.prompt_tokens or call.known_prompt_tokens
-        if (retry_after_s := self._policy.check_call(program, prompt_tokens, now)) is not None:
+        retry_after_s = pool.policy.check_call(call.member, prompt_tokens, now)
+        cause = "the shard is at its limit on programs with an open call"
+        if retry_after_s is None and pool.model not in program.members:
+            retry_after_s = self._pool_admission.admit_to_further_model(program, pool, now)
+            cause = f"the model {pool.model!r} is overloaded"
+        if retry_after_s is not None:
             message = (
-                "the shard is at its limit on programs with an open call, so this call of program "
-                f"{program.program_id!r} was not admitted; submit it again"
+                f"{cause}, so this call of program {program.program_id!r} was not admitted; "
+                "submit it again"
             )
             self._programs.renew_retention(program, now)
             raise RequestError("shard_at_capacity", message, retry_after_s)
         if not program.is_live:
             submission.reserve_snapshot(self._commits, program)
+
+    def _join_pool(self, call: OpenCall, pool: ModelPool, now: float) -> None:
+        program, record = call.program, call.record
+        if pool.model not in program.members:
+            program.members[pool.model] = call.member
+            pool.add_member(call.member, program, now)
+        if len(program.members) == 1:
+            return
+        self._pool_admission.link_models(program, now)
+        # If the call continues the reply of another model, the program's turn moves with it.
+        parent = submission.find_call(program, record.parent or "")
+        if (
+            record.ends_program
+            and isinstance(parent, CallSummary)
+            and (record.includes_parent_output or record.segments.startswith(parent.output_segment))
+        ):
+            program.get_member(parent.model).awaits_tool_results = False
+            call.member.awaits_tool_results = True

@@ -18,8 +18,8 @@ MAX_CONTINUATION_COUNT = 8
 
 class AliasTarget(msgspec.Struct, gc=False):
     program_key: str
-    last_engine: str
-    """The engine that probably caches the context, which a successor of the program inherits."""
+    last_engines: dict[str, str]
+    """By model, the engine that probably caches the context, which a successor inherits."""
     continuation_count: int = 0
 
 
@@ -70,7 +70,8 @@ class Aliases:
 
     def _register(self, program: Program, alias: bytes) -> None:
         key = (program.tenant, alias)
-        self._targets.setdefault(key, []).append(AliasTarget(program.key, program.last_engine))
+        engines = {model: member.last_engine for model, member in program.members.items()}
+        self._targets.setdefault(key, []).append(AliasTarget(program.key, engines))
         self._targets.move_to_end(key)
         self._target_count += 1
         if self._target_count > MAX_ALIAS_COUNT:

@@ -28,12 +28,13 @@ def describe_open_call(call: OpenCall, now: float) -> Call:
         prefill_tokens=record.prefill_tokens,
         attempt_count=record.attempt_count,
         timing=timing,
+        model=call.member.model,
         created_unix_s=record.created_unix_s,
         response_id=record.response_id,
     )
 
 
-def describe_completed_call(call: OpenCall, report: Finished, model: str, now: float) -> Call:
+def describe_completed_call(call: OpenCall, report: Finished, now: float) -> Call:
     """Return the result that `report` completes, without its sequence number."""
     record, timing = call.record, _build_timing(call, now)
     timing.engine_s, timing.engine_queue_s = report.engine_s, report.queue_s
@@ -55,7 +56,7 @@ def describe_completed_call(call: OpenCall, report: Finished, model: str, now: f
         stop_sequence=report.stop_sequence,
         reasoning=report.reasoning,
         details=report.details,
-        model=model,
+        model=call.member.model,
         created_unix_s=record.created_unix_s,
         response_id=record.response_id,
     )

@@ -1,12 +1,10 @@
 """Links from a shard's owner to engine hosts: generations, frame numbers and failure detection."""
 
-from collections.abc import Container, Iterator
+from collections.abc import Container
 
 import msgspec
 
 from plas.protocol.engines import (
-    SIMULATED_MODEL,
-    UNKNOWN_CONTEXT_TOKENS,
     CommandFrame,
     Dispatch,
     Hello,
@@ -19,6 +17,8 @@ from plas.scheduler.core.state import Attempt, EngineHandle
 
 # Generations and attempt IDs hold the epoch above this many bits, so they rise across takeovers.
 EPOCH_SHIFT = 40
+# Separates the attempt IDs of shards, because an engine that has moved runs those of several.
+SHARD_SHIFT = 30
 RESPONSIVE_HEARTBEAT_AGE_S = 1.0
 MAX_FRAME_PROMPT_BYTES = 16 << 20
 
@@ -46,16 +46,12 @@ class HostLink(msgspec.Struct, eq=False):
 class HostLinks:
     def __init__(self, shard: int, epoch: int, commits: CommitQueue) -> None:
         self.by_incarnation: dict[int, HostLink] = {}
-        self.model = ""
-        """The model of the enrolled engines. It remains after the last of them has left."""
-        self.had_servers: bool | None = None
-        """Whether the last enrolled engine was a real server, or None if that is unknown."""
         self.renews_leases = True
         """The driver clears this while the shard can have a successor, which retries the calls."""
-        self._context_tokens = 0
         self._by_generation: dict[int, HostLink] = {}
         self.shard = shard
         self._last_generation = epoch << EPOCH_SHIFT
+        self._last_attempt_id = (epoch << EPOCH_SHIFT) + (shard << SHARD_SHIFT)
         self._commits = commits
 
     def get_or_create(self, host: str, incarnation: int) -> HostLink:
@@ -63,31 +59,13 @@ class HostLinks:
             self.by_incarnation[incarnation] = HostLink(host, incarnation)
         return self.by_incarnation[incarnation]
 
-    def iterate_usable_engines(self) -> Iterator[EngineHandle]:
-        """Yield the engines that the policy can use."""
-        for link in self.by_incarnation.values():
-            yield from (e for e in link.engines.values() if e.is_enrolled and not e.is_draining)
+    def allocate_attempt_id(self) -> int:
+        self._last_attempt_id += 1
+        return self._last_attempt_id
 
-    def can_serve(self) -> bool:
-        """Return whether a usable engine is on a responsive host."""
-        links = self.by_incarnation
-        return any(is_responsive(links[e.incarnation]) for e in self.iterate_usable_engines())
-
-    def has_servers(self) -> bool:
-        """Return whether the engines are real servers, for which token counts are estimates."""
-        engine = next(self.iterate_usable_engines(), None)
-        is_server = engine.spec.is_server if engine else self.had_servers
-        return self.model not in ("", SIMULATED_MODEL) if is_server is None else is_server
-
-    def find_max_context_tokens(self, limit_tokens: int) -> int:
-        """Return the longest context of a usable engine, or `limit_tokens` if that is less."""
-        lengths = (e.spec.context_tokens or limit_tokens for e in self.iterate_usable_engines())
-        return min(max(lengths, default=limit_tokens), limit_tokens)
-
-    def announce_context_tokens(self) -> None:
-        """Update `CommandFrame.context_tokens`, by which hosts add guest engines."""
-        has_engines = next(self.iterate_usable_engines(), None) is not None
-        self._context_tokens = has_engines * self.find_max_context_tokens(UNKNOWN_CONTEXT_TOKENS)
+    def reserve_attempt_ids(self, attempt_ids: set[int]) -> None:
+        """Reuse none of them. After a rollback, they can be another owner's with the same epoch."""
+        self._last_attempt_id = max({self._last_attempt_id, *attempt_ids})
 
     def handle_hello(self, peer: int, hello: Hello) -> None:
         if hello.generation >> EPOCH_SHIFT > self._last_generation >> EPOCH_SHIFT:
@@ -196,7 +174,6 @@ class HostLinks:
             frame = CommandFrame(
                 self.shard, link.incarnation, link.generation, link.sent_count, echo, commands
             )
-            frame.context_tokens = self._context_tokens
             link.sent_count += 1
             self._commits.add_frame(link.peer, frame, commit_number)
 

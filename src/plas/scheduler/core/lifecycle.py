@@ -6,7 +6,6 @@ sequence number exceeds theirs (P2).
 
 from collections.abc import Callable
 
-from plas.policy.interface import Policy
 from plas.protocol.calls import AnyReply, Call, CallStatus, Counters
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, Finished
@@ -14,23 +13,20 @@ from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
 from plas.protocol.settings import Limits
 from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.aliases import Aliases
-from plas.scheduler.core.attempts import Attempts
+from plas.scheduler.core.call_recorder import CallRecorder
 from plas.scheduler.core.call_views import describe_completed_call, describe_open_call
-from plas.scheduler.core.capacity import Capacity
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import (
     decode_summary,
     get_text_bytes,
     measure_result,
 )
-from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.retries import (
     MAX_LOSS_COUNT,
     is_recovery,
     record_failure,
 )
-from plas.scheduler.core.runnable_calls import RunnableCalls
 from plas.scheduler.core.state import (
     Attempt,
     CallPhase,
@@ -39,14 +35,13 @@ from plas.scheduler.core.state import (
     OpenCall,
     Program,
 )
-from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import find_prompt_overflow
-from plas.scheduler.core.tenant_limits import TenantLimits
 from plas.scheduler.core.tombstones import build_tombstone
-from plas.scheduler.core.usage import UsageTotals
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.log.purge import LogPurge
 from plas.scheduler.log.records import CallSummary
+from plas.scheduler.pools.pool import ModelPool
+from plas.scheduler.pools.registry import ModelPools
 
 MAX_AVOIDED_ENGINES = 4
 
@@ -55,48 +50,31 @@ class Lifecycle:
     def __init__(
         self,
         limits: Limits,
-        policy: Policy,
         commits: CommitQueue,
+        pools: ModelPools,
         programs: Programs,
-        attempts: Attempts,
         waiters: Waiters,
-        counters: Counters,
-        statistics: Statistics,
-        hosts: HostLinks,
-        usage: UsageTotals,
-        tenant_limits: TenantLimits,
+        recorder: CallRecorder,
         aliases: Aliases,
         abandoned: AbandonedCalls,
-        capacity: Capacity,
         log_purge: LogPurge,
-        promotion_threshold_s: float,
     ) -> None:
-        self.runnable_calls = RunnableCalls(
-            limits, policy, attempts, hosts, capacity, promotion_threshold_s
-        )
-        self._recovered_at = 0.0
-        self._capacity = capacity
-        self._log_purge = log_purge
         self._limits = limits
-        self._policy = policy
         self._commits = commits
+        self._pools = pools.by_model
         self._programs = programs
-        self._attempts = attempts
         self._waiters = waiters
-        self._counters = counters
-        self._statistics = statistics
-        self._hosts = hosts
-        self._usage = usage
-        self._tenant_limits = tenant_limits
+        self._recorder = recorder
         self._aliases = aliases
         self._abandoned = abandoned
+        self._log_purge = log_purge
 
     def open_call(self, call: OpenCall) -> None:
         """Add a call to its program and link it to its dependencies, which must be admitted."""
-        program, record = call.program, call.record
-        if not program.open_calls:
-            self._tenant_limits.add_active_program(program)
+        program, record, pool = call.program, call.record, self._pools[call.member.model]
         program.open_calls[record.call_id] = call
+        call.member.open_call_count += 1
+        record.cancel_reason = record.cancel_reason or pool.cancel_reason
         program.pending_bytes += record.measure_parameters()
         if record.digest:
             self._programs.call_index.add_calls(program, [record.digest])
@@ -110,6 +88,8 @@ class Lifecycle:
             elif program.last_completed is None or program.last_completed.call_id != dependency_id:
                 status = decode_summary(program.history[dependency_id]).status
                 _inherit_failure(call, dependency_id, status)
+        if not call.blocker_count:
+            pool.tenant_limits.count_runnable_calls(call.member, 1)
 
     def start_calls(self, calls: list[OpenCall], now: float) -> None:
         """Queue calls whose dependencies are final, or end them and then their dependents."""
@@ -117,12 +97,13 @@ class Lifecycle:
             if call.record.cancel_reason is not None:
                 calls += self._terminate_call(call, "cancelled", call.record.cancel_reason, now)
                 continue
+            runnable_calls = self._pools[call.member.model].runnable_calls
             if not call.prompt:
-                self.runnable_calls.resolve_prompt(call)
+                runnable_calls.resolve_prompt(call)
             if error := find_prompt_overflow(call, self._limits):
                 calls += self._terminate_call(call, "failed", error, now)
             else:
-                self.runnable_calls.enqueue_call(call, now)
+                runnable_calls.enqueue_call(call, now)
 
     def cancel_call(self, call: OpenCall, reason: str, now: float) -> None:
         if call.phase is CallPhase.FINAL:  # The cancellation of a dependency has ended it.
@@ -130,10 +111,11 @@ class Lifecycle:
         call.record.cancel_reason = call.record.cancel_reason or reason
         self._commits.mark_changed(call.program)
         if not call.blocker_count:
-            self.runnable_calls.withdraw_call(call, now)
+            runnable_calls = self._pools[call.member.model].runnable_calls
+            runnable_calls.withdraw_call(call, now)
             unblocked = self._terminate_call(call, "cancelled", call.record.cancel_reason, now)
             self.start_calls(unblocked, now)
-            self.runnable_calls.enqueue_deferred_calls(call.program, now)
+            runnable_calls.enqueue_deferred_calls(call.member, now)
             self._programs.retire_if_done(call.program, now)
 
     def delete_program(self, program: Program, now: float) -> None:
@@ -144,13 +126,13 @@ class Lifecycle:
         self._abandoned.discard_program(program)
         self._log_purge.record_deletion(program.tenant)
         for call in program.open_calls.values():
-            self._record_usage(program, describe_open_call(call, now), now)
-            self.runnable_calls.withdraw_call(call, now)
-        self._counters.calls_cancelled += len(program.open_calls)
+            pool = self._pools[call.member.model]
+            _record_usage(pool, program, describe_open_call(call, now), now)
+            pool.counters.calls_cancelled += 1
+        if program.is_live:
+            self._withdraw_program(program, now)
         program.open_calls.clear()
-        self._tenant_limits.discard_active_program(program)
         program.pending_bytes = 0
-        self._close_aborted_attempts(program, now)
         self._programs.retire_if_done(program, now)
 
     def hand_over_program(
@@ -161,28 +143,28 @@ class Lifecycle:
             return False
         self._waiters.answer_all(program, build_redirect)
         self._abandoned.discard_program(program)
-        for call in program.open_calls.values():
-            self.runnable_calls.withdraw_call(call, now)
-        self._close_aborted_attempts(program, now)
-        self._tenant_limits.discard_active_program(program)
+        if program.is_live:
+            self._withdraw_program(program, now)
         self._programs.unload(program, now)
         return True
+
+    def defer_calls(self, program: Program) -> None:
+        """Queue only the overdue calls of `program` for a few seconds, so that it can move."""
+        for model in program.members:
+            self._pools[model].runnable_calls.defer_calls(program)
 
     def end_attempt(
         self, attempt: Attempt, charge_us: int, report: Finished | None, now: float
     ) -> None:
         """Settle the attempt, then finalize its call or retry it from its checkpoint."""
-        call, program = attempt.call, attempt.program
-        self._close_attempt(attempt, charge_us, report, now)
-        if attempt.engine is not None and attempt.engine.spec.is_guest:
-            # Otherwise newer calls could always take its slot.
-            self.runnable_calls.resume_suspended_calls(now, until_guests_full=True)
+        call, member, pool = attempt.call, attempt.member, self._pools[attempt.member.model]
+        _close_attempt(pool, attempt, charge_us, report, now)
         if call is not None:
-            self.runnable_calls.isolated_calls.pop(call, None)
+            pool.runnable_calls.isolated_calls.pop(call, None)
             if report is not None and is_recovery(call, report):
-                self._recovered_at = now
+                pool.recovered_at = now
             if report is None and call.loss_count < MAX_LOSS_COUNT:
-                self.runnable_calls.enqueue_call(call, now)
+                pool.runnable_calls.enqueue_call(call, now)
             elif report is None:
                 error = f"{MAX_LOSS_COUNT} engines have failed while they ran this call"
                 self.start_calls(self._terminate_call(call, "failed", error, now), now)
@@ -190,24 +172,25 @@ class Lifecycle:
                 self._retry_or_fail(call, attempt.engine, report, now)
             elif unblocked := self._complete_call(call, attempt.engine, report, now):
                 self.start_calls(unblocked, now)
-        if program.deferred_calls:
-            self.runnable_calls.enqueue_deferred_calls(program, now)
-        self._programs.retire_if_done(program, now)
+        if member.deferred_calls:
+            pool.runnable_calls.enqueue_deferred_calls(member, now)
+        self._programs.retire_if_done(attempt.program, now)
 
     def _retry_or_fail(
         self, call: OpenCall, engine: EngineHandle | None, report: Finished, now: float
     ) -> None:
+        pool = self._pools[call.member.model]
         if report.outcome == "failed":
             can_retry = self._require_larger_context(call, engine, report)
         else:
-            can_retry = record_failure(call, report, self._recovered_at, now)
+            can_retry = record_failure(call, report, pool.recovered_at, now)
         if not can_retry:
             error, error_status = report.finish_reason, report.error_status
             self.start_calls(self._terminate_call(call, "failed", error, now, error_status), now)
             return
         if engine is not None and report.finish_reason != WAIT_TIMEOUT_CAUSE:
             call.avoided_engines = (*call.avoided_engines, engine.spec.name)[-MAX_AVOIDED_ENGINES:]
-        self.runnable_calls.enqueue_call(call, now)
+        pool.runnable_calls.enqueue_call(call, now)
 
     def _require_larger_context(
         self, call: OpenCall, engine: EngineHandle | None, report: Finished
@@ -215,37 +198,30 @@ class Lifecycle:
         """If the prompt overflowed `engine` and a larger one exists, require it and return true."""
         if engine is None or not report.finish_reason.startswith(CONTEXT_OVERFLOW_PREFIX):
             return False
-        limit_tokens = self._limits.context_tokens
-        call.min_context_tokens = engine.spec.context_tokens or limit_tokens
-        if self._capacity.is_context_absent(call.min_context_tokens):
+        engines = self._pools[call.member.model].engines
+        call.min_context_tokens = engine.spec.context_tokens or self._limits.context_tokens
+        if engines.is_context_absent(call.min_context_tokens):
             return True
-        return self._hosts.find_max_context_tokens(limit_tokens) > call.min_context_tokens
+        return engines.find_max_context_tokens() > call.min_context_tokens
 
-    def _close_aborted_attempts(self, program: Program, now: float) -> None:
-        """Charge their ceilings, because `program` leaves the shard before the engines report."""
+    def _withdraw_program(self, program: Program, now: float) -> None:
+        """Charge the ceilings, because `program` leaves the shard before the engines report."""
+        for call in program.open_calls.values():
+            self._pools[call.member.model].runnable_calls.withdraw_call(call, now)
         for attempt in list(program.attempts.values()):
-            self._attempts.expect_late_work(attempt)
-            self._close_attempt(attempt, attempt.record.ceiling_us, None, now)
-
-    def _close_attempt(
-        self, attempt: Attempt, charge_us: int, report: Finished | None, now: float
-    ) -> None:
-        self._attempts.settle(attempt, charge_us)
-        if attempt.call is None and (aborted := attempt.scheduled_call) is not None:
-            # The engine reports the rest of a cancelled call's output only after the abort.
-            output_tokens = attempt.record.resumed_tokens + attempt.record.decode_tokens
-            late_tokens = max(output_tokens - aborted.record.output_tokens, 0)
-            self._tenant_limits.add_tokens(attempt.program.tenant, late_tokens, now)
-        attempt.program.scheduled_count -= 1
-        if attempt.scheduled_call is not None:
-            self._policy.release_call(attempt.scheduled_call, attempt.engine, report, now)
+            pool = self._pools[attempt.member.model]
+            pool.attempts.expect_late_work(attempt)
+            _close_attempt(pool, attempt, attempt.record.ceiling_us, None, now)
+        for model, member in program.members.items():
+            member.open_call_count = 0
+            self._pools[model].tenant_limits.count_runnable_calls(member, -member.runnable_count)
 
     def _complete_call(
         self, call: OpenCall, engine: EngineHandle | None, report: Finished, now: float
     ) -> list[OpenCall]:
         """Finalize `call` with the output in `report`, and return the calls that it unblocks."""
         program, record, output_segment = call.program, call.record, report.output_segment
-        result = describe_completed_call(call, report, self._hosts.model, now)
+        result = describe_completed_call(call, report, now)
         program.last_completed = CompletedCall(
             record.call_id,
             record.prompt_key,
@@ -261,9 +237,12 @@ class Lifecycle:
         elapsed_s = now - max(call.runnable_at, program.last_active_at)
         if elapsed_s > alone_s:
             program.delay_s += elapsed_s - alone_s
-        self._statistics.record_completion(call, result, report, now)
+        self._pools[call.member.model].statistics.record_completion(call, result, report, now)
+        self._recorder.record_call(call, result, now)
         if program.is_inferred:
-            program.has_ended |= record.ends_program and not report.tool_calls
+            if record.ends_program:
+                call.member.awaits_tool_results = bool(report.tool_calls)
+                program.has_ended |= not (report.tool_calls or _continues_in_other_model(call))
             self._aliases.register_reply(program, record.segments or call.prompt, output_segment)
         return self._finalize(call, result, output_segment, now)
 
@@ -286,6 +265,7 @@ class Lifecycle:
     ) -> list[OpenCall]:
         """Store the call's one result, and return the dependents that it unblocks."""
         program, record, status = call.program, call.record, result.status
+        pool = self._pools[call.member.model]
         result.sequence = len(program.history) + 1
         summary = CallSummary(
             record.call_id,
@@ -304,17 +284,18 @@ class Lifecycle:
             is_volatile=record.is_volatile,
             text_bytes=record.text_bytes,
             model_name_hash=record.model_name_hash,
+            model=call.member.model,
             request_hash=record.request_hash,
         )
         call.phase = CallPhase.FINAL
         del program.open_calls[record.call_id]
-        if not program.open_calls:
-            self._tenant_limits.discard_active_program(program)
+        call.member.open_call_count -= 1
+        pool.tenant_limits.count_runnable_calls(call.member, -1)
         program.pending_bytes -= record.measure_parameters()
         self._commits.add_result(program, summary, result)
         self._programs.mark_active(program, now)
-        self._count_result(result)
-        self._record_usage(program, result, now)
+        _count_result(pool.counters, result)
+        _record_usage(pool, program, result, now)
         if record.retry_key:
             self._waiters.redirect_silent_waiters(call, now)
             if call.waiters:
@@ -328,24 +309,53 @@ class Lifecycle:
             dependent.blocker_count -= 1
             if not dependent.blocker_count:
                 dependent.runnable_at = dependent.wait_started_at = now
+                limits = self._pools[dependent.member.model].tenant_limits
+                limits.count_runnable_calls(dependent.member, 1)
                 unblocked.append(dependent)
         return unblocked
 
-    def _record_usage(self, program: Program, result: Call, now: float) -> None:
-        self._usage.add_call(program.tenant, result)
-        self._tenant_limits.add_call(program.tenant, result, now)
 
-    def _count_result(self, result: Call) -> None:
-        counters = self._counters
-        if result.status == "completed":
-            counters.calls_completed += 1
-            counters.calls_promoted += result.timing.was_promoted
-            counters.prompt_tokens += result.prompt_tokens
-            counters.cached_tokens += result.cached_tokens
-        elif result.status == "cancelled":
-            counters.calls_cancelled += 1
-        else:
-            counters.calls_failed += 1
+def _close_attempt(
+    pool: ModelPool, attempt: Attempt, charge_us: int, report: Finished | None, now: float
+) -> None:
+    pool.attempts.settle(attempt, charge_us)
+    if attempt.call is None and (aborted := attempt.scheduled_call) is not None:
+        # The engine reports the rest of a cancelled call's output only after the abort.
+        output_tokens = attempt.record.resumed_tokens + attempt.record.decode_tokens
+        late_tokens = max(output_tokens - aborted.record.output_tokens, 0)
+        pool.tenant_limits.add_tokens(attempt.program.tenant, late_tokens, now)
+    attempt.member.scheduled_count -= 1
+    if attempt.scheduled_call is not None:
+        pool.policy.release_call(attempt.scheduled_call, attempt.engine, report, now)
+
+
+def _continues_in_other_model(call: OpenCall) -> bool:
+    """Return whether `call` is a side call of a turn that another model has not finished."""
+    program, member = call.program, call.member
+    return any(
+        other.awaits_tool_results for other in program.members.values() if other is not member
+    ) or any(
+        other.record.ends_program
+        for other in program.open_calls.values()
+        if other.member is not member
+    )
+
+
+def _record_usage(pool: ModelPool, program: Program, result: Call, now: float) -> None:
+    pool.usage.add_call(program.tenant, result)
+    pool.tenant_limits.add_call(program.tenant, result, now)
+
+
+def _count_result(counters: Counters, result: Call) -> None:
+    if result.status == "completed":
+        counters.calls_completed += 1
+        counters.calls_promoted += result.timing.was_promoted
+        counters.prompt_tokens += result.prompt_tokens
+        counters.cached_tokens += result.cached_tokens
+    elif result.status == "cancelled":
+        counters.calls_cancelled += 1
+    else:
+        counters.calls_failed += 1
 
 
 def _inherit_failure(call: OpenCall, dependency_id: str, status: CallStatus) -> None:

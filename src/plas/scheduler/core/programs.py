@@ -4,20 +4,26 @@ from collections import OrderedDict
 
 import msgspec
 
-from plas.policy.interface import Policy
 from plas.protocol.routing import split_program_key
 from plas.scheduler.core.call_index import CallIndex
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.dormant_cache import DormantCache
 from plas.scheduler.core.history import decode_summary
 from plas.scheduler.core.lost_data import build_lost_program, is_program_lost
-from plas.scheduler.core.state import Program
-from plas.scheduler.core.statistics import Statistics
+from plas.scheduler.core.state import ANY_ALIAS, PoolMember, Program
+from plas.scheduler.core.submission import UNRECORDED_MODEL_NAME
 from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from plas.scheduler.core.waiters import Waiters
-from plas.scheduler.log.records import PACKED_LOCATION, CallSummary, ProgramSnapshot
+from plas.scheduler.log.records import (
+    PACKED_LOCATION,
+    CallSummary,
+    MemberRecord,
+    ProgramRecord,
+    ProgramSnapshot,
+)
 from plas.scheduler.log.retention_clock import RetentionClock
 from plas.scheduler.log.writer import LogWriter
+from plas.scheduler.pools.registry import ModelPools
 from plas.store.interface import ProgramStatus, StoredProgram
 
 MEAN_IDLE_HISTORY_BYTES = 64 << 10
@@ -49,9 +55,13 @@ def restore_program(
     locations = [(summary.index, summary.prompt_location) for summary in summaries]
     locations += [(call.index, call.prompt_location) for call in record.calls]
     assert len(locations) == record.call_count, f"the snapshot of program {key!r} lacks a call"
+    tenant, program_id = split_program_key(key)
+    if not record.members:
+        add_first_member(record, "")
     return Program(
         key,
-        *split_program_key(key),
+        tenant,
+        program_id,
         min(record.admitted_at, now),
         now,
         record.call_count,
@@ -60,7 +70,6 @@ def restore_program(
         record.prefill_tokens,
         record.decode_tokens,
         record.delay_s,
-        record.last_engine,
         record.is_finished,
         history=dict(zip((call.call_id for call in summaries), snapshot.summaries, strict=True)),
         history_bytes=sum(map(len, snapshot.summaries)),
@@ -78,7 +87,22 @@ def restore_program(
         model_names=record.model_names,
         resubmission_hashes=record.resubmission_hashes,
         claimants=record.claimants,
+        members={
+            member.model: PoolMember(tenant, program_id, *msgspec.structs.astuple(member))
+            for member in record.members
+        },
+        alias_models=record.alias_models,
     )
+
+
+def add_first_member(record: ProgramRecord, model: str) -> None:
+    """Complete a record from before store schema 15, all of whose calls were for `model`."""
+    record.members = [MemberRecord(model, record.attained_service_us, record.last_engine, False)]
+    # A fleet that accepted any name did not record the names.
+    names = (name for name in record.model_names or (UNRECORDED_MODEL_NAME,) if name)
+    record.alias_models = {
+        ANY_ALIAS if name == UNRECORDED_MODEL_NAME else name: model for name in names
+    }
 
 
 class Programs:
@@ -87,10 +111,9 @@ class Programs:
         idle_timeout_s: float,
         log: LogWriter | None,
         retention_clock: RetentionClock,
-        policy: Policy,
+        pools: ModelPools,
         commits: CommitQueue,
         waiters: Waiters,
-        statistics: Statistics,
         call_index: CallIndex,
         volatile_prompts: VolatilePrompts,
     ) -> None:
@@ -107,10 +130,9 @@ class Programs:
         self._idle_timeout_s = idle_timeout_s
         self._log = log
         self._retention_clock = retention_clock
-        self._policy = policy
+        self._pools = pools
         self._commits = commits
         self._waiters = waiters
-        self._statistics = statistics
         self.call_index = call_index
         self._volatile_prompts = volatile_prompts
 
@@ -132,7 +154,7 @@ class Programs:
             program.is_live = True
             self.dormant.discard(program.key)
             self.by_key[program.key] = self.live[program.key] = program
-            self._policy.add_program(program, now)
+            self._pools.add_program(program, now)
 
     def renew(self, program: Program, now: float) -> None:
         """Make `program` live, restart its idle time, and log both."""
@@ -229,7 +251,7 @@ class Programs:
 
     def _make_dormant(self, program: Program, now: float) -> None:
         if program.is_live:
-            self._statistics.record_program_end(program)
+            self._pools.by_model[program.get_member().model].statistics.record_program_end(program)
         self.unload(program, now)
 
     def unload(self, program: Program, now: float) -> None:
@@ -238,7 +260,7 @@ class Programs:
             program.is_live = False
             del self.live[program.key]
             self._remove_idle(program)
-            self._policy.remove_program(program, now)
+            self._pools.remove_program(program, now)
             self._volatile_prompts.discard_program(program)
         self._commits.mark_changed(program)
         self.dormant.discard(program.key)

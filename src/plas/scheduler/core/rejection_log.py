@@ -15,6 +15,8 @@ from plas.protocol.statistics import (
 from plas.scheduler.core.state import Program
 
 INTERVAL_S = 60
+MAX_REJECTED_PROGRAMS = 50_000
+"""Clients choose program IDs, so each table of rejected programs has a limit."""
 
 
 class RejectionLog:

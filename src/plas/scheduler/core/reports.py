@@ -2,8 +2,6 @@
 
 from collections.abc import Iterable
 
-from plas.policy.interface import Policy
-from plas.protocol.calls import Counters
 from plas.protocol.engines import (
     TEXT_CHANNEL,
     Abort,
@@ -25,8 +23,6 @@ from plas.protocol.engines import (
     Snapshot,
 )
 from plas.protocol.priority import PREEMPTED_CAUSE
-from plas.scheduler.core.attempts import Attempts
-from plas.scheduler.core.enrolment import Enrolment
 from plas.scheduler.core.hosts import HostLink, HostLinks
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.retries import LOSS_OUTCOMES
@@ -34,30 +30,26 @@ from plas.scheduler.core.state import Attempt, EngineHandle
 from plas.scheduler.core.token_counts import TokenCounts
 from plas.scheduler.core.usage import UsageTotals, compute_charge_us
 from plas.scheduler.core.waiters import Waiters
+from plas.scheduler.pools.pool import ModelPool
+from plas.scheduler.pools.registry import ModelPools
 
 
 class ReportHandler:
     def __init__(
         self,
-        policy: Policy,
         hosts: HostLinks,
-        attempts: Attempts,
+        pools: ModelPools,
         lifecycle: Lifecycle,
         waiters: Waiters,
-        counters: Counters,
         usage: UsageTotals,
-        enrolment: Enrolment,
         token_counts: TokenCounts,
     ) -> None:
-        self._policy = policy
         self._hosts = hosts
         self._rebalanced_engines: list[tuple[HostLink, EngineHandle]] = []
-        self._attempts = attempts
+        self._pools = pools
         self._lifecycle = lifecycle
         self._waiters = waiters
-        self._counters = counters
         self._usage = usage
-        self._enrolment = enrolment
         self._token_counts = token_counts
 
     def handle_reports(self, link: HostLink, reports: Iterable[HostReport], now: float) -> None:
@@ -66,12 +58,8 @@ class ReportHandler:
                 engine = link.engines.get(report.engine)
                 if engine is not None and engine.is_enrolled and not engine.is_draining:
                     engine.status, engine.spec = report, report.spec or engine.spec
-                    self._policy.update_engine(engine, report, now)
-                elif engine is not None and engine.spec.is_guest:
-                    engine.status = report
-                    # By the next tick, the server's own shard has taken any free slot.
-                    self._lifecycle.runnable_calls.resume_suspended_calls(
-                        now, until_guests_full=True
+                    self._pools.by_model[engine.spec.model].policy.update_engine(
+                        engine, report, now
                     )
             elif type(report) is Finished:
                 self._handle_finished(link, report, now)
@@ -86,7 +74,8 @@ class ReportHandler:
             if attempt is not None and attempt.call is not None:
                 self._waiters.answer_polls(attempt.call, now)
         elif isinstance(report, ContextOffered):
-            self._attempts.transfers.relay_offer(report)
+            for pool in self._pools:
+                pool.attempts.transfers.relay_offer(report)
         elif isinstance(report, PromptCounted):
             self._token_counts.handle_report(report)
         elif isinstance(report, Snapshot):
@@ -112,11 +101,15 @@ class ReportHandler:
                 self._stop_using(engine, now)
         # Short programs get the first choice of the remaining engines.
         for attempt in sorted(attempts, key=lambda attempt: attempt.program.attained_service_us):
-            self._counters.attempts_lost += 1
+            pool = self._get_pool(attempt)
+            pool.counters.attempts_lost += 1
             # Only a real server's host reads the call's text.
             if attempt.engine and attempt.engine.spec.is_server:
-                self._lifecycle.runnable_calls.record_loss(attempt, now)
+                pool.runnable_calls.record_loss(attempt, now)
             self._lifecycle.end_attempt(attempt, attempt.record.ceiling_us, None, now)
+
+    def _get_pool(self, attempt: Attempt) -> ModelPool:
+        return self._pools.by_model[attempt.member.model]
 
     def _handle_progress(self, link: HostLink, progress: Progress, now: float) -> None:
         attempt = link.attempts.get(progress.attempt_id)
@@ -124,7 +117,8 @@ class ReportHandler:
             self._hosts.add_command(link, Abort(progress.engine, progress.attempt_id))
             return
         has_new_tokens = progress.decode_tokens > attempt.record.decode_tokens
-        self._attempts.record_work(attempt, progress)
+        pool = self._get_pool(attempt)
+        pool.attempts.record_work(attempt, progress)
         call = attempt.call
         if call is None:
             return
@@ -142,7 +136,7 @@ class ReportHandler:
         if new_text or has_new_tokens:
             call.wait_started_at = now - progress.waited_s
         if progress.needs_grant:
-            self._attempts.renew_grant(attempt, progress)
+            pool.attempts.renew_grant(attempt, progress)
 
     def _handle_finished(self, link: HostLink, report: Finished, now: float) -> None:
         self._hosts.add_command(link, Acknowledge(report.engine, report.attempt_id))
@@ -150,7 +144,8 @@ class ReportHandler:
         if attempt is None:
             self._usage.add_last_report(report)
             return
-        self._attempts.record_work(attempt, report)
+        pool = self._get_pool(attempt)
+        pool.attempts.record_work(attempt, report)
         call, engine = attempt.call, attempt.engine
         if call is not None and report.outcome == "completed":
             call.record.output_tokens = _count_output_tokens(attempt, report)
@@ -159,9 +154,9 @@ class ReportHandler:
             call.wait_started_at = now
         charge_us = compute_charge_us(report, attempt.record.ceiling_us)
         if report.outcome == "lost":
-            self._counters.attempts_lost += 1
+            pool.counters.attempts_lost += 1
         if report.outcome in LOSS_OUTCOMES:
-            self._lifecycle.runnable_calls.record_loss(attempt, now)
+            pool.runnable_calls.record_loss(attempt, now)
         self._lifecycle.end_attempt(attempt, charge_us, report, now)
         if engine is not None and engine.is_draining:
             self._release_if_drained(link, engine)
@@ -169,7 +164,7 @@ class ReportHandler:
     def _reconcile(self, link: HostLink, snapshot: Snapshot, now: float) -> None:
         """Adopt what the host runs, and repeat whatever the last generation may have lost."""
         received_ids = {report.attempt_id for report in snapshot.attempts}
-        self._attempts.reserve_ids(received_ids)
+        self._hosts.reserve_attempt_ids(received_ids)
         indexes = {spec.engine for spec in snapshot.specs}
         for index in link.engines.keys() - indexes:
             self._stop_using(link.engines.pop(index), now)
@@ -200,25 +195,24 @@ class ReportHandler:
                 self._drain_engine(link, index, now)
 
     def _adopt(self, link: HostLink, attempt: Attempt, now: float) -> None:
-        record, call = attempt.record, attempt.call
+        record, call, pool = attempt.record, attempt.call, self._get_pool(attempt)
         if attempt.engine is None and record.engine in link.engines:
-            self._counters.attempts_adopted += 1
+            pool.counters.attempts_adopted += 1
             attempt.engine = link.engines[record.engine]
             attempt.engine.attempt_count += 1
             if call is not None and attempt.engine.is_enrolled:
                 attempt.scheduled_call = call
-                self._policy.adopt_call(call, attempt.engine, now)
+                pool.policy.adopt_call(call, attempt.engine, now)
         if call is None:
             self._hosts.add_command(link, Abort(record.engine, record.attempt_id))
         elif call.is_streaming:
-            self._attempts.start_streaming(call)
+            pool.attempts.start_streaming(call)
 
     def _add_engine(self, link: HostLink, spec: EngineSpec, now: float) -> None:
         engine = link.engines.get(spec.engine)
         if engine is None or engine.is_draining:
             engine = link.engines[spec.engine] = EngineHandle(spec, link.incarnation)
-            if not spec.is_guest:
-                self._enrolment.add_engine(engine, now)
+            self._pools.add_engine(engine, now)
 
     def _drain_engine(self, link: HostLink, index: int, now: float) -> None:
         engine = link.engines.get(index)
@@ -231,9 +225,8 @@ class ReportHandler:
     def _stop_using(self, engine: EngineHandle, now: float) -> None:
         if not engine.is_draining:
             engine.is_draining = True
-            self._attempts.transfers.remove_engine(engine)
             if engine.is_enrolled:
-                self._policy.remove_engine(engine, now)
+                self._pools.by_model[engine.spec.model].remove_engine(engine, now)
 
     def _release_if_drained(self, link: HostLink, engine: EngineHandle) -> None:
         index = engine.spec.engine
@@ -245,10 +238,13 @@ class ReportHandler:
             self._hosts.add_command(link, Drained(index))
 
     def drain_rebalanced_engines(self, now: float) -> None:
-        """Keep the last usable engine, which hosts that act at the same time could both move."""
-        while self._rebalanced_engines and len(list(self._hosts.iterate_usable_engines())) != 1:
-            link, engine = self._rebalanced_engines.pop()
-            if link.engines.get(engine.spec.engine) is engine:
+        """Keep a pool's last engine, which hosts that act at the same time could both move."""
+        pending, self._rebalanced_engines = self._rebalanced_engines, []
+        for link, engine in reversed(pending):
+            pool = self._pools.by_model.get(engine.spec.model)
+            if pool is not None and len(pool.engines.usable) == 1:
+                self._rebalanced_engines.insert(0, (link, engine))
+            elif link.engines.get(engine.spec.engine) is engine:
                 self._drain_engine(link, engine.spec.engine, now)
 
     def release_drained_engines(self) -> None:

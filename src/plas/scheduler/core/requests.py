@@ -10,11 +10,9 @@ from plas.protocol.engines import Poll
 from plas.scheduler.core import route_check, submission
 from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.admission import Admission
-from plas.scheduler.core.attempts import Attempts, get_recorded_service_us
 from plas.scheduler.core.call_index import get_call_digest
 from plas.scheduler.core.call_views import describe_open_call
 from plas.scheduler.core.commits import CommitQueue
-from plas.scheduler.core.enrolment import Enrolment
 from plas.scheduler.core.history import decode_call, select_page
 from plas.scheduler.core.late_changes import LateChanges
 from plas.scheduler.core.lifecycle import Lifecycle
@@ -28,6 +26,8 @@ from plas.scheduler.core.submission import RequestError
 from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from plas.scheduler.core.waiters import Waiters, build_deleted_error
 from plas.scheduler.log.records import CallSummary
+from plas.scheduler.pools.attempts import get_recorded_service_us
+from plas.scheduler.pools.registry import ModelPools
 from plas.store.interface import ReadResults
 
 # The costs of describing an open call and of skipping a summary, in the unit of `reserve_scan`.
@@ -42,20 +42,18 @@ class RequestHandler:
         admission: Admission,
         commits: CommitQueue,
         programs: Programs,
-        attempts: Attempts,
+        pools: ModelPools,
         lifecycle: Lifecycle,
         waiters: Waiters,
         statistics: Statistics,
         abandoned: AbandonedCalls,
         volatile_prompts: VolatilePrompts,
-        enrolment: Enrolment,
     ) -> None:
-        self._enrolment = enrolment
         self._late_changes = late_changes
         self._admission = admission
         self._commits = commits
         self._programs = programs
-        self._attempts = attempts
+        self._pools = pools
         self._lifecycle = lifecycle
         self._waiters = waiters
         self._statistics = statistics
@@ -75,8 +73,8 @@ class RequestHandler:
     def serve_request(
         self, peer: int, request: ProgramRequest, program: Program, now: float
     ) -> None:
-        request_type, table = type(request), self._enrolment.model_table
-        model_index = self._enrolment.model_index
+        request_type, table = type(request), self._pools.route_table
+        model_index = self._pools.route_index
         try:
             route_check.check_search(table, model_index, program, request)
             if type(request) is calls.FindCall and (program.call_count or program.is_deleted):
@@ -116,12 +114,12 @@ class RequestHandler:
             target = program
         if request.is_inferred or request.is_lookup:
             waiter.program_id = target.program_id
-        route_check.check_call_name(self._enrolment.model_table, target, request)
+        route_check.check_call_name(self._pools.route_table, target, request)
         call = submission.find_submitted_call(target, request)
         if call is not None:
             if request.retry_key:
                 _check_claimant(target, request.call_id, request.call_id)
-            self._admission.record_resubmission(target, request, now)
+            self._admission.record_resubmission(target, request, call, now)
             self._watch_call(target.tenant, target.program_id, call, waiter, now)
         elif request.is_lookup:
             raise _build_unknown_call_error(target, request.call_id)
@@ -159,7 +157,9 @@ class RequestHandler:
             )
         elif waiter.wait == Wait.NONE and call.attempt is not None:
             record = call.attempt.record
-            self._attempts.command_attempt(call.attempt, Poll(record.engine, record.attempt_id))
+            self._pools.by_model[call.member.model].attempts.command_attempt(
+                call.attempt, Poll(record.engine, record.attempt_id)
+            )
             self._waiters.add_poll(call, waiter)
         else:
             self._waiters.add_call_waiter(call, waiter, now)
@@ -167,7 +167,7 @@ class RequestHandler:
                 self._abandoned.discard(tenant, program_id, call.record.call_id)
                 self._volatile_prompts.request_if_missing(call, waiter)
             if waiter in call.streams:  # The engine repeats the output that is not checkpointed.
-                self._attempts.start_streaming(call)
+                self._pools.by_model[call.member.model].attempts.start_streaming(call)
 
     def _send_stored_results(
         self,

@@ -1,13 +1,11 @@
 """One shard under one epoch: a sans-I/O state machine over its programs and engines."""
 
-import math
 from collections.abc import Mapping
 from copy import copy
-from typing import cast
 
 import msgspec
 
-from plas.policy.interface import Dispatcher, PolicyFactory
+from plas.policy.interface import PolicyFactory
 from plas.protocol.call_keys import build_migrated_keys, hash_id
 from plas.protocol.calls import (
     PROMPT_LOST_CAUSE,
@@ -34,11 +32,8 @@ from plas.protocol.settings import Limits, PolicySettings, TenantSettings
 from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.admission import Admission
 from plas.scheduler.core.aliases import Aliases
-from plas.scheduler.core.attempts import Attempts
 from plas.scheduler.core.call_index import CallIndex
-from plas.scheduler.core.capacity import Capacity
 from plas.scheduler.core.commits import CommitQueue, Ready, Transaction
-from plas.scheduler.core.enrolment import Enrolment
 from plas.scheduler.core.hosts import EPOCH_SHIFT, HostLinks
 from plas.scheduler.core.late_changes import LateChanges
 from plas.scheduler.core.lifecycle import Lifecycle
@@ -50,7 +45,6 @@ from plas.scheduler.core.requests import RequestHandler
 from plas.scheduler.core.retention import Retention
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.takeover import ProgramTakeover
-from plas.scheduler.core.tenant_limits import TenantLimits
 from plas.scheduler.core.token_counts import TokenCounts
 from plas.scheduler.core.usage import UsageTotals
 from plas.scheduler.core.volatile_prompts import VolatilePrompts
@@ -61,16 +55,14 @@ from plas.scheduler.log.records import LostHost, ShardRecord
 from plas.scheduler.log.replay import Replay
 from plas.scheduler.log.retention_clock import RetentionClock
 from plas.scheduler.log.writer import LogWriter
+from plas.scheduler.pools.pool import PoolContext, sum_counters
+from plas.scheduler.pools.registry import ModelPools
 from plas.scheduler.resize.demand_transfer import DemandTransfer
 from plas.scheduler.resize.exports import Exporter
 from plas.scheduler.resize.imports import Importer
 from plas.scheduler.resize.slot_guard import SlotGuard
 from plas.scheduler.resize.stale_programs import StalePrograms
 from plas.store.interface import Acquisition, Batch, ReadResult
-
-# In wall seconds: how long after a takeover queued calls wait for the known hosts to attach, so
-# that they do not all go to the first one.
-ATTACH_GRACE_S = 0.5
 
 
 class Shard:
@@ -104,190 +96,146 @@ class Shard:
         self.index = index
         self.epoch = acquisition.epoch if acquisition else 1
         self.commit_number = acquisition.commit_number if acquisition else 0
-        self.counters = counters = Counters()
-        self.statistics = statistics = Statistics(counters, time_scale, now)
+        self.limits = copy(limits)
+        self.statistics = Statistics(time_scale, now)
         self._time_scale = time_scale
         self._ticked_at = now
-        self._holds_calls_until = now + ATTACH_GRACE_S * time_scale
+        self._guard = guard
         self._commits = commits = CommitQueue(self.commit_number)
-        self.limits = limits = copy(limits)
-        self.hosts = hosts = HostLinks(index, self.epoch, commits)
+        self.hosts = HostLinks(index, self.epoch, commits)
         replay = Replay(acquisition.records if acquisition else ())
-        self.retention_clock = RetentionClock(replay, now / time_scale, time_scale)
-        if replay.shard is not None:
-            usage_origin, hosts.model = replay.shard.usage_origin, replay.shard.model
-            hosts.had_servers = replay.shard.had_servers
-        self.lost_hosts: tuple[LostHost, ...] = replay.shard.lost_hosts if replay.shard else ()
-        self.peak_node_counts = replay.shard.peak_node_counts if replay.shard else {}
+        record = replay.shard or ShardRecord(usage_origin - 1, "")
+        self.lost_hosts: tuple[LostHost, ...] = record.lost_hosts
+        self.peak_node_counts = record.peak_node_counts
         """The driver sets both. The log keeps them for an owner that has never seen those nodes."""
         self._logged_nodes = self.lost_hosts, self.peak_node_counts
-        self._usage = usage = UsageTotals(usage_origin, replay.usage, commits)
-        for item in replay.shard.unreported_attempts if replay.shard else ():
-            usage.unreported_attempts[item.attempt.attempt_id] = item
-            hosts.get_or_create(item.attempt.host, item.attempt.incarnation)
-        self.tenant_limits = TenantLimits(usage, now)
+        self.retention_clock = clock = RetentionClock(replay, now / time_scale, time_scale)
+        self._late_changes = LateChanges(clock, record.missed_uptime_s, time_scale, now)
+        self._usage = UsageTotals(record.usage_origin, replay.usage, commits)
+        for item in record.unreported_attempts:
+            self._usage.unreported_attempts[item.attempt.attempt_id] = item
+            self.hosts.get_or_create(item.attempt.host, item.attempt.incarnation)
         self._log: LogWriter | None = None
-        has_store = acquisition is not None
         if acquisition is not None:
-            log_limits = log_limits or LogLimits()
             self._log = LogWriter(
                 index,
                 acquisition,
                 replay,
-                self.retention_clock,
-                log_limits,
+                clock,
+                log_limits or LogLimits(),
                 time_scale,
                 now / time_scale,
-                lambda: self.policy.save_state(),
+                lambda: {pool.model: pool.policy.save_state() for pool in self.pools},
             )
         self.log_purge = LogPurge(commits, self._log)
-        aliases = Aliases()
+        self._create_state(settings, create_policy, replay, now)
+        self._create_handlers()
+        self._take_over_programs(replay, now)
+
+    def _create_state(
+        self, settings: PolicySettings, create_policy: PolicyFactory, replay: Replay, now: float
+    ) -> None:
+        commits, time_scale = self._commits, self._time_scale
+        self._aliases = Aliases()
         self._abandoned = abandoned = AbandonedCalls(
             commits,
             time_scale,
             renew_program=lambda program, now: self.programs.renew(program, now),
             forget_if_unused=lambda program: self.programs.forget_if_unused(program),
         )
-        self.waiters = waiters = Waiters(commits, hosts, abandoned)
-        self.volatile_prompts = prompts = VolatilePrompts(commits, abandoned, time_scale)
-        self._attempts = attempts = Attempts(
-            self.epoch,
-            settings.grant_us,
-            limits,
+        self.waiters = Waiters(commits, abandoned)
+        self.volatile_prompts = VolatilePrompts(commits, abandoned, time_scale)
+        self.call_index = CallIndex(commits)
+        context = PoolContext(
+            settings,
+            self.limits,
+            time_scale,
+            create_policy,
             commits,
-            hosts,
-            counters,
-            usage,
-            prompts,
-            has_store,
+            self.hosts,
+            self._usage,
+            self.volatile_prompts,
+            has_store=self._log is not None,
         )
-        # A policy passes back only the calls and engines that it has received from the shard.
-        self.policy = policy = create_policy(settings, limits, cast(Dispatcher, attempts))
-        if replay.policy_state:
-            policy.restore_state(replay.policy_state, now)
-        self.call_index = call_index = CallIndex(commits)
-        self.programs = programs = Programs(
+        self.pools = ModelPools(context, replay, self.epoch > 1, now)
+        self.programs = Programs(
             settings.idle_timeout_s,
             self._log,
             self.retention_clock,
-            policy,
+            self.pools,
             commits,
-            waiters,
-            statistics,
-            call_index,
-            prompts,
+            self.waiters,
+            self.call_index,
+            self.volatile_prompts,
         )
-        self._capacity = Capacity(hosts, limits, time_scale)
-        self._capacity.restore_state(replay.shard, len(replay.snapshots), now)
-        self.lifecycle = lifecycle = Lifecycle(
-            limits=limits,
-            policy=policy,
-            commits=commits,
-            programs=programs,
-            attempts=attempts,
-            waiters=waiters,
-            counters=counters,
-            statistics=statistics,
-            hosts=hosts,
-            usage=usage,
-            tenant_limits=self.tenant_limits,
-            aliases=aliases,
-            abandoned=abandoned,
-            capacity=self._capacity,
-            log_purge=self.log_purge,
-            promotion_threshold_s=settings.promotion_threshold_s,
+        self.lifecycle = Lifecycle(
+            self.limits,
+            commits,
+            self.pools,
+            self.programs,
+            self.waiters,
+            self.statistics.recorder,
+            self._aliases,
+            abandoned,
+            self.log_purge,
         )
-        self._enrolment = Enrolment(
-            policy,
-            hosts,
-            programs,
-            lifecycle,
-            usage,
-            self._capacity,
-            time_scale,
-            now,
-            is_takeover=self.epoch > 1,
+
+    def _create_handlers(self) -> None:
+        commits, hosts, pools, guard = self._commits, self.hosts, self.pools, self._guard
+        programs, lifecycle, waiters = self.programs, self.lifecycle, self.waiters
+        self._counts = TokenCounts(
+            commits, hosts, pools, self.epoch << EPOCH_SHIFT, self._time_scale
         )
-        self._counts = TokenCounts(commits, hosts, self.epoch << EPOCH_SHIFT, time_scale)
-        self._reports = ReportHandler(
-            policy,
-            hosts,
-            attempts,
-            lifecycle,
-            waiters,
-            counters,
-            usage,
-            self._enrolment,
-            self._counts,
-        )
+        self._reports = ReportHandler(hosts, pools, lifecycle, waiters, self._usage, self._counts)
         admission = Admission(
-            limits=limits,
-            policy=policy,
+            limits=self.limits,
+            pools=pools,
             commits=commits,
             programs=programs,
             lifecycle=lifecycle,
             waiters=waiters,
-            counters=counters,
-            statistics=statistics,
-            enrolment=self._enrolment,
-            aliases=aliases,
-            hosts=hosts,
-            volatile_prompts=prompts,
-            tenant_limits=self.tenant_limits,
+            statistics=self.statistics,
+            aliases=self._aliases,
+            volatile_prompts=self.volatile_prompts,
         )
-        missed_uptime_s = replay.shard.missed_uptime_s if replay.shard else None
-        self._late_changes = LateChanges(self.retention_clock, missed_uptime_s, time_scale, now)
         requests = RequestHandler(
             late_changes=self._late_changes,
             admission=admission,
             commits=commits,
             programs=programs,
-            attempts=attempts,
+            pools=pools,
             lifecycle=lifecycle,
             waiters=waiters,
-            statistics=statistics,
-            abandoned=abandoned,
-            volatile_prompts=prompts,
-            enrolment=self._enrolment,
+            statistics=self.statistics,
+            abandoned=self._abandoned,
+            volatile_prompts=self.volatile_prompts,
         )
-        self._lookups = Lookups(index, commits)
+        self._lookups = Lookups(self.index, commits)
         self._loader = ProgramLoader(
-            has_store=has_store,
+            has_store=self._log is not None,
             commits=commits,
             lookups=self._lookups,
             programs=programs,
-            call_index=call_index,
+            call_index=self.call_index,
             waiters=waiters,
-            abandoned=abandoned,
+            abandoned=self._abandoned,
             guard=guard,
             serve_request=requests.serve_request,
         )
-        takeover = ProgramTakeover(
+        self._takeover = ProgramTakeover(
             commits=commits,
+            pools=pools,
             programs=programs,
             lifecycle=lifecycle,
             hosts=hosts,
-            call_index=call_index,
-            aliases=aliases,
-            abandoned=abandoned,
-            time_scale=time_scale,
+            call_index=self.call_index,
+            aliases=self._aliases,
+            abandoned=self._abandoned,
+            time_scale=self._time_scale,
         )
-        self._guard = guard
+        self._stale: StalePrograms | None = None
         if guard is not None:
-            self._demand_transfer = DemandTransfer(guard, policy)
-            assert self._log is not None
-            self._exporter = Exporter(
-                guard,
-                commits,
-                call_index,
-                programs,
-                lifecycle,
-                aliases,
-                abandoned,
-                self.log_purge,
-                self._log.exported_retries,
-            )
-            self._importer = Importer(guard, commits, programs, takeover.take_over_program)
+            self._create_resize_handlers(guard)
         self._retention = Retention(
             commits=commits,
             programs=programs,
@@ -297,36 +245,65 @@ class Shard:
             guard=guard,
             exporter=self._exporter if guard else None,
         )
-        if replay.snapshots:
-            lifecycle.runnable_calls.held_calls = {}
+
+    def _create_resize_handlers(self, guard: SlotGuard) -> None:
+        assert self._log is not None
+        self._demand_transfer = DemandTransfer(guard, self.pools)
+        self._exporter = Exporter(
+            guard,
+            self._commits,
+            self.call_index,
+            self.programs,
+            self.lifecycle,
+            self._aliases,
+            self._abandoned,
+            self.log_purge,
+            self._log.exported_retries,
+        )
+        take_over_program = self._takeover.take_over_program
+        self._importer = Importer(guard, self._commits, self.programs, take_over_program)
+
+    def _take_over_programs(self, replay: Replay, now: float) -> None:
         for key, snapshot in replay.snapshots.items():
-            program = takeover.take_over_program(key, snapshot, replay.written_at, now)
+            program = self._takeover.take_over_program(key, snapshot, replay.written_at, now)
             if not (replay.shard and replay.shard.has_call_index):
                 id_hashes = map(hash_id, (*program.history, *program.open_calls))
-                commits.add_call_keys(key, build_migrated_keys(key, id_hashes))
-        programs.restore_idle_times(replay.snapshots, time_scale, now)
-        self._stale: StalePrograms | None = None
-        if guard is not None:
-            self._stale = StalePrograms(guard, commits, programs, lifecycle, self._exporter)
+                self._commits.add_call_keys(key, build_migrated_keys(key, id_hashes))
+        self.programs.restore_idle_times(replay.snapshots, self._time_scale, now)
+        if self._guard is not None:
+            self._stale = StalePrograms(
+                self._guard, self._commits, self.programs, self.lifecycle, self._exporter
+            )
             self._stale.unload_programs(now)
+
+    @property
+    def counters(self) -> Counters:
+        """A copy of the totals of all pools."""
+        return sum_counters(pool.counters for pool in self.pools)
 
     def set_limits(self, limits: Limits) -> None:
         """Update the shard's own copy of the limits, which its parts and its policy share."""
         for name, value in msgspec.structs.asdict(limits).items():
             msgspec.structs.force_setattr(self.limits, name, value)
-        self.policy.apply_limits()
+        for pool in self.pools:
+            pool.policy.apply_limits()
+
+    @property
+    def tenant_limits(self) -> ModelPools:
+        """The holder of `min_token_share`."""
+        return self.pools
 
     def set_tenants(
         self, tenants: Mapping[str, TenantSettings], shard_share: float, now: float
     ) -> None:
-        self.tenant_limits.replace_settings(tenants, shard_share, now)
-        self.policy.set_tenants(tenants)
+        self.pools.set_tenants(tenants, shard_share, now)
 
     def apply_model_table(self, table: ModelTable, cell: int, now: float) -> None:
-        self._enrolment.apply_model_table(table, cell, now)
-
-    def list_engine_models(self) -> list[str]:
-        return [engine.spec.model for engine in self._enrolment.iterate_engines()]
+        self.pools.route_table, self.pools.route_index = table, table.get_model_index(cell)
+        if table.model_indexes:  # Each cell has one model.
+            table = ModelTable(table.version, (table.get_cell_model(cell),))
+        for call, reason in self.pools.apply_model_table(table, now):
+            self.lifecycle.cancel_call(call, reason, now)
 
     def handle_request(self, peer: int, request: ProgramRequest, now: float) -> None:
         if type(request) is CountTokens:
@@ -339,7 +316,9 @@ class Shard:
 
     def handle_usage_request(self, peer: int, request: GetUsage, now: float) -> None:
         if isinstance(request, MergeUsage):
-            self.tenant_limits.add_excess_tokens(request.records, now)
+            for pool in self.pools:
+                records = [item for item in request.records if item.model in (pool.model, "")]
+                pool.tenant_limits.add_excess_tokens(records, now)
             self._usage.merge(request.records)
         self._commits.add_reply(peer, ShardUsage(request.request_id, self._usage.copy_records()))
 
@@ -384,10 +363,7 @@ class Shard:
         self._ticked_at = now
         self._retention.advance_clock(elapsed_wall_s, is_reachable)
         self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)
-        self._capacity.record_engines(now)
-        self.lifecycle.runnable_calls.expire_deferrals()
-        self.lifecycle.runnable_calls.resume_suspended_calls(now)
-        self.lifecycle.runnable_calls.start_isolated_calls(now)
+        self.pools.tick(now)
         self._reports.drain_rebalanced_engines(now)
         self._reports.release_drained_engines()
         self.waiters.tick(now)
@@ -400,17 +376,13 @@ class Shard:
         for call in self.volatile_prompts.take_expired(now):
             self.lifecycle.cancel_call(call, PROMPT_LOST_CAUSE, now)
         for attempt in self.volatile_prompts.list_blocked_attempts():
-            self._attempts.abort_attempt(attempt)
-        self.statistics.tick(now, sum(e.spec.speed for e in self.hosts.iterate_usable_engines()))
+            self.pools.by_model[attempt.member.model].attempts.abort_attempt(attempt)
+        self.statistics.recorder.tick(now)
         if self._stale is not None:
             self._demand_transfer.apply_slot_map()
             self._stale.unload_programs(now)
         self.programs.retire_deferred(now)
-        # While hosts are still attaching, the engine count understates the shard's capacity.
-        engine_count = self._capacity.engine_count.get_maximum()
-        max_live_count = self.limits.live_programs_per_engine * max(engine_count, 1)
-        is_attaching = self._enrolment.is_attaching(now)
-        self.programs.evict_idle(math.inf if is_attaching else max_live_count, now)
+        self.programs.evict_idle(self.pools.compute_max_live_count(now), now)
 
     def expire_programs(self, retention_s: float) -> None:
         """Delete some of the programs that have been inactive for `retention_s` of uptime."""
@@ -429,7 +401,7 @@ class Shard:
         batch = None
         self._lookups.queue_remaining_reads()
         if len(self._commits.in_flight) < max_in_flight:
-            self._schedule(now)
+            self.pools.schedule(now)
             if self._log is not None:
                 batch = self._start_commit(self._log, now)
             elif self._commits.needs_commit():
@@ -448,14 +420,12 @@ class Shard:
         self._commits.in_flight.append(transaction)
         self.statistics.commit_started_at = self._commits.in_flight[0].started_at
         shard_record = ShardRecord(
-            self._usage.origin,
-            self.hosts.model,
+            self._usage.last_origin,
+            self.pools.first.model,
             has_call_index=True,
             lost_hosts=self.lost_hosts,
             peak_node_counts=self.peak_node_counts,
-            had_servers=self.hosts.had_servers,
-            context_tokens=self._capacity.context_tokens.get_maximum(),
-            context_lost_at=self._capacity.context_tokens.get_superseded_time(),
+            pools=tuple(pool.build_record() for pool in self.pools),
             time_scale=self._time_scale,
             missed_uptime_s=self._late_changes.missed_uptime_s,
             legacy_outages=self.retention_clock.legacy_outages,
@@ -467,7 +437,6 @@ class Shard:
         """Release what waited for the oldest batch in flight. `results` are that batch's reads."""
         transaction = self._commits.in_flight.popleft()
         self.commit_number += 1
-        self.counters.commits += 1
         self._lookups.observe_commit(transaction)
         self.statistics.record_commit_end(now)
         if self._commits.in_flight:
@@ -489,19 +458,14 @@ class Shard:
                 call.waiters, call.streams = {}, ()
             program.open_calls.clear()
             program.attempts.clear()
-            program.deferred_calls = program.result_waiters = program.policy_state = None
+            program.result_waiters = None
+            for member in program.members.values():
+                member.deferred_calls = member.policy_state = None
 
     def count_engines(self, is_draining: bool) -> int:
         links = self.hosts.by_incarnation.values()
         engines = (engine for link in links for engine in link.engines.values())
         return sum(engine.is_enrolled and engine.is_draining == is_draining for engine in engines)
-
-    def _schedule(self, now: float) -> None:
-        if self.lifecycle.runnable_calls.held_calls is not None:
-            links = self.hosts.by_incarnation.values()
-            if now >= self._holds_calls_until or (links and all(k.received_count for k in links)):
-                self.lifecycle.runnable_calls.release_held_calls(now)
-        self.policy.schedule(now)
 
     def _release_messages(self, committed: Transaction) -> None:
         self._commits.release_replies(committed)

@@ -8,6 +8,9 @@ from plas.protocol.calls import PromptKey, Wait
 from plas.protocol.engines import EngineSpec, EngineStatus
 from plas.scheduler.log.records import AbandonmentRecord, AttemptRecord, CallRecord, CallUpdate
 
+ANY_ALIAS = ""
+"""As a key of `Program.alias_models`, stands for every alias that is not a key."""
+
 
 class CallPhase(Enum):
     BLOCKED = auto()  # A dependency is not final.
@@ -46,7 +49,7 @@ class EngineHandle(msgspec.Struct, gc=False, eq=False):
     status: EngineStatus | None = None
     policy_state: object = None
     is_enrolled: bool = False
-    """Whether the policy has received it. An engine with another model than the shard's is not."""
+    """Whether it has joined the pool of its model, which the fleet must have."""
     has_slow_link: bool = False
 
 
@@ -61,6 +64,28 @@ class CompletedCall(msgspec.Struct, gc=False):
     is_volatile: bool
     text_bytes: int
     """The size of the stored input of the call and its ancestors."""
+
+
+class PoolMember(msgspec.Struct, gc=False, eq=False):
+    """A program's state in one model. A reference to the program would form a cycle."""
+
+    tenant: str
+    program_id: str
+    model: str
+    service_us: int = 0
+    """This model's share of `Program.attained_service_us`."""
+    last_engine: str = ""
+    """Name of the engine of its latest attempt. It is stored, so it survives a takeover."""
+    awaits_tool_results: bool = False
+    """Whether an inferred program's turn continues in this model."""
+    open_call_count: int = 0
+    runnable_count: int = 0
+    """Open calls whose dependencies are final."""
+    scheduled_count: int = 0
+    """Calls that the policy has queued or bound."""
+    deferred_calls: dict["OpenCall", None] | None = None
+    """Runnable calls beyond the limit on concurrent calls."""
+    policy_state: object = None
 
 
 class Program(msgspec.Struct, gc=False, eq=False):
@@ -78,15 +103,13 @@ class Program(msgspec.Struct, gc=False, eq=False):
     decode_tokens: int = 0
     delay_s: float = 0.0
     """How much longer its final calls took than they would have alone."""
-    last_engine: str = ""
-    """Name of the engine of its latest attempt. It is stored, so it survives a takeover."""
     is_finished: bool = False
     is_deleted: bool = False
     deleted_id_hashes: bytes = b""
     """The state of its tombstone: `hash_id` of each call ID and model name. It is empty for an
     inferred program, whose calls are in the call index, and before store schema 12."""
     is_live: bool = False
-    """Whether the policy knows it. A program that was loaded only to be read is not live."""
+    """Whether its pools know it. A program that was loaded only to be read is not live."""
     open_calls: dict[str, "OpenCall"] = {}
     attempts: dict[int, "Attempt"] = {}
     """Open attempts by ID. The attempt of a cancelled call stays open until its engine reports."""
@@ -96,13 +119,16 @@ class Program(msgspec.Struct, gc=False, eq=False):
     logged_prompts: bytearray = bytearray()
     """The `PACKED_LOCATION` of each of its last calls. Earlier calls' prompts are archived."""
     last_completed: CompletedCall | None = None
-    scheduled_count: int = 0
-    """Calls that the policy has queued or bound."""
-    deferred_calls: dict["OpenCall", None] | None = None
-    """Runnable calls beyond the limit on concurrent calls."""
+    members: dict[str, PoolMember] = {}
+    """By model, in the order of their first calls."""
+    alias_models: dict[str, str] = {}
+    """The model that each alias had at the program's first use."""
+    admissions: dict[str, bool] | None = None
+    """Whether each model that was asked has admitted it. None if it was restored."""
+    inherited_engines: dict[str, str] | None = None
+    """By model, the `last_engine` of the program whose conversation it continues."""
     result_waiters: dict[int, dict[Waiter, None]] | None = None
     """The waiters for results, by their `after_sequence`."""
-    policy_state: object = None
     rejection_count: int = 0
     rejected_s: float = 0.0
     """From its first rejection to its admission."""
@@ -132,6 +158,10 @@ class Program(msgspec.Struct, gc=False, eq=False):
     active_uptime_s: float | None = None
     """The retention clock at its last activity. None stands for the time of its next commit."""
 
+    def get_member(self, model: str = "") -> PoolMember:
+        """Return the member for a record's `model`. If that is empty, return the first one."""
+        return self.members[model] if model else next(iter(self.members.values()))
+
     def expects_calls(self) -> bool:
         return not (self.is_finished or (self.has_ended and self.is_inferred))
 
@@ -140,6 +170,7 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     """An admitted call that is not final."""
 
     program: Program
+    member: PoolMember
     record: CallRecord
     prompt: bytes = b""
     """The whole prompt. It is set, with `prompt_tokens`, when the call becomes runnable."""
@@ -198,6 +229,7 @@ class Attempt(msgspec.Struct, gc=False, eq=False):
     call: OpenCall | None
     """None once the call is final and the attempt waits only for settlement."""
     program: Program
+    member: PoolMember
     record: AttemptRecord
     engine: EngineHandle | None = None
     """None after a takeover, until the host's snapshot arrives."""

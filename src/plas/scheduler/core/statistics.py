@@ -1,168 +1,58 @@
-"""Collects a shard's histograms, rejections and recent activity. No decision depends on them."""
+"""A shard's statistics that do not belong to one model. No decision depends on them."""
 
-from bisect import bisect_left
-from collections import Counter, OrderedDict, deque
+from collections import OrderedDict
 
 import msgspec
 
-from plas.protocol.calls import Call, Counters
-from plas.protocol.engines import Finished
-from plas.protocol.statistics import (
-    CALL_COUNT_BOUNDS,
-    CALL_COUNT_LABELS,
-    SLOWDOWN_WINDOW_S,
-    Histogram,
-    Histograms,
-    TenantStats,
-    get_tenant_entry,
-    is_quota,
-    round_slowdown,
-)
+from plas.protocol.statistics import Histogram, is_quota
 from plas.scheduler.core.call_recorder import CallRecorder
-from plas.scheduler.core.rejection_log import RejectionLog
-from plas.scheduler.core.state import CallPhase, OpenCall, Program
+from plas.scheduler.core.rejection_log import MAX_REJECTED_PROGRAMS, RejectionLog
+from plas.scheduler.core.state import Program
+from plas.scheduler.pools.statistics import Interval, PoolStatistics
 
-# By default, a wait ends in a promotion after 450 s, and the progress bound is 900 s.
-CALL_BOUNDS_S = (
-    *(0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10),
-    *(30, 60, 120, 240, 450, 600, 900, 1800, 3600),
-)
 COMMIT_BOUNDS_S = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
-SLOWDOWN_BOUNDS = (1.1, 1.25, 1.5, 2, 2.5, 3, 4, 6, 10, 20, 50, 100, 300, 1000)
-INTERVAL_S = 5.0
-MAX_REPORT_INTERVAL_S = 60.0
-"""Model seconds within which a call that generates tokens reports its progress."""
-MAX_REJECTED_PROGRAMS = 50_000
-"""Clients choose program IDs, so each table of rejected programs has a limit."""
-
-
-class Interval(msgspec.Struct):
-    """The totals of `INTERVAL_S` wall seconds. A window is a sum of the latest intervals."""
-
-    started_at: float
-    initial_service_us: int
-    """`Counters.service_us` at `started_at`."""
-    capacity_s: float = 0.0
-    """The service that the shard's engines could have given."""
-    tenants: dict[str, TenantStats] = {}
-    slowdown_counts: Counter[tuple[int, float]] = msgspec.field(default_factory=Counter)
-    """Programs that left memory, by the index of their size group and their rounded slowdown."""
-    overload_counts: Counter[str] = msgspec.field(default_factory=Counter)
-    """Requests that were rejected for load, by reason."""
-    unadmitted_program_count: int = 0
-    """Programs whose latest request was rejected for load in this interval."""
-
-    def get_tenant(self, tenant: str) -> TenantStats:
-        return get_tenant_entry(self.tenants, tenant, TenantStats)
 
 
 class RejectedProgram(msgspec.Struct, gc=False):
     first_rejected_at: float
     rejection_count: int = 0
     reason: str = ""
-    interval_index: int | None = None
-    """The interval whose `unadmitted_program_count` includes it, counted from the takeover."""
-
-
-def estimate_slowdown(program: Program) -> float | None:
-    """Return the program's elapsed time, rejections included, over its time on an idle fleet."""
-    elapsed_s = program.last_active_at - program.admitted_at
-    if elapsed_s <= program.delay_s or program.is_deleted:
-        return None
-    return (program.rejected_s + elapsed_s) / (elapsed_s - program.delay_s)
-
-
-def estimate_open_slowdown(program: Program, mean_call_s: float, now: float) -> float:
-    """Return the slowdown if the program's open calls wait no more, and are its last ones.
-
-    They are taken to run for `mean_call_s`, unless they have already run for longer.
-    """
-    open_s = now - program.last_active_at
-    calls = (call for call in program.open_calls.values() if call.phase is not CallPhase.BLOCKED)
-    waited_s = min(open_s, min((_compute_known_wait_s(call, now) for call in calls), default=0.0))
-    delay_s = program.delay_s + waited_s
-    alone_s = max(0.0, program.last_active_at - program.admitted_at - program.delay_s)
-    alone_s += max(open_s - waited_s, mean_call_s)
-    return 1 + (program.rejected_s + delay_s) / alone_s
-
-
-def _compute_known_wait_s(call: OpenCall, now: float) -> float:
-    shard_wait_s = call.shard_queue_s + (0.0 if call.queued_at is None else now - call.queued_at)
-    return max(shard_wait_s, now - call.wait_started_at - MAX_REPORT_INTERVAL_S)
-
-
-def get_size_group(program: Program) -> int:
-    """Return the index in `CALL_COUNT_LABELS` for the program's number of calls."""
-    return bisect_left(CALL_COUNT_BOUNDS, program.call_count)
+    interval: Interval | None = None
+    """The interval whose `unadmitted_program_count` includes it."""
 
 
 class Statistics:
-    """Receives the events of one shard. `now` is in model seconds, like the shard's clock."""
+    """`now` is in model seconds, like the shard's clock."""
 
-    def __init__(self, counters: Counters, time_scale: float, now: float) -> None:
+    def __init__(self, time_scale: float, now: float) -> None:
         self.time_scale = time_scale
-        self.histograms = Histograms(
-            queue_wait=Histogram.create(CALL_BOUNDS_S),
-            time_to_first_token=Histogram.create(CALL_BOUNDS_S),
-            call_latency=Histogram.create(CALL_BOUNDS_S),
-            commit_latency=Histogram.create(COMMIT_BOUNDS_S),
-            program_slowdowns=[Histogram.create(SLOWDOWN_BOUNDS) for _ in CALL_COUNT_LABELS],
-        )
-        self.rejection_counts: Counter[str] = Counter()
-        self.rejected_program_count = 0
+        self.commit_count = 0
+        self.commit_latency = Histogram.create(COMMIT_BOUNDS_S)
         self.commit_started_at: float | None = None
         """Set while a commit is in flight."""
         self.recorder = CallRecorder(time_scale)
         self.rejection_log = RejectionLog(now / time_scale, MAX_REJECTED_PROGRAMS)
-        self.mean_call_s = 1.0
-        """A moving average of the time for which a completed call ran on its engine."""
-        self._counters = counters
-        self._ticked_at = now
-        self._interval_index = 0
-        self._intervals = deque([Interval(now, 0)], maxlen=round(SLOWDOWN_WINDOW_S / INTERVAL_S))
         self._rejected_programs: OrderedDict[int, RejectedProgram] = OrderedDict()
         """By the hash of the program's key. The least recently rejected program is first."""
 
-    def tick(self, now: float, total_speed: float) -> None:
-        """`total_speed` is the sum of the speeds of the shard's engines."""
-        self._intervals[-1].capacity_s += total_speed * (now - self._ticked_at)
-        self._ticked_at = now
-        if now - self._intervals[-1].started_at >= INTERVAL_S * self.time_scale:
-            self._intervals.append(Interval(now, self._counters.service_us))
-            self._interval_index += 1
-        self.recorder.tick(now)
-
-    def list_intervals(self, window_s: float, now: float) -> list[Interval]:
-        """Return the intervals that started in the last `window_s` wall seconds, or the latest."""
-        start = now - window_s * self.time_scale
-        intervals = [interval for interval in self._intervals if interval.started_at >= start]
-        return intervals or [self._intervals[-1]]
-
-    def record_rejection(self, program: Program, reason: str, now: float) -> None:
-        self.rejection_counts[reason] += 1
+    def record_rejection(
+        self, program: Program, pool: PoolStatistics, reason: str, now: float
+    ) -> None:
+        """`pool` is that of the model that has rejected the program."""
         rejected = self._pop_rejected_program(program)
         self.rejection_log.add_request(program, reason, rejected is None, now / self.time_scale)
+        interval = pool.record_rejection(program, reason, rejected is None, now)
         if rejected is None:
             rejected = RejectedProgram(now)
-            self.rejected_program_count += 1
             if len(self._rejected_programs) >= MAX_REJECTED_PROGRAMS:
                 self._rejected_programs.popitem(last=False)
         rejected.rejection_count += 1
         rejected.reason = reason
         self._rejected_programs[hash(program.key)] = rejected
         if not is_quota(reason):
-            self._intervals[-1].overload_counts[reason] += 1
-            self._intervals[-1].unadmitted_program_count += 1
-            rejected.interval_index = self._interval_index
-
-    def _pop_rejected_program(self, program: Program) -> RejectedProgram | None:
-        rejected = self._rejected_programs.pop(hash(program.key), None)
-        if rejected is not None and rejected.interval_index is not None:
-            age = self._interval_index - rejected.interval_index
-            rejected.interval_index = None
-            if age < len(self._intervals):
-                self._intervals[-1 - age].unadmitted_program_count -= 1
-        return rejected
+            interval.overload_counts[reason] += 1
+            interval.unadmitted_program_count += 1
+            rejected.interval = interval
 
     def was_rejected(self, program: Program) -> bool:
         return hash(program.key) in self._rejected_programs
@@ -177,38 +67,22 @@ class Statistics:
             f"{now - rejected.first_rejected_at:.0f} s (reason: {rejected.reason})"
         )
 
-    def record_admission(self, program: Program, now: float) -> None:
+    def record_admission(self, program: Program, pool: PoolStatistics, now: float) -> None:
         """Count a new program, and set its `rejection_count` and `rejected_s`."""
-        self._intervals[-1].get_tenant(program.tenant).admitted_program_count += 1
+        pool.record_admission(program)
         if (rejected := self._pop_rejected_program(program)) is not None:
             program.rejection_count = rejected.rejection_count
             program.rejected_s = now - rejected.first_rejected_at
 
-    def record_completion(self, call: OpenCall, result: Call, report: Finished, now: float) -> None:
-        histograms, time_scale = self.histograms, self.time_scale
-        latency_s = now - call.runnable_at
-        histograms.call_latency.observe(latency_s / time_scale)
-        histograms.queue_wait.observe((result.timing.shard_queue_s + report.queue_s) / time_scale)
-        if report.first_token_s is not None:
-            first_token_s = max(0.0, latency_s - report.engine_s) + report.first_token_s
-            histograms.time_to_first_token.observe(first_token_s / time_scale)
-        self._intervals[-1].get_tenant(call.program.tenant).service_us += report.service_us
-        self.mean_call_s += 0.01 * (max(report.engine_s - report.queue_s, 0.01) - self.mean_call_s)
-        self.recorder.record_call(call, result, now)
-
-    def record_program_end(self, program: Program) -> None:
-        """Count the slowdown of a program that has finished or left memory while idle."""
-        slowdown = estimate_slowdown(program)
-        if slowdown is None:
-            return
-        group = get_size_group(program)
-        self.histograms.program_slowdowns[group].observe(slowdown)
-        for interval in reversed(self._intervals):
-            if interval.started_at <= program.last_active_at:
-                interval.slowdown_counts[group, round_slowdown(slowdown)] += 1
-                return
-
     def record_commit_end(self, now: float) -> None:
         assert self.commit_started_at is not None
-        self.histograms.commit_latency.observe((now - self.commit_started_at) / self.time_scale)
+        self.commit_count += 1
+        self.commit_latency.observe((now - self.commit_started_at) / self.time_scale)
         self.commit_started_at = None
+
+    def _pop_rejected_program(self, program: Program) -> RejectedProgram | None:
+        rejected = self._rejected_programs.pop(hash(program.key), None)
+        if rejected is not None and rejected.interval is not None:
+            rejected.interval.unadmitted_program_count -= 1
+            rejected.interval = None
+        return rejected

@@ -174,10 +174,10 @@ def find_program_error(program: Program, request: Submit, limits: Limits) -> Req
     return None
 
 
-def build_call_record(program: Program, request: Submit, limits: Limits, now: float) -> CallRecord:
+def build_call_record(
+    program: Program, request: Submit, model: str, limits: Limits, now: float
+) -> CallRecord:
     """Validate a new call against its program. The program is not changed."""
-    if error := find_program_error(program, request, limits):
-        raise error
     parent, depends_on = request.parent, request.depends_on
     if parent is not None and parent not in depends_on:
         depends_on = (*depends_on, parent)
@@ -212,6 +212,8 @@ def build_call_record(program: Program, request: Submit, limits: Limits, now: fl
         created_unix_s=request.created_unix_s,
         text_bytes=0 if request.is_volatile else measure_content(request.content),
         model_name_hash=hash_id(request.route_step.requested_name) if request.route_step else b"",
+        model=model,
+        model_name=request.model_name,
         request_hash=request.request_hash,
         response_id=request.response_id,
     )

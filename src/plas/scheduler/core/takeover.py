@@ -9,8 +9,10 @@ from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs, restore_program
 from plas.scheduler.core.state import Attempt, CallPhase, OpenCall, Program
+from plas.scheduler.core.submission import find_call
 from plas.scheduler.log.clocks import compute_clock_shift_s, shift_times
 from plas.scheduler.log.records import ProgramSnapshot
+from plas.scheduler.pools.registry import ModelPools
 
 
 class ProgramTakeover:
@@ -18,6 +20,7 @@ class ProgramTakeover:
         self,
         *,
         commits: CommitQueue,
+        pools: ModelPools,
         programs: Programs,
         lifecycle: Lifecycle,
         hosts: HostLinks,
@@ -27,6 +30,7 @@ class ProgramTakeover:
         time_scale: float,
     ) -> None:
         self._commits = commits
+        self._pools = pools
         self._programs = programs
         self._lifecycle = lifecycle
         self._hosts = hosts
@@ -49,7 +53,8 @@ class ProgramTakeover:
         if shift_s:
             self._commits.mark_changed(program)  # The next commit changes the log's clock.
         for call_record in record.calls:
-            call = OpenCall(program, call_record, runnable_at=min(call_record.admitted_at, now))
+            call = OpenCall(program, program.get_member(call_record.model), call_record)
+            call.runnable_at = min(call_record.admitted_at, now)
             call.wait_started_at = min(call_record.wait_started_at, now)
             self._lifecycle.open_call(call)
         self._abandoned.restore_program(program, record.abandonments, now)
@@ -62,15 +67,20 @@ class ProgramTakeover:
             last_call = summaries[-1]
             self._aliases.register_reply(program, last_call.segments, last_call.output_segment)
         for attempt_record in record.attempts:
-            attempt = Attempt(None, program, attempt_record, started_at=now)
+            known = find_call(program, attempt_record.call_id)
+            assert known is not None
+            member = program.get_member(
+                (known.record if isinstance(known, OpenCall) else known).model
+            )
+            attempt = Attempt(None, program, member, attempt_record, started_at=now)
             attempt.call = program.open_calls.get(attempt_record.call_id)
             if attempt.call is not None:
                 attempt.call.attempt, attempt.call.phase = attempt, CallPhase.BOUND
-                self._lifecycle.runnable_calls.resolve_prompt(attempt.call)
+                self._pools.by_model[member.model].runnable_calls.resolve_prompt(attempt.call)
             link = self._hosts.get_or_create(attempt_record.host, attempt_record.incarnation)
             link.attempts[attempt_record.attempt_id] = attempt
             program.attempts[attempt_record.attempt_id] = attempt
-            program.scheduled_count += 1
+            member.scheduled_count += 1
         unbound = [
             c for c in program.open_calls.values() if not c.blocker_count and c.attempt is None
         ]

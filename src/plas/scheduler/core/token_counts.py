@@ -7,7 +7,9 @@ import msgspec
 from plas.protocol.calls import CountTokens, Error, TokenCount
 from plas.protocol.engines import CountPrompt, PromptCounted
 from plas.scheduler.core.commits import CommitQueue
-from plas.scheduler.core.hosts import HostLinks, is_responsive
+from plas.scheduler.core.hosts import HostLinks
+from plas.scheduler.core.model_selection import build_model_error
+from plas.scheduler.pools.registry import ModelPools
 
 COUNT_TIMEOUT_S = 20.0
 """In wall seconds. It is below the default of `gateway.outcome_timeout_s`."""
@@ -24,25 +26,31 @@ class _Query(msgspec.Struct, gc=False):
 
 class TokenCounts:
     def __init__(
-        self, commits: CommitQueue, hosts: HostLinks, first_query_id: int, time_scale: float
+        self,
+        commits: CommitQueue,
+        hosts: HostLinks,
+        pools: ModelPools,
+        first_query_id: int,
+        time_scale: float,
     ) -> None:
         self._commits = commits
         self._hosts = hosts
+        self._pools = pools
         self._timeout_s = COUNT_TIMEOUT_S * time_scale
         self._query_ids = count(first_query_id)
         self._queries: dict[int, _Query] = {}
 
     def handle_request(self, peer: int, request: CountTokens, now: float) -> None:
         query = _Query(peer, request.request_id, request.tenant, now + self._timeout_s)
-        if not self._hosts.has_servers():
+        if (pool := self._pools.resolve_name(request.model_name)) is None:
+            error = build_model_error(self._pools, request.model_name)
+            self._commits.add_reply(peer, error.build_reply(request.request_id))
+            return
+        if not pool.engines.has_servers():
             self._commits.add_reply(peer, TokenCount(request.request_id, None))
             return
         links = self._hosts.by_incarnation
-        engines = [
-            engine
-            for engine in self._hosts.iterate_usable_engines()
-            if engine.spec.is_server and is_responsive(links[engine.incarnation])
-        ]
+        engines = [engine for engine in pool.engines.list_responsive() if engine.spec.is_server]
         open_count = sum(other.tenant == query.tenant for other in self._queries.values())
         if not engines:
             self._fail_query(query, "no server can count tokens now")

@@ -24,28 +24,82 @@ def compute_charge_us(report: Finished, ceiling_us: int) -> int:
 
 class UsageTotals:
     def __init__(
-        self, origin: int, records: dict[UsageKey, UsageRecord], commits: CommitQueue
+        self, last_origin: int, records: dict[UsageKey, UsageRecord], commits: CommitQueue
     ) -> None:
-        self.origin = origin
+        self.last_origin = last_origin
+        """The shard's models have consecutive origins up to this one."""
         self.records = records
         self.unreported_attempts: dict[int, UnreportedAttempt] = {}
         """By attempt ID. They are logged, so that the next owner counts their last reports."""
+        self._pools: dict[int, PoolUsage] = {}
         self._commits = commits
+
+    def allocate_origin(self) -> int:
+        self.last_origin += 1
+        return self.last_origin
+
+    def add_pool(self, origin: int, model: str) -> "PoolUsage":
+        pool = self._pools[origin] = PoolUsage(self, origin)
+        pool.set_model(model)
+        return pool
+
+    def add_last_report(self, report: Finished) -> None:
+        """Count the rest of the work of one of the `unreported_attempts`."""
+        if (item := self.unreported_attempts.pop(report.attempt_id, None)) is not None:
+            counted_us = item.attempt.service_us
+            charge_us = compute_charge_us(report, item.attempt.ceiling_us) - counted_us
+            self._pools[item.usage_origin].add_service(
+                item.tenant, max(0, report.service_us - counted_us), max(0, charge_us)
+            )
+
+    def expire_unreported_attempts(self, incarnation: int, held_ids: Container[int] = ()) -> None:
+        """The host `incarnation` will report only the attempts with `held_ids`."""
+        for attempt_id, item in list(self.unreported_attempts.items()):
+            if item.attempt.incarnation == incarnation and attempt_id not in held_ids:
+                del self.unreported_attempts[attempt_id]
+                self._pools[item.usage_origin].add_service(
+                    item.tenant, 0, item.attempt.ceiling_us - item.attempt.service_us
+                )
+
+    def merge(self, records: list[UsageRecord]) -> None:
+        """Keep the totals of other shards. Repeating a merge changes nothing."""
+        for record in records:
+            stored = self.mark_changed((record.origin, record.tenant), record.model)
+            stored.usage = select_latest(stored.usage, record.usage)
+            stored.model = record.model
+
+    def copy_records(self) -> list[UsageRecord]:
+        """Return the current totals, which later and uncommitted work does not change."""
+        return [replace(record, usage=copy(record.usage)) for record in self.records.values()]
+
+    def mark_changed(self, key: UsageKey, model: str) -> UsageRecord:
+        """Return the record that the next commit logs. A new one gets `model`."""
+        record = self.records.get(key)
+        if record is None:
+            record = self.records[key] = UsageRecord(*key, TenantUsage(), model)
+        self._commits.transaction.usage[key] = record
+        return record
+
+
+class PoolUsage:
+    """Counts the shard's own work in one model."""
+
+    def __init__(self, totals: UsageTotals, origin: int) -> None:
+        self.totals = totals
+        self.origin = origin
         self._model = ""
 
     def set_model(self, name: str) -> None:
-        """Count further work for the model `name`. Totals without a model get the first one."""
-        if self._model:
-            self.origin += 1
+        """Totals without a model get the first one that has a name."""
         self._model = name
-        for key, record in self.records.items():
+        for key, record in self.totals.records.items():
             if name and not record.model:
-                self._mark_changed(key).model = name
+                self.totals.mark_changed(key, name).model = name
 
     def add_call(self, tenant: str, result: Call) -> None:
         """Count a call that has ended, unless it ended before any output."""
         if result.status == "completed" or result.output_tokens:
-            usage = self._mark_changed((self.origin, tenant)).usage
+            usage = self._mark_changed(tenant).usage
             usage.call_count += 1
             usage.prompt_tokens += result.prompt_tokens
             usage.cached_tokens += result.cached_tokens
@@ -54,46 +108,17 @@ class UsageTotals:
     def add_service(self, tenant: str, service_us: int, charge_us: int) -> None:
         """Count the reported `service_us` of work that cannot have exceeded `charge_us`."""
         if service_us or charge_us:
-            usage = self._mark_changed((self.origin, tenant)).usage
+            usage = self._mark_changed(tenant).usage
             usage.service_us += service_us
             usage.unreported_service_us += max(0, charge_us - service_us)
 
-    def add_last_report(self, report: Finished) -> None:
-        """Count the rest of the work of one of the `unreported_attempts`."""
-        if (item := self.unreported_attempts.pop(report.attempt_id, None)) is not None:
-            counted_us = item.attempt.service_us
-            charge_us = compute_charge_us(report, item.attempt.ceiling_us) - counted_us
-            self.add_service(item.tenant, max(0, report.service_us - counted_us), max(0, charge_us))
-
-    def expire_unreported_attempts(self, incarnation: int, held_ids: Container[int] = ()) -> None:
-        """The host `incarnation` will report only the attempts with `held_ids`."""
-        for attempt_id, item in list(self.unreported_attempts.items()):
-            if item.attempt.incarnation == incarnation and attempt_id not in held_ids:
-                del self.unreported_attempts[attempt_id]
-                self.add_service(item.tenant, 0, item.attempt.ceiling_us - item.attempt.service_us)
-
     def find_record(self, tenant: str) -> UsageRecord | None:
-        return self.records.get((self.origin, tenant))
+        return self.totals.records.get((self.origin, tenant))
 
     def set_bucket(self, tenant: str, token_count: float, tokens_per_s: float, now: float) -> None:
-        record = self._mark_changed((self.origin, tenant))
+        record = self._mark_changed(tenant)
         record.bucket_tokens, record.bucket_updated_at = token_count, now
         record.bucket_tokens_per_s = tokens_per_s
 
-    def merge(self, records: list[UsageRecord]) -> None:
-        """Keep the totals of other shards. Repeating a merge changes nothing."""
-        for record in records:
-            stored = self._mark_changed((record.origin, record.tenant))
-            stored.usage = select_latest(stored.usage, record.usage)
-            stored.model = record.model
-
-    def copy_records(self) -> list[UsageRecord]:
-        """Return the current totals, which later and uncommitted work does not change."""
-        return [replace(record, usage=copy(record.usage)) for record in self.records.values()]
-
-    def _mark_changed(self, key: UsageKey) -> UsageRecord:
-        record = self.records.get(key)
-        if record is None:
-            record = self.records[key] = UsageRecord(*key, TenantUsage(), self._model)
-        self._commits.transaction.usage[key] = record
-        return record
+    def _mark_changed(self, tenant: str) -> UsageRecord:
+        return self.totals.mark_changed((self.origin, tenant), self._model)

@@ -1,7 +1,7 @@
 """Checks that a shard's containers agree with each other. Only tests call this."""
 
 from plas.scheduler.core.shard import Shard
-from plas.scheduler.core.state import CallPhase, OpenCall, Program
+from plas.scheduler.core.state import CallPhase, OpenCall, PoolMember, Program
 
 
 def validate_state(shard: Shard) -> None:
@@ -17,8 +17,13 @@ def validate_state(shard: Shard) -> None:
         _validate_program(shard, program)
         waiter_count += sum(map(len, (program.result_waiters or {}).values()))
         waiter_count += sum(len(call.waiters) for call in program.open_calls.values())
-    active_programs = {program for program in programs.by_key.values() if program.open_calls}
-    assert active_programs == set().union(*shard.tenant_limits.active_programs.values())
+    for pool in shard.pools:
+        members = (program.members.get(pool.model) for program in programs.live.values())
+        assert pool.members.keys() == set(filter(None, members))
+        active_members = {member for member in pool.members if member.runnable_count}
+        assert active_members == set().union(*pool.tenant_limits.active_programs.values())
+    usable_engines = {engine for engine in shard.pools.iterate_engines() if engine.is_enrolled}
+    assert usable_engines == {engine for pool in shard.pools for engine in pool.engines.usable}
     assert waiter_count == shard.waiters.count
     for link in shard.hosts.by_incarnation.values():
         for attempt_id, attempt in link.attempts.items():
@@ -31,12 +36,24 @@ def _validate_program(shard: Shard, program: Program) -> None:
     calls = program.open_calls.values()
     assert program.is_deleted or program.call_count == len(program.history) + len(calls)
     assert program.pending_bytes == sum(call.record.measure_parameters() for call in calls)
-    queued_count = sum(call.phase is CallPhase.QUEUED for call in calls)
-    assert program.scheduled_count == queued_count + len(program.attempts)
-    deferred_calls = {call for call in calls if call.phase is CallPhase.DEFERRED}
-    assert deferred_calls == set(program.deferred_calls or ())
+    service_us = sum(member.service_us for member in program.members.values())
+    assert program.attained_service_us == service_us
+    for member in program.members.values():
+        _validate_member(program, member)
     for call in calls:
+        assert program.members[call.member.model] is call.member
         _validate_call(shard, call)
+
+
+def _validate_member(program: Program, member: PoolMember) -> None:
+    calls = [call for call in program.open_calls.values() if call.member is member]
+    assert member.open_call_count == len(calls)
+    assert member.runnable_count == sum(not call.blocker_count for call in calls)
+    queued_count = sum(call.phase is CallPhase.QUEUED for call in calls)
+    attempt_count = sum(attempt.member is member for attempt in program.attempts.values())
+    assert member.scheduled_count == queued_count + attempt_count
+    deferred_calls = {call for call in calls if call.phase is CallPhase.DEFERRED}
+    assert deferred_calls == set(member.deferred_calls or ())
 
 
 def _validate_call(shard: Shard, call: OpenCall) -> None:
@@ -44,7 +61,7 @@ def _validate_call(shard: Shard, call: OpenCall) -> None:
     assert phase is not CallPhase.FINAL
     assert call.blocker_count == sum(call_id in open_calls for call_id in call.record.depends_on)
     assert (phase is CallPhase.BLOCKED) == (call.blocker_count > 0)
-    runnable_calls = shard.lifecycle.runnable_calls
+    runnable_calls = shard.pools.by_model[call.member.model].runnable_calls
     assert (phase is CallPhase.HELD) == (call in (runnable_calls.held_calls or ()))
     assert phase is not CallPhase.ISOLATED or call in runnable_calls.isolated_calls
     assert (phase is CallPhase.SUSPENDED) == (call in runnable_calls.suspended_calls)

@@ -13,7 +13,6 @@ from plas.scheduler.core.abandoned import AbandonedCalls, Abandonment
 from plas.scheduler.core.call_views import describe_open_call
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import measure_result
-from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.state import OpenCall, Program, Waiter
 
 MAX_STREAMS_PER_CALL = 16
@@ -23,11 +22,10 @@ MAX_IMMEDIATE_REPLIES = 16
 
 
 class Waiters:
-    def __init__(self, commits: CommitQueue, hosts: HostLinks, abandoned: AbandonedCalls) -> None:
+    def __init__(self, commits: CommitQueue, abandoned: AbandonedCalls) -> None:
         self.silent_peers: Container[int] = ()
         """The driver sets this to the peers whose ping is late."""
         self._commits = commits
-        self._hosts = hosts
         self._abandoned = abandoned
         self._by_peer: dict[int, dict[int, Waiter]] = {}
         """The waiters of calls and results, by peer and request ID."""
@@ -48,7 +46,7 @@ class Waiters:
                 request_id,
                 record.call_id,
                 call.prompt_tokens,
-                self._hosts.model,
+                call.member.model,
                 waiter.program_id,
                 record.is_volatile,
                 record.created_unix_s,

@@ -129,7 +129,7 @@ class MemberRecord(Record):
     model: str
     service_us: int
     last_engine: str
-    has_ended: bool
+    awaits_tool_results: bool
 
 
 class ProgramRecord(Record):
@@ -143,6 +143,7 @@ class ProgramRecord(Record):
     decode_tokens: int
     delay_s: float
     last_engine: str
+    """That of the only member of a record without `members`."""
     is_finished: bool
     calls: list[CallRecord]
     attempts: list[AttemptRecord]
@@ -234,6 +235,8 @@ class UnreportedAttempt(Record):
 
     tenant: str
     attempt: AttemptRecord
+    usage_origin: int
+    """That of the attempt's pool."""
 
 
 class PoolRecord(Record):
@@ -252,18 +255,16 @@ class PoolRecord(Record):
 
 class ShardRecord(Record):
     usage_origin: int
-    """The `UsageRecord.origin` of this shard's own work."""
+    """The `UsageTotals.last_origin`."""
     model: str
-    """The model of the shard's engines, or empty if no engine has ever enrolled."""
+    """The fleet's first model, or empty while it has no name."""
     has_call_index: bool = False
     """False until the live programs of store schema 6 to 9 have their index rows."""
     lost_hosts: tuple[LostHost, ...] = ()
     had_servers: bool | None = None
-    """That of `HostLinks`."""
     context_tokens: int = 0
-    """The longest context among the shard's recent engines."""
     context_lost_at: float | None = None
-    """The model time at which the last engine with `context_tokens` left, if it has."""
+    """Before store schema 15, these three are the only `PoolRecord`'s."""
     reserved: float = 0.0
     """Store schemas 12 to 14 have a value in this position."""
     purge_number: int = 0
@@ -278,7 +279,6 @@ class ShardRecord(Record):
     missed_uptime_s: float | None = None
     """That of `LateChanges`."""
     pools: tuple[PoolRecord, ...] = ()
-    """Empty before store schema 15, whose only pool has the fields of the same names above."""
 
 
 class CededKeysRecord(Record):
@@ -304,13 +304,13 @@ class CommitRecord(Record, Generic[State]):
     written_at: float | None = None
     """The owner's model time. The times of all live programs are on that clock."""
     policy_state: bytes = b""
-    """`Policy.save_state`, every few seconds and in the first commit of a compaction."""
+    """Before store schema 15, that of the only policy."""
     exported_retries: dict[str, list[bytes]] = {}
     """The changes of `ExportedRetries`, and all of it in the first commit of a compaction."""
     uptime_s: float | None = None
     """That of `RetentionClock`. It is None before store schema 15."""
     policy_states: dict[str, bytes] = {}
-    """By model. It replaces `policy_state` from store schema 15 on."""
+    """Each model's `Policy.save_state`, every few seconds and at the start of a compaction."""
     ceded_keys: CededKeysRecord | None = None
     """Set when they change, and with all of them in the first commit of a compaction."""
 

@@ -13,6 +13,7 @@ from plas.scheduler.log.records import (
     CommitRecord,
     CompactionStart,
     Entry,
+    PoolRecord,
     ProgramRecord,
     ProgramSnapshot,
     ShardRecord,
@@ -41,7 +42,8 @@ class Replay:
         self.written_at: float | None = None
         self.uptime_s: float | None = None
         self.has_commits = False
-        self.policy_state = b""
+        self.policy_states: dict[str, bytes] = {}
+        """By model. The empty name stands for the first one."""
         self.exported_retries: dict[str, list[bytes]] = {}
         self.usage: dict[UsageKey, UsageRecord] = {}
         programs: dict[str, _LoggedProgram] = {}
@@ -50,13 +52,21 @@ class Replay:
             self.shard = record.shard or self.shard
             self.written_at, self.uptime_s = record.written_at, record.uptime_s
             self.has_commits = True
-            self.policy_state = record.policy_state or self.policy_state
+            if record.policy_state:
+                self.policy_states = {"": record.policy_state}
+            self.policy_states = record.policy_states or self.policy_states
             self.exported_retries |= record.exported_retries
             for usage in record.usage:
                 self.usage[usage.origin, usage.tenant] = usage
             for entry in record.changes + record.snapshots:
                 _apply_entry(programs, entry)
         self.snapshots = {key: _build_snapshot(key, program) for key, program in programs.items()}
+
+    def list_pools(self) -> tuple[PoolRecord, ...]:
+        if (shard := self.shard) is None:
+            return ()
+        fields = shard.usage_origin, shard.had_servers, shard.context_tokens, shard.context_lost_at
+        return shard.pools or (PoolRecord(shard.model, *fields),)
 
 
 def _apply_entry(programs: dict[str, _LoggedProgram], entry: Entry[msgspec.Raw]) -> None:

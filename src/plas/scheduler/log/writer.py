@@ -21,6 +21,7 @@ from plas.scheduler.log.records import (
     CallRecord,
     CallUpdate,
     Entry,
+    MemberRecord,
     ProgramRecord,
     ProgramSnapshot,
     ShardRecord,
@@ -57,7 +58,7 @@ class LogWriter:
         limits: LogLimits,
         time_scale: float,
         now: float,
-        save_policy_state: Callable[[], bytes],
+        save_policy_states: Callable[[], dict[str, bytes]],
     ) -> None:
         self._compaction = Compaction(
             limits,
@@ -79,7 +80,7 @@ class LogWriter:
         self._usage = replay.usage
         self._shard_record = replay.shard
         self._next_save_at = now + SAVE_INTERVAL_S
-        self._save_policy_state = save_policy_state
+        self._save_policy_states = save_policy_states
         self._archived_prompts: list[PromptReference] = []
         self._dropped_prompts: list[str] = []
         self._evicted_bytes = 0
@@ -142,9 +143,9 @@ class LogWriter:
         snapshots = self._compact(live, usage, MAX_COMPACTED_PROMPT_BYTES + len(batch.prompts))
         self._archived_prompts, self._dropped_prompts, self._evicted_bytes = [], [], 0
         batch.log_start, batch.replay_start = compaction.log_start, compaction.replay_start
-        policy_state = b""
+        policy_states = {}
         if has_started or now >= self._next_save_at:
-            self._next_save_at, policy_state = now + SAVE_INTERVAL_S, self._save_policy_state()
+            self._next_save_at, policy_states = now + SAVE_INTERVAL_S, self._save_policy_states()
         commit_record = (  # The fields of a `CommitRecord`, the first two already encoded.
             msgspec.Raw(changes),
             snapshots,
@@ -153,9 +154,10 @@ class LogWriter:
             shard_record if has_started or shard_record != self._shard_record else None,
             transaction.moved_rows.archived_prompts if transaction.moved_rows else (),
             transaction.started_at,
-            policy_state,
+            b"",
             self.exported_retries.take_changes(has_started),
             batch.uptime_s,
+            policy_states,
         )
         self._shard_record = shard_record
         batch.record = encode_record(commit_record)
@@ -335,7 +337,7 @@ def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
         program.prefill_tokens,
         program.decode_tokens,
         program.delay_s,
-        program.last_engine,
+        "",
         program.is_finished,
         calls,
         [attempt.record for attempt in program.attempts.values()] if program.attempts else [],
@@ -351,4 +353,9 @@ def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
         abandonments=list(program.abandonments.values()),
         claimants=program.claimants,
         active_uptime_s=program.active_uptime_s,
+        members=[
+            MemberRecord(model, member.service_us, member.last_engine, member.awaits_tool_results)
+            for model, member in program.members.items()
+        ],
+        alias_models=program.alias_models,
     )

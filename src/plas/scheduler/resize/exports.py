@@ -169,7 +169,7 @@ class Exporter:
                 for attempt in program.attempts.values():
                     attempt.blocks_export = True
                 if request.defers_calls:
-                    self._lifecycle.runnable_calls.defer_calls(program)
+                    self._lifecycle.defer_calls(program)
                 self._commits.add_reply(peer, MoveOutcome(request.request_id, "running"))
                 return
             if not self._lifecycle.hand_over_program(program, self._guard.build_redirect, now):

@@ -31,9 +31,11 @@ class ModelPublisher:
             return None
         if not (current_table.version or shards):
             return None  # A shard can have stored the name of the first model.
-        stored_names = [shard.hosts.model for shard in shards]
+        stored_names = [shard.pools.first.model for shard in shards]
         if not (current_table.version or any(config.group_cells_by_model())):
-            stored_names += [name for shard in shards for name in shard.list_engine_models()]
+            stored_names += [
+                e.spec.model for shard in shards for e in shard.pools.iterate_engines()
+            ]
             if not any(stored_names):
                 return None
         stored_name = next(filter(None, stored_names), "")

@@ -1,6 +1,7 @@
-"""Builds the reply to `GetStats` from a shard's current state and its `Statistics`."""
+"""Builds the reply to `GetStats` from a shard's current state and its statistics."""
 
 from collections import Counter
+from collections.abc import Sequence
 from itertools import islice
 from operator import attrgetter
 from typing import Literal
@@ -14,6 +15,8 @@ from plas.protocol.statistics import (
     SLOWDOWN_WINDOW_S,
     TENANT_WINDOW_S,
     EngineStats,
+    Histogram,
+    Histograms,
     HostStats,
     ProgramSummary,
     ShardActivity,
@@ -24,8 +27,9 @@ from plas.protocol.statistics import (
 )
 from plas.scheduler.core.hosts import HostLink, is_responsive
 from plas.scheduler.core.shard import Shard
-from plas.scheduler.core.state import EngineHandle, Program
-from plas.scheduler.core.statistics import (
+from plas.scheduler.core.state import EngineHandle
+from plas.scheduler.pools.pool import ModelPool, sum_counters
+from plas.scheduler.pools.statistics import (
     Interval,
     estimate_open_slowdown,
     estimate_slowdown,
@@ -37,7 +41,7 @@ MAX_SAMPLED_PROGRAMS = 1000
 STORE_TIMEOUT_S = 2.0
 """Wall seconds without an answer to a heartbeat or a commit that make the store unavailable."""
 
-_get_open_calls = attrgetter("open_calls")
+_get_open_call_count = attrgetter("open_call_count")
 
 
 def build_stats(
@@ -50,136 +54,181 @@ def build_stats(
     store_status: StoreStatus | None = None,
 ) -> ShardStats:
     """`store_heartbeat_age_s` is the wall time since the store last answered the scheduler."""
-    statistics, live_programs = shard.statistics, _list_live_programs(shard)
-    links = shard.hosts.by_incarnation.values()
+    statistics, served_pools = shard.statistics, shard.pools.list_served()
     commit_age_s = (now - (statistics.commit_started_at or now)) / statistics.time_scale
     has_store = max(store_heartbeat_age_s, commit_age_s) < STORE_TIMEOUT_S
-    load = _measure_load(shard, now)
-    load.store = store_status
-    if (cursor := request.rejection_cursor) is not None:
-        unix_s = now / statistics.time_scale
-        load.rejections = statistics.rejection_log.build_report(cursor, shard.epoch, unix_s)
-    engines = []
-    for link in links:
-        engines += (host_engines := _list_engines(link))
-        names = [engine.spec.name for engine in host_engines if engine.state == "serving"]
-        unresponsive_count = sum(engine.state == "unresponsive" for engine in host_engines)
-        load.hosts.append(HostStats(link.host, link.incarnation, names, unresponsive_count))
-    # Every dispatch and every result waits for a commit, so no engine serves without the store.
-    serving_engines = [engine for engine in engines if engine.state == "serving" and has_store]
-    load.capacity = statistics.time_scale * sum(engine.spec.speed for engine in serving_engines)
-    if not serving_engines:
-        load.state = "no_engines" if has_store else "store_unavailable"
-    running_count = sum(len(link.attempts) for link in links)
-    open_count = sum(map(len, map(_get_open_calls, live_programs)))
-    offset = request.recording_offset
-    bound_s = shard.policy.get_worst_case_bound_s(request.prompt_tokens)
-    return ShardStats(
-        request_id=request.request_id,
-        shard=shard.index,
-        epoch=shard.epoch,
-        owner=owner,
-        engine_count=len(serving_engines),
-        live_program_count=len(live_programs),
-        waiting_call_count=max(0, open_count - running_count),
-        running_call_count=running_count,
-        waiter_count=shard.waiters.count,
-        worst_case_bound_s=bound_s + shard.lifecycle.runnable_calls.bound_guest_wait_s(),
-        counters=msgspec.structs.asdict(shard.counters),
-        engines=engines if request.include_engines else [],
-        load=load,
-        histograms=statistics.histograms,
-        model=shard.hosts.model,
-        context_tokens=shard.hosts.find_max_context_tokens(shard.limits.context_tokens),
-        activity=_collect_activity(shard, now) if request.include_activity else None,
-        recorded_calls=None if offset is None else statistics.recorder.read_calls(offset, now),
-    )
+    stats = _Scope(shard, None, now).build_stats(request, owner, has_store)
+    if len(served_pools) > 1:
+        scopes = (_Scope(shard, pool, now) for pool in served_pools)
+        stats.pools = [scope.build_stats(request, owner, has_store) for scope in scopes]
+    stats.load.store = store_status
+    if request.recording_offset is not None:
+        stats.recorded_calls = statistics.recorder.read_calls(request.recording_offset, now)
+    return stats
+
+
+class _Scope:
+    """One pool of a shard, or the whole shard."""
+
+    def __init__(self, shard: Shard, pool: ModelPool | None, now: float) -> None:
+        self._shard, self._pool, self._now = shard, pool, now
+        self._unix_s = now / shard.statistics.time_scale
+        self._pools = [pool] if pool else list(shard.pools)
+        self._served_pools = [pool] if pool else shard.pools.list_served() or [shard.pools.first]
+        self._rejection_log = (pool or shard).statistics.rejection_log
+        # Any order is several times faster than LRU order.
+        self._programs = list(pool.members.values() if pool else dict.values(shard.programs.live))
+
+    def build_stats(self, request: GetStats, owner: str, has_store: bool) -> ShardStats:
+        shard, served_pools, load = self._shard, self._served_pools, self._measure_load()
+        if (cursor := request.rejection_cursor) is not None:
+            load.rejections = self._rejection_log.build_report(cursor, shard.epoch, self._unix_s)
+        engines, running_count = [], 0
+        for link in shard.hosts.by_incarnation.values():
+            engines += (host_engines := self._list_engines(link))
+            names = [engine.spec.name for engine in host_engines if engine.state == "serving"]
+            unresponsive_count = sum(engine.state == "unresponsive" for engine in host_engines)
+            load.hosts.append(HostStats(link.host, link.incarnation, names, unresponsive_count))
+            running_count += sum(self._covers(a.member.model) for a in link.attempts.values())
+        # Every dispatch and every result waits for a commit, so no engine serves without the store.
+        serving_engines = [engine for engine in engines if engine.state == "serving" and has_store]
+        total_speed = sum(engine.spec.speed for engine in serving_engines)
+        load.capacity = shard.statistics.time_scale * total_speed
+        if not serving_engines:
+            load.state = "no_engines" if has_store else "store_unavailable"
+        open_count = sum(sum(map(_get_open_call_count, pool.members)) for pool in self._pools)
+        counters = sum_counters(pool.counters for pool in self._pools)
+        counters.commits = shard.statistics.commit_count
+        return ShardStats(
+            request_id=request.request_id,
+            shard=shard.index,
+            epoch=shard.epoch,
+            owner=owner,
+            engine_count=len(serving_engines),
+            live_program_count=len(self._programs),
+            waiting_call_count=max(0, open_count - running_count),
+            running_call_count=running_count,
+            waiter_count=0 if self._pool else shard.waiters.count,
+            worst_case_bound_s=max(
+                pool.policy.get_worst_case_bound_s(request.prompt_tokens) for pool in served_pools
+            ),
+            counters=msgspec.structs.asdict(counters),
+            engines=engines if request.include_engines else [],
+            load=load,
+            histograms=self._sum_histograms(),
+            model=served_pools[0].model if len(served_pools) == 1 else "",
+            context_tokens=max(pool.engines.find_max_context_tokens() for pool in served_pools),
+            activity=self._collect_activity() if request.include_activity else None,
+        )
+
+    def _covers(self, model: str) -> bool:
+        return self._pool is None or model == self._pool.model
+
+    def _list_engines(self, link: HostLink) -> list[EngineStats]:
+        return [
+            EngineStats(
+                engine.spec,
+                engine.status,
+                _get_engine_state(engine) if is_responsive(link) else "unresponsive",
+                engine.attempt_count,
+            )
+            for engine in link.engines.values()
+            if self._covers(engine.spec.model)
+        ]
+
+    def _list_intervals(self, window_s: float) -> list[Interval]:
+        statistics = (pool.statistics for pool in self._pools)
+        return [item for pool in statistics for item in pool.list_intervals(window_s, self._now)]
+
+    def _measure_load(self) -> ShardLoad:
+        intervals = self._list_intervals(LOAD_WINDOW_S)
+        reasons = sum((interval.overload_counts for interval in intervals), Counter[str]())
+        capacity_s = sum(interval.capacity_s for interval in intervals)
+        service_us, rejection_counts = 0, Counter[str]()
+        for pool in self._pools:
+            first_interval = pool.statistics.list_intervals(LOAD_WINDOW_S, self._now)[0]
+            service_us += pool.counters.service_us - first_interval.initial_service_us
+            rejection_counts += pool.statistics.rejection_counts
+        return ShardLoad(
+            state="overloaded" if reasons else "serving",
+            overload_reason=max(reasons, key=reasons.__getitem__, default=None),
+            # A report can include work from before the window.
+            utilization=min(1.0, service_us / 1e6 / capacity_s) if capacity_s else 0.0,
+            desired_engine_count=sum(
+                pool.policy.get_desired_engine_count() for pool in self._served_pools
+            ),
+            rejection_counts=dict(rejection_counts),
+            rejected_program_count=sum(p.statistics.rejected_program_count for p in self._pools),
+        )
+
+    def _sum_histograms(self) -> Histograms:
+        pools = [pool.statistics for pool in self._pools]
+        slowdowns = zip(*(pool.program_slowdowns for pool in pools), strict=True)
+        return Histograms(
+            queue_wait=_sum_histogram([pool.queue_wait for pool in pools]),
+            time_to_first_token=_sum_histogram([pool.time_to_first_token for pool in pools]),
+            call_latency=_sum_histogram([pool.call_latency for pool in pools]),
+            commit_latency=self._shard.statistics.commit_latency,
+            program_slowdowns=list(map(_sum_histogram, slowdowns)),
+        )
+
+    def _collect_activity(self) -> ShardActivity:
+        newest_first = reversed(self._shard.programs.live.values())
+        programs = (item for item in newest_first if any(map(self._covers, item.members)))
+        intervals = self._list_intervals(SLOWDOWN_WINDOW_S)
+        return ShardActivity(
+            tenants=self._sum_tenants(),
+            rejected_tenants=self._rejection_log.list_tenants(self._unix_s),
+            slowdown_counts=self._count_slowdowns(intervals),
+            unadmitted_program_count=sum(item.unadmitted_program_count for item in intervals),
+            recent_programs=[
+                ProgramSummary(p.tenant, p.program_id, p.call_count, p.attained_service_us)
+                for p in islice(programs, RECENT_PROGRAM_COUNT)
+            ],
+        )
+
+    def _sum_tenants(self) -> dict[str, TenantStats]:
+        window = Interval(self._now, 0)
+        for interval in reversed(self._list_intervals(TENANT_WINDOW_S)):
+            for tenant, stats in interval.tenants.items():
+                window.get_tenant(tenant).add(stats)
+        for tenant, program_count in Counter(map(attrgetter("tenant"), self._programs)).items():
+            window.get_tenant(tenant).live_program_count += program_count
+        for program in filter(attrgetter("open_calls"), self._programs):
+            stats = window.get_tenant(program.tenant)
+            open_count = sum(self._covers(c.member.model) for c in program.open_calls.values())
+            running_count = sum(self._covers(a.member.model) for a in program.attempts.values())
+            stats.running_call_count += running_count
+            stats.waiting_call_count += max(0, open_count - running_count)
+        return window.tenants
+
+    def _count_slowdowns(self, intervals: list[Interval]) -> list[dict[float, int]]:
+        """Include a sample of the live programs: slow ones, and stock clients', do not end."""
+        counts: list[Counter[float]] = [Counter() for _ in CALL_COUNT_LABELS]
+        for interval in intervals:
+            for (group, rounded_slowdown), count in interval.slowdown_counts.items():
+                counts[group][rounded_slowdown] += count
+        started_at = min(interval.started_at for interval in intervals)
+        stride = 1 + len(self._programs) // MAX_SAMPLED_PROGRAMS
+        for program in self._programs[::stride]:
+            pool, slowdown = self._shard.pools.by_model[program.get_member().model], None
+            if not self._covers(pool.model):
+                continue
+            if program.open_calls:
+                slowdown = estimate_open_slowdown(program, pool.statistics.mean_call_s, self._now)
+            elif program.last_active_at >= started_at:
+                slowdown = estimate_slowdown(program)
+            if slowdown is not None:
+                counts[get_size_group(program)][round_slowdown(slowdown)] += stride
+        return list(map(dict, counts))
+
+
+def _sum_histogram(parts: Sequence[Histogram]) -> Histogram:
+    counts = list(map(sum, zip(*(part.counts for part in parts), strict=True)))
+    return Histogram(parts[0].bounds, counts, sum(part.total for part in parts))
 
 
 def _get_engine_state(engine: EngineHandle) -> Literal["serving", "draining", "wrong_model"]:
     if not engine.is_enrolled:
         return "wrong_model"
     return "draining" if engine.is_draining else "serving"
-
-
-def _list_engines(link: HostLink) -> list[EngineStats]:
-    return [
-        EngineStats(
-            engine.spec,
-            engine.status,
-            _get_engine_state(engine) if is_responsive(link) else "unresponsive",
-            engine.attempt_count,
-        )
-        for engine in link.engines.values()
-        if not engine.spec.is_guest
-    ]
-
-
-def _measure_load(shard: Shard, now: float) -> ShardLoad:
-    statistics = shard.statistics
-    intervals = statistics.list_intervals(LOAD_WINDOW_S, now)
-    reasons = sum((interval.overload_counts for interval in intervals), Counter[str]())
-    service_s = (shard.counters.service_us - intervals[0].initial_service_us) / 1e6
-    capacity_s = sum(interval.capacity_s for interval in intervals)
-    return ShardLoad(
-        state="overloaded" if reasons else "serving",
-        overload_reason=max(reasons, key=reasons.__getitem__, default=None),
-        # A report can include work from before the window.
-        utilization=min(1.0, service_s / capacity_s) if capacity_s else 0.0,
-        desired_engine_count=shard.policy.get_desired_engine_count(),
-        rejection_counts=dict(statistics.rejection_counts),
-        rejected_program_count=statistics.rejected_program_count,
-    )
-
-
-def _list_live_programs(shard: Shard) -> list[Program]:
-    """Return the programs in any order, which is several times faster than in LRU order."""
-    return list(dict.values(shard.programs.live))
-
-
-def _collect_activity(shard: Shard, now: float) -> ShardActivity:
-    recent_programs = [
-        ProgramSummary(p.tenant, p.program_id, p.call_count, p.attained_service_us)
-        for p in islice(reversed(shard.programs.live.values()), RECENT_PROGRAM_COUNT)
-    ]
-    statistics = shard.statistics
-    intervals = statistics.list_intervals(SLOWDOWN_WINDOW_S, now)
-    return ShardActivity(
-        tenants=_sum_tenants(shard, now),
-        rejected_tenants=statistics.rejection_log.list_tenants(now / statistics.time_scale),
-        slowdown_counts=_count_slowdowns(shard, intervals, now),
-        unadmitted_program_count=sum(item.unadmitted_program_count for item in intervals),
-        recent_programs=recent_programs,
-    )
-
-
-def _sum_tenants(shard: Shard, now: float) -> dict[str, TenantStats]:
-    window, programs = Interval(now, 0), _list_live_programs(shard)
-    for interval in reversed(shard.statistics.list_intervals(TENANT_WINDOW_S, now)):
-        for tenant, stats in interval.tenants.items():
-            window.get_tenant(tenant).add(stats)
-    for tenant, program_count in Counter(map(attrgetter("tenant"), programs)).items():
-        window.get_tenant(tenant).live_program_count += program_count
-    for program in filter(_get_open_calls, programs):
-        stats = window.get_tenant(program.tenant)
-        stats.running_call_count += len(program.attempts)
-        stats.waiting_call_count += max(0, len(program.open_calls) - len(program.attempts))
-    return window.tenants
-
-
-def _count_slowdowns(shard: Shard, intervals: list[Interval], now: float) -> list[dict[float, int]]:
-    """Include a sample of the live programs: the slowest ones, and stock clients', do not end."""
-    counts: list[Counter[float]] = [Counter() for _ in CALL_COUNT_LABELS]
-    for interval in intervals:
-        for (group, rounded_slowdown), count in interval.slowdown_counts.items():
-            counts[group][rounded_slowdown] += count
-    stride = 1 + len(shard.programs.live) // MAX_SAMPLED_PROGRAMS
-    for program in _list_live_programs(shard)[::stride]:
-        slowdown = None
-        if program.open_calls:
-            slowdown = estimate_open_slowdown(program, shard.statistics.mean_call_s, now)
-        elif program.last_active_at >= intervals[0].started_at:
-            slowdown = estimate_slowdown(program)
-        if slowdown is not None:
-            counts[get_size_group(program)][round_slowdown(slowdown)] += stride
-    return list(map(dict, counts))

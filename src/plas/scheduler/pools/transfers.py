@@ -1,4 +1,4 @@
-"""Transfers of contexts between the host caches of a shard's engines, for every policy.
+"""Transfers of contexts between the host caches of a pool's engines, for every policy.
 
 The shard asks the engine that last received the longest prefix of a prompt to offer it, and relays
 the offer to the engine that runs the call. All state here is soft: without an offer, that engine

@@ -1,20 +1,15 @@
-"""Passes a runnable call to the policy or to a guest engine, or keeps it until it may run."""
+"""Passes a runnable call to its pool's policy, or keeps it until it may run."""
 
 import math
 from functools import cache
 from operator import attrgetter
 
-from msgspec.structs import replace
-
 from plas.policy.interface import Policy
 from plas.protocol.segments import clip_segments, count_tokens
 from plas.protocol.settings import Limits
-from plas.scheduler.core.attempts import Attempts
-from plas.scheduler.core.capacity import Capacity, count_free_guest_slots
 from plas.scheduler.core.history import (
     ParentContexts,
 )
-from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.retries import (
     ISOLATION_LOSS_COUNT,
     needs_isolation,
@@ -24,8 +19,11 @@ from plas.scheduler.core.state import (
     Attempt,
     CallPhase,
     OpenCall,
+    PoolMember,
     Program,
 )
+from plas.scheduler.pools.attempts import Attempts
+from plas.scheduler.pools.engines import PoolEngines
 
 DEFERRAL_TICKS = 20
 """Outlasts the interval between a resize's requests for an export, but not its coordinator."""
@@ -37,8 +35,7 @@ class RunnableCalls:
         limits: Limits,
         policy: Policy,
         attempts: Attempts,
-        hosts: HostLinks,
-        capacity: Capacity,
+        engines: PoolEngines,
         promotion_threshold_s: float,
     ) -> None:
         self.held_calls: dict[OpenCall, None] | None = None
@@ -54,8 +51,7 @@ class RunnableCalls:
         self._limits = limits
         self._policy = policy
         self._attempts = attempts
-        self._hosts = hosts
-        self._capacity = capacity
+        self._engines = engines
         self._promotion_threshold_s = promotion_threshold_s
 
     def resolve_prompt(self, call: OpenCall) -> None:
@@ -71,18 +67,14 @@ class RunnableCalls:
 
     def accepts_any_estimate(self, call: OpenCall) -> bool:
         """Return whether the engine, not the estimate, decides if the prompt of `call` fits."""
-        return call.record.sampling.truncates_prompt or self._hosts.has_servers()
+        return call.record.sampling.truncates_prompt or self._engines.has_servers()
 
     def enqueue_call(self, call: OpenCall, now: float) -> None:
-        program = call.program
+        member = call.member
         if call.queued_at is None:
             call.queued_at = now
-        capacity, guest = self._capacity, None
-        is_overdue = self._is_overdue(call, now)
         if self._is_awaiting_prompt_or_export(call, now) or (
-            call.min_context_tokens
-            and capacity.is_context_absent(call.min_context_tokens)
-            and (guest := capacity.select_guest(call, capacity.list_guests(), is_overdue)) is None
+            call.min_context_tokens and self._engines.is_context_absent(call.min_context_tokens)
         ):
             call.phase, call.prompt = CallPhase.SUSPENDED, b""
             self.isolated_calls.pop(call, None)
@@ -98,81 +90,58 @@ class RunnableCalls:
             self.held_calls[call] = None
         elif is_isolated and call is not next(iter(self.isolated_calls)):
             call.phase, call.prompt = CallPhase.ISOLATED, b""
-        elif program.scheduled_count >= self._limits.concurrent_calls_per_program:
+        elif member.scheduled_count >= self._limits.concurrent_calls_per_program:
             # Each whole prompt is a copy, so only the scheduled calls of a fan-out hold one.
             call.phase, call.prompt = CallPhase.DEFERRED, b""
-            if program.deferred_calls is None:
-                program.deferred_calls = {}
-            program.deferred_calls[call] = None
+            if member.deferred_calls is None:
+                member.deferred_calls = {}
+            member.deferred_calls[call] = None
         else:
             if not call.prompt:
                 self.resolve_prompt(call)
             call.phase = CallPhase.QUEUED
-            program.scheduled_count += 1
-            if guest is None:
-                self._policy.enqueue_call(call, now)
-            else:  # The policy knows only the shard's own engines.
-                capacity.record_engines(now)  # The guest can fail before the next tick.
-                priority = self._policy.compute_priority(call, now)
-                if is_overdue:
-                    priority = replace(priority, overdue_in_s=0.0)
-                self._attempts.start_attempt(call, guest, now, priority=priority)
+            member.scheduled_count += 1
+            self._policy.enqueue_call(call, now)
 
-    def enqueue_deferred_calls(self, program: Program, now: float) -> None:
+    def enqueue_deferred_calls(self, member: PoolMember, now: float) -> None:
         limit = self._limits.concurrent_calls_per_program
-        while program.deferred_calls and program.scheduled_count < limit:
-            call = next(iter(program.deferred_calls))
-            del program.deferred_calls[call]
+        while member.deferred_calls and member.scheduled_count < limit:
+            call = next(iter(member.deferred_calls))
+            del member.deferred_calls[call]
             # The wait clock starts now: a wait behind the program's own calls earns no promotion.
             call.wait_started_at = now
             self.enqueue_call(call, now)
 
     def withdraw_call(self, call: OpenCall, now: float) -> None:
         """Remove the call from the queue or engine that its phase names."""
-        program, attempt = call.program, call.attempt
+        member, attempt = call.member, call.attempt
         self.isolated_calls.pop(call, None)
         self.suspended_calls.pop(call, None)
         if attempt is not None:
             attempt.call = call.attempt = None
             self._attempts.abort_attempt(attempt)
         elif call.phase is CallPhase.QUEUED:
-            program.scheduled_count -= 1
+            member.scheduled_count -= 1
             self._policy.release_call(call, None, None, now)
         elif call.phase is CallPhase.HELD and self.held_calls:
             del self.held_calls[call]
-        elif call.phase is CallPhase.DEFERRED and program.deferred_calls:
-            del program.deferred_calls[call]
+        elif call.phase is CallPhase.DEFERRED and member.deferred_calls:
+            del member.deferred_calls[call]
 
     def release_held_calls(self, now: float) -> None:
         held_calls, self.held_calls = self.held_calls or {}, None
         for call in sorted(held_calls, key=lambda call: call.program.attained_service_us):
             self.enqueue_call(call, now)
 
-    def start_isolated_calls(self, now: float) -> None:
-        """Queue the first isolated call, and those whose isolation has ended."""
+    def tick(self, now: float) -> None:
+        for program in list(self._deferral_ticks):
+            self._deferral_ticks[program] -= 1
+            if not self._deferral_ticks[program]:
+                del self._deferral_ticks[program]
+        self._resume_suspended_calls(now)
+        # Queue the first isolated call, and those whose isolation has ended.
         for call in list(self.isolated_calls):
             if call.phase is CallPhase.ISOLATED:
-                self.enqueue_call(call, now)
-
-    def resume_suspended_calls(self, now: float, *, until_guests_full: bool = False) -> None:
-        """Queue the calls that no longer wait for a larger engine, a prompt or an export."""
-        if not self.suspended_calls:
-            return
-        capacity = self._capacity
-        guests, is_context_absent = capacity.list_guests(), cache(capacity.is_context_absent)
-        for call in sorted(self.suspended_calls, key=attrgetter("wait_started_at")):
-            is_overdue = self._is_overdue(call, now)
-            # Overdue calls come first, so a full guest is also full for all later calls.
-            guests = [guest for guest in guests if count_free_guest_slots(guest, is_overdue) > 0]
-            if until_guests_full and not guests:
-                return
-            if self._is_awaiting_prompt_or_export(call, now):
-                continue
-            # If each call waited for its own threshold, they would overlap as before.
-            self._deferral_ticks.pop(call.program, None)
-            has_guest = guests and capacity.select_guest(call, guests, is_overdue) is not None
-            if has_guest or not is_context_absent(call.min_context_tokens):
-                del self.suspended_calls[call]
                 self.enqueue_call(call, now)
 
     def record_loss(self, attempt: Attempt, now: float) -> None:
@@ -181,18 +150,22 @@ class RunnableCalls:
             is_exclusive = attempt.started_at > self._isolation_ended_at
             record_loss(call, is_exclusive and call in self.isolated_calls, now)
 
-    def bound_guest_wait_s(self) -> float:
-        waiting_count = sum(call.min_context_tokens > 0 for call in self.suspended_calls)
-        return self._capacity.bound_guest_wait_s(waiting_count)
-
     def defer_calls(self, program: Program) -> None:
         self._deferral_ticks[program] = DEFERRAL_TICKS
 
-    def expire_deferrals(self) -> None:
-        for program in list(self._deferral_ticks):
-            self._deferral_ticks[program] -= 1
-            if not self._deferral_ticks[program]:
-                del self._deferral_ticks[program]
+    def _resume_suspended_calls(self, now: float) -> None:
+        """Queue the calls that no longer wait for a larger engine, a prompt or an export."""
+        if not self.suspended_calls:
+            return
+        is_context_absent = cache(self._engines.is_context_absent)
+        for call in sorted(self.suspended_calls, key=attrgetter("wait_started_at")):
+            if self._is_awaiting_prompt_or_export(call, now):
+                continue
+            # If each call waited for its own threshold, they would overlap as before.
+            self._deferral_ticks.pop(call.program, None)
+            if not is_context_absent(call.min_context_tokens):
+                del self.suspended_calls[call]
+                self.enqueue_call(call, now)
 
     def _is_overdue(self, call: OpenCall, now: float) -> bool:
         return now - call.wait_started_at >= self._promotion_threshold_s

@@ -26,13 +26,13 @@ from plas.protocol.engines import (
 from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
 from plas.protocol.settings import Limits
 from plas.scheduler.core.commits import CommitQueue, encode_record
-from plas.scheduler.core.hosts import EPOCH_SHIFT, HostLinks
+from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.prompt_read import plan_prompt_reads
 from plas.scheduler.core.state import Attempt, CallPhase, EngineHandle, OpenCall, Program
-from plas.scheduler.core.transfers import ContextTransfers
-from plas.scheduler.core.usage import UsageTotals
+from plas.scheduler.core.usage import PoolUsage
 from plas.scheduler.core.volatile_prompts import VolatilePrompts, measure_parts
 from plas.scheduler.log.records import AttemptRecord, UnreportedAttempt
+from plas.scheduler.pools.transfers import ContextTransfers
 
 # Siblings hear of the program's total once it has grown by this factor. An update per report would
 # cost a fan-out of n calls n * n messages.
@@ -41,8 +41,6 @@ SERVICE_UPDATE_RATIO = 1.2
 # many tokens of chat template. If it can, the adapter asks for a higher ceiling before it starts.
 SERVER_PROMPT_RATIO = 6
 SERVER_TEMPLATE_TOKENS = 8192
-# Separates the attempt IDs of shards, because an engine that has moved runs those of several.
-SHARD_SHIFT = 30
 
 
 def get_recorded_service_us(program: Program) -> int:
@@ -56,21 +54,19 @@ def _attach_prompt(dispatch: Dispatch, parts: list[PromptPart] | None) -> None:
 
 
 class Attempts:
-    """Implements the policy's `Dispatcher`."""
+    """The attempts of one pool. Implements its policy's `Dispatcher`."""
 
     def __init__(
         self,
-        epoch: int,
         grant_us: int,
         limits: Limits,
         commits: CommitQueue,
         hosts: HostLinks,
         counters: Counters,
-        usage: UsageTotals,
+        usage: PoolUsage,
         volatile_prompts: VolatilePrompts,
         has_store: bool,
     ) -> None:
-        self._last_attempt_id = (epoch << EPOCH_SHIFT) + (hosts.shard << SHARD_SHIFT)
         self._grant_us = grant_us
         self._limits = limits
         self._commits = commits
@@ -94,7 +90,7 @@ class Attempts:
         call.record_dequeue(now)
         call.phase = CallPhase.BOUND
         record.attempt_count += 1
-        self._last_attempt_id = attempt_id = self._last_attempt_id + 1
+        attempt_id = self._hosts.allocate_attempt_id()
         ceiling_us = self._grant_us + prefill_us
         sampling = record.sampling
         limit_tokens = sampling.get_context_limit(self._limits.context_tokens)
@@ -114,13 +110,13 @@ class Attempts:
             ceiling_us,
             record.output_tokens,
         )
-        attempt = Attempt(call, program, attempt_record, engine, call, program.attained_service_us)
-        if engine.spec.is_guest:
-            attempt.scheduled_call = None
+        attempt = Attempt(
+            call, program, call.member, attempt_record, engine, call, program.attained_service_us
+        )
         attempt.started_at = now
         call.attempt = program.attempts[attempt_id] = link.attempts[attempt_id] = attempt
         engine.attempt_count += 1
-        program.last_engine = engine.spec.name
+        call.member.last_engine = engine.spec.name
         self._counters.attempts_started += 1
         self._commits.mark_changed(program)
         dispatch = Dispatch(
@@ -141,16 +137,13 @@ class Attempts:
             record.output_tokens,
             priority,
             discarded_count=call.discarded_count,
+            model_name=record.model_name,
         )
         if engine.spec.host_tier is not None and not engine.spec.is_server:
             dispatch.transfer_tokens = self.transfers.request_context(call, engine, attempt_id)
         self._hosts.add_command(link, dispatch)
         if engine.spec.is_server and self._has_store:
             self._load_prompt(call, dispatch)
-
-    def reserve_ids(self, attempt_ids: set[int]) -> None:
-        """Reuse none of them. After a rollback, they can be another owner's with the same epoch."""
-        self._last_attempt_id = max({self._last_attempt_id, *attempt_ids})
 
     def send_command(self, engine: EngineHandle, command: EngineCommand) -> None:
         self._command_host(engine.incarnation, command)
@@ -178,6 +171,7 @@ class Attempts:
         record.service_us = work.service_us
         record.prefill_tokens, record.decode_tokens = work.prefill_tokens, work.decode_tokens
         program.attained_service_us += service_us
+        attempt.member.service_us += service_us
         program.prefill_tokens += prefill_tokens
         program.decode_tokens += decode_tokens
         counters.service_us += service_us
@@ -200,7 +194,7 @@ class Attempts:
         """Close the attempt and replace its ceiling by `charge_us`."""
         program, record = attempt.program, attempt.record
         program.settled_service_us += charge_us
-        is_pending = record.attempt_id in self._usage.unreported_attempts
+        is_pending = record.attempt_id in self._usage.totals.unreported_attempts
         self._usage.add_service(program.tenant, record.service_us, 0 if is_pending else charge_us)
         del program.attempts[record.attempt_id]
         link = self._hosts.by_incarnation.get(record.incarnation)
@@ -216,7 +210,8 @@ class Attempts:
         """Keep counting the usage of an attempt that is settled before its engine reports."""
         record, tenant = attempt.record, attempt.program.tenant
         if record.incarnation in self._hosts.by_incarnation:
-            self._usage.unreported_attempts[record.attempt_id] = UnreportedAttempt(tenant, record)
+            item = UnreportedAttempt(tenant, record, self._usage.origin)
+            self._usage.totals.unreported_attempts[record.attempt_id] = item
 
     def _load_prompt(self, call: OpenCall, dispatch: Dispatch) -> None:
         """Attach the text if the commit of `dispatch` has it, which saves a `GetPrompt`."""

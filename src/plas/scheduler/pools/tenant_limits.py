@@ -1,4 +1,4 @@
-"""A shard's share of each tenant's limits on new programs, which hold under every policy."""
+"""A pool's share of each tenant's limits on new programs, which hold under every policy."""
 
 import math
 from collections.abc import Mapping
@@ -8,8 +8,8 @@ from plas.policy.slots import RETRY_AFTER_S
 from plas.protocol.calls import Call
 from plas.protocol.settings import TenantSettings
 from plas.protocol.usage import UsageRecord
-from plas.scheduler.core.state import Program
-from plas.scheduler.core.usage import UsageTotals
+from plas.scheduler.core.state import PoolMember
+from plas.scheduler.core.usage import PoolUsage
 
 TOKEN_WINDOW_S = 60.0
 
@@ -17,27 +17,32 @@ TOKEN_WINDOW_S = 60.0
 class TenantLimits:
     """`tokens_per_minute` is a leaky bucket, whose level is logged with the tenant's usage."""
 
-    def __init__(self, usage: UsageTotals, now: float) -> None:
-        self.active_programs: dict[str, set[Program]] = {}
-        """By tenant, the programs with an open call."""
-        self.min_token_share = 0.0
-        """The former share of a shard that is being removed, which must keep its whole excess."""
+    def __init__(self, usage: PoolUsage, now: float) -> None:
+        self.active_programs: dict[str, set[PoolMember]] = {}
+        """By tenant, the programs with an open call whose dependencies are final."""
         self._usage = usage
         self._program_limits: dict[str, float] = {}
         self._tokens_per_s: dict[str, float] = {}
-        for record in usage.records.values():  # An earlier owner's clock can be ahead.
+        for record in usage.totals.records.values():  # An earlier owner's clock can be ahead.
             record.bucket_updated_at = min(record.bucket_updated_at, now)
 
     def replace_settings(
-        self, tenants: Mapping[str, TenantSettings], shard_share: float, now: float
+        self,
+        tenants: Mapping[str, TenantSettings],
+        shard_share: float,
+        min_token_share: float,
+        now: float,
     ) -> None:
-        """The shard gets `shard_share` of its model's programs."""
+        """The shard gets `shard_share` of the fleet's programs.
+
+        A shard that is being removed must keep its whole excess, at its former `min_token_share`.
+        """
         self._program_limits = {
             tenant: settings.concurrent_programs * shard_share
             for tenant, settings in tenants.items()
             if settings.concurrent_programs
         }
-        token_share = max(shard_share, self.min_token_share)
+        token_share = max(shard_share, min_token_share)
         tokens_per_s = {
             tenant: settings.tokens_per_minute * token_share / TOKEN_WINDOW_S
             for tenant, settings in tenants.items()
@@ -48,14 +53,16 @@ class TenantLimits:
                 self.add_tokens(tenant, 0, now)  # The old rate applies until `now`.
         self._tokens_per_s = tokens_per_s
 
-    def add_active_program(self, program: Program) -> None:
-        self.active_programs.setdefault(program.tenant, set()).add(program)
-
-    def discard_active_program(self, program: Program) -> None:
-        programs = self.active_programs.get(program.tenant, set())
-        programs.discard(program)
-        if not programs:
-            self.active_programs.pop(program.tenant, None)
+    def count_runnable_calls(self, member: PoolMember, change: int) -> None:
+        """Add `change` to `member.runnable_count`."""
+        member.runnable_count += change
+        members = self.active_programs.setdefault(member.tenant, set())
+        if member.runnable_count:
+            members.add(member)
+        else:
+            members.discard(member)
+            if not members:
+                del self.active_programs[member.tenant]
 
     def add_call(self, tenant: str, result: Call, now: float) -> None:
         """Count a call that has ended, unless no engine can have worked on it."""
@@ -73,7 +80,10 @@ class TenantLimits:
         for record in records:
             duration_s = TOKEN_WINDOW_S + max(now - record.bucket_updated_at, 0.0)
             excess_tokens = int(record.bucket_tokens - record.bucket_tokens_per_s * duration_s)
-            if excess_tokens > 0 and (record.origin, record.tenant) not in self._usage.records:
+            if (
+                excess_tokens > 0
+                and (record.origin, record.tenant) not in self._usage.totals.records
+            ):
                 self.add_tokens(record.tenant, excess_tokens, now)
 
     def check_new_program(self, tenant: str, now: float) -> Rejection | None:

@@ -1,0 +1,91 @@
+"""Resolves the model name of a request for one program."""
+
+from collections.abc import Iterator
+
+from plas.protocol.calls import Submit
+from plas.protocol.request_hashes import is_same_request
+from plas.scheduler.core.state import ANY_ALIAS, OpenCall, Program
+from plas.scheduler.core.submission import RequestError, find_call
+from plas.scheduler.log.records import CallSummary
+from plas.scheduler.pools.pool import ModelPool
+from plas.scheduler.pools.registry import ModelPools
+
+MAX_ALIAS_COUNT = 64
+"""Limits `Program.alias_models`, which each log entry of the program repeats."""
+
+
+def select_pool(pools: ModelPools, program: Program, request: Submit) -> ModelPool:
+    """Return the pool for a new call, or raise `RequestError`."""
+    if (pool := _find_pool(pools, program, request)) is None:
+        raise build_model_error(pools, request.model_name)
+    return pool
+
+
+def build_model_error(pools: ModelPools, name: str) -> RequestError:
+    problem = f"the model {name!r} does not exist" if name else "the request has no `model`"
+    models = ", ".join(repr(pool.model) for pool in pools.list_served())
+    return RequestError("model_not_found", f"{problem}; the fleet serves {models}")
+
+
+def needs_binding(program: Program, name: str, model: str) -> bool:
+    """Return whether `bind_alias` changes the program."""
+    return bool(name) and name != model and _get_bound_model(program, name) != model
+
+
+def bind_alias(program: Program, name: str, model: str) -> None:
+    """Keep `model` for the alias `name`. Beyond the limit, the oldest binding ends."""
+    if needs_binding(program, name, model):
+        program.alias_models[name] = model
+        if len(program.alias_models) > MAX_ALIAS_COUNT:
+            del program.alias_models[next(iter(program.alias_models))]
+
+
+def check_repeated_call(
+    pools: ModelPools, program: Program, request: Submit, call: OpenCall | CallSummary
+) -> ModelPool | None:
+    """Raise `RequestError` if `request` asks another model than the one that has run `call`.
+
+    Return the pool of both, unless a rollout has changed what the request's name selects.
+    """
+    known = call.record if isinstance(call, OpenCall) else call
+    name, pool = request.model_name, pools.get_served(known.model)
+    if not name or pool is None or _get_bound_model(program, name) in (pool.model, known.model):
+        return None
+    selected = _find_pool(pools, program, request)
+    if selected is None or selected is pool:
+        return selected
+    if is_same_request(known.request_hash, request.request_hash):
+        return None
+    message = f"call {request.call_id!r} was already submitted to the model {pool.model!r}"
+    raise RequestError("call_id_reused", message)
+
+
+def _get_bound_model(program: Program, name: str) -> str | None:
+    return program.alias_models.get(name, program.alias_models.get(ANY_ALIAS))
+
+
+def _find_pool(pools: ModelPools, program: Program, request: Submit) -> ModelPool | None:
+    if not (name := request.model_name):
+        served = filter(None, map(pools.get_served, _iterate_implied_models(program, request)))
+        return next(served, None) or _find_successor(pools, program)
+    # A model's own name always selects it.
+    if pool := pools.get_served(name):
+        return pool
+    bound_model = _get_bound_model(program, name)
+    pool = None if bound_model is None else pools.get_served(bound_model)
+    return pool or pools.resolve_name(name)
+
+
+def _iterate_implied_models(program: Program, request: Submit) -> Iterator[str]:
+    """Yield the models of the call's parent, of its other dependencies, and of its program."""
+    if len(program.members) > 1:
+        for call_id in filter(None, (request.parent, *request.depends_on)):
+            if (call := find_call(program, call_id)) is not None:
+                yield (call.record if isinstance(call, OpenCall) else call).model
+    yield from program.members
+
+
+def _find_successor(pools: ModelPools, program: Program) -> ModelPool | None:
+    """Return the model that now has a name which the program has used, or else the only one."""
+    names = (*program.alias_models, *program.members, "")
+    return next(filter(None, map(pools.resolve_name, names)), None)

@@ -1,0 +1,79 @@
+"""Admits a new program to the models that it is expected to use."""
+
+from collections import OrderedDict
+
+from plas.policy.interface import Rejection
+from plas.scheduler.core.state import Program
+from plas.scheduler.pools.pool import ModelPool
+from plas.scheduler.pools.registry import ModelPools
+
+LINK_DURATION_S = 900.0
+"""Model seconds for which a program that calls several models links them for its tenant."""
+
+
+class PoolAdmission:
+    """A tenant's models are linked while its programs combine them.
+
+    A program that starts in a linked model is checked in all of them, so that it is rejected before
+    its first call and not midway. Models that no program combines stay independent.
+    """
+
+    def __init__(self, pools: ModelPools) -> None:
+        self._pools = pools
+        self._linked_at: OrderedDict[tuple[str, str], float] = OrderedDict()
+        """By tenant and model, oldest first."""
+
+    def link_models(self, program: Program, now: float) -> None:
+        for model in program.members:
+            self._link_model(program.tenant, model, now)
+
+    def admit_program(
+        self, program: Program, pool: ModelPool, is_retry: bool, now: float
+    ) -> tuple[ModelPool, Rejection] | None:
+        """Return the first pool that rejects a program whose first call is for `pool`, if any."""
+        tenant, pools = program.tenant, [pool]
+        self._expire_links(now)
+        if (tenant, pool.model) in self._linked_at:
+            # A model without engines is left out, so that its outage rejects no other's program.
+            pools += (
+                other
+                for other in self._pools.list_served()
+                if other is not pool
+                and (tenant, other.model) in self._linked_at
+                and other.expects_service(now)
+            )
+        for checked in pools:
+            rejection = checked.tenant_limits.check_new_program(tenant, now)
+            if rejection := rejection or checked.policy.check_admission(tenant, is_retry, now):
+                return checked, rejection
+        for checked in pools:
+            checked.policy.record_admission(tenant, is_retry)
+        program.admissions = {checked.model: True for checked in pools}
+        return None
+
+    def admit_to_further_model(self, program: Program, pool: ModelPool, now: float) -> float | None:
+        """Return a retry delay if `pool` is overloaded, and the program's admission omitted it.
+
+        Otherwise a call to another model would be a way around the admission of `pool`.
+        """
+        admissions = program.admissions
+        if admissions is None or admissions.get(pool.model) or not pool.engines.can_serve():
+            return None
+        for model in (*program.members, pool.model):
+            self._link_model(program.tenant, model, now)
+        is_retry = pool.model in admissions
+        rejection = pool.policy.check_admission(program.tenant, is_retry, now)
+        admissions[pool.model] = rejection is None
+        if rejection is not None:
+            return rejection.retry_after_s
+        pool.policy.record_admission(program.tenant, is_retry)
+        return None
+
+    def _link_model(self, tenant: str, model: str, now: float) -> None:
+        self._linked_at[tenant, model] = now
+        self._linked_at.move_to_end((tenant, model))
+
+    def _expire_links(self, now: float) -> None:
+        linked_at = self._linked_at
+        while linked_at and now - next(iter(linked_at.values())) > LINK_DURATION_S:
+            linked_at.popitem(last=False)

@@ -1,0 +1,80 @@
+"""The engines of one model that a shard can use, and the longest context among them."""
+
+from plas.protocol.engines import SIMULATED_MODEL
+from plas.protocol.settings import Limits
+from plas.scheduler.core.hosts import HostLinks, is_responsive
+from plas.scheduler.core.state import EngineHandle
+from plas.scheduler.log.records import PoolRecord
+
+RESTART_TIMEOUT_S = 300.0
+"""Wall seconds for which an engine that has left still counts, so that its restart causes no
+irreversible decision."""
+
+
+class RecentMaximum:
+    """The maximum of the values that were recorded in the last `window_s`."""
+
+    def __init__(self, window_s: float) -> None:
+        self.window_s = window_s
+        self._samples: list[tuple[int, float]] = []
+        """Values in descending order, each with the last time at which it was recorded."""
+
+    def record_value(self, value: int, now: float) -> None:
+        samples = [s for s in self._samples if s[0] > value and now - s[1] < self.window_s]
+        self._samples = [*samples, (value, now)]
+
+    def get_maximum(self) -> int:
+        return self._samples[0][0] if self._samples else 0
+
+    def get_superseded_time(self) -> float | None:
+        """Return when the maximum was last recorded, or None if it is the latest value."""
+        return self._samples[0][1] if len(self._samples) > 1 else None
+
+
+class PoolEngines:
+    def __init__(
+        self, record: PoolRecord, hosts: HostLinks, limits: Limits, time_scale: float, now: float
+    ) -> None:
+        self.usable: dict[EngineHandle, None] = {}
+        """The engines that the policy has."""
+        self.had_servers = record.had_servers
+        self.context_tokens = RecentMaximum(RESTART_TIMEOUT_S * time_scale)
+        seen_at = min(record.context_lost_at or now, now)
+        self.context_tokens.record_value(record.context_tokens, seen_at)
+        self.context_tokens.record_value(0, now)
+        self._is_model_simulated = record.model in ("", SIMULATED_MODEL)
+        self._hosts = hosts
+        self._limits = limits
+
+    def add_engine(self, engine: EngineHandle, now: float) -> None:
+        self.usable[engine], self.had_servers = None, engine.spec.is_server
+        self.record_context_tokens(now)  # The engine can fail before the next tick.
+
+    def list_responsive(self) -> list[EngineHandle]:
+        links = self._hosts.by_incarnation
+        return [engine for engine in self.usable if is_responsive(links[engine.incarnation])]
+
+    def can_serve(self) -> bool:
+        """Return whether a usable engine is on a responsive host."""
+        links = self._hosts.by_incarnation
+        return any(is_responsive(links[engine.incarnation]) for engine in self.usable)
+
+    def has_servers(self) -> bool:
+        """Return whether the engines are real servers, for which token counts are estimates."""
+        engine = next(iter(self.usable), None)
+        is_server = engine.spec.is_server if engine else self.had_servers
+        return not self._is_model_simulated if is_server is None else is_server
+
+    def find_max_context_tokens(self) -> int:
+        """Return the longest context of a usable engine, or the limit if that is less."""
+        limit_tokens = self._limits.context_tokens
+        lengths = (engine.spec.context_tokens or limit_tokens for engine in self.usable)
+        return min(max(lengths, default=limit_tokens), limit_tokens)
+
+    def record_context_tokens(self, now: float) -> None:
+        self.context_tokens.record_value(self.find_max_context_tokens() if self.usable else 0, now)
+
+    def is_context_absent(self, min_context_tokens: int) -> bool:
+        """Return whether only an engine that has recently left exceeds `min_context_tokens`."""
+        recent_tokens = min(self.context_tokens.get_maximum(), self._limits.context_tokens)
+        return self.find_max_context_tokens() <= min_context_tokens < recent_tokens

@@ -1,0 +1,109 @@
+"""One model's share of a shard. Nothing in it waits for another model."""
+
+from collections.abc import Iterable
+from typing import cast
+
+import msgspec
+
+from plas.policy.interface import Dispatcher, PolicyFactory
+from plas.protocol.calls import Counters
+from plas.protocol.settings import Limits, PolicySettings
+from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.hosts import HostLinks
+from plas.scheduler.core.state import EngineHandle, PoolMember, Program
+from plas.scheduler.core.usage import UsageTotals
+from plas.scheduler.core.volatile_prompts import VolatilePrompts
+from plas.scheduler.log.records import PoolRecord
+from plas.scheduler.pools.attempts import Attempts
+from plas.scheduler.pools.engines import PoolEngines
+from plas.scheduler.pools.runnable_calls import RunnableCalls
+from plas.scheduler.pools.statistics import PoolStatistics
+from plas.scheduler.pools.tenant_limits import TenantLimits
+
+
+def sum_counters(parts: Iterable[Counters]) -> Counters:
+    return Counters(*map(sum, zip(*map(msgspec.structs.astuple, parts), strict=True)))
+
+
+class PoolContext(msgspec.Struct):
+    """What the pools of a shard share."""
+
+    settings: PolicySettings
+    limits: Limits
+    time_scale: float
+    create_policy: PolicyFactory
+    commits: CommitQueue
+    hosts: HostLinks
+    usage: UsageTotals
+    volatile_prompts: VolatilePrompts
+    has_store: bool
+
+
+class ModelPool:
+    def __init__(self, record: PoolRecord, context: PoolContext, now: float) -> None:
+        settings, limits, time_scale = context.settings, context.limits, context.time_scale
+        self.model = record.model
+        self.cancel_reason: str | None = None
+        """Set while the model is retired or replaced."""
+        self.expects_engines_until = now
+        """Until then, the pool admits new programs even without an engine."""
+        self.recovered_at = 0.0
+        """When a call has last completed after a server's 429 or 503."""
+        self.members: dict[PoolMember, Program] = {}
+        """The live programs that have called the model."""
+        self.counters = Counters()
+        self.statistics = PoolStatistics(self.counters, time_scale, now)
+        self.usage = context.usage.add_pool(record.usage_origin, record.model)
+        self.tenant_limits = TenantLimits(self.usage, now)
+        self.engines = PoolEngines(record, context.hosts, limits, time_scale, now)
+        self.attempts = Attempts(
+            settings.grant_us,
+            limits,
+            context.commits,
+            context.hosts,
+            self.counters,
+            self.usage,
+            context.volatile_prompts,
+            context.has_store,
+        )
+        # A policy passes back only the calls and engines that it has received from the shard.
+        self.policy = context.create_policy(settings, limits, cast(Dispatcher, self.attempts))
+        self.runnable_calls = RunnableCalls(
+            limits, self.policy, self.attempts, self.engines, settings.promotion_threshold_s
+        )
+
+    def build_record(self) -> PoolRecord:
+        context_tokens = self.engines.context_tokens
+        return PoolRecord(
+            self.model,
+            self.usage.origin,
+            self.engines.had_servers,
+            context_tokens.get_maximum(),
+            context_tokens.get_superseded_time(),
+        )
+
+    def expects_service(self, now: float) -> bool:
+        """Return whether a new program would have an engine."""
+        return self.engines.can_serve() or now < self.expects_engines_until
+
+    def add_engine(self, engine: EngineHandle, now: float) -> None:
+        engine.is_enrolled = True
+        self.engines.add_engine(engine, now)
+        self.policy.add_engine(engine, now)
+
+    def remove_engine(self, engine: EngineHandle, now: float) -> None:
+        del self.engines.usable[engine]
+        self.attempts.transfers.remove_engine(engine)
+        self.policy.remove_engine(engine, now)
+
+    def add_member(self, member: PoolMember, program: Program, now: float) -> None:
+        self.members[member] = program
+        self.policy.add_program(program, member, now)
+
+    def remove_member(self, member: PoolMember, now: float) -> None:
+        self.policy.remove_program(self.members.pop(member), member, now)
+
+    def tick(self, now: float) -> None:
+        self.engines.record_context_tokens(now)
+        self.runnable_calls.tick(now)
+        self.statistics.tick(now, sum(engine.spec.speed for engine in self.engines.usable))
