@@ -58,7 +58,7 @@ def test_cut_input_does_not_look_complete(scripted, is_streaming, finish_reason)
     elif is_streaming:
         assert (items, response["status"]) == ([], "failed")
     else:
-        assert items == [("completed", arguments)]
+        assert items == [("incomplete", arguments)]
 
 
 @settings(derandomize=True, deadline=None)

@@ -1,12 +1,6 @@
 """A session has its own call IDs, even if it continues a response of another session."""
 
-import select
-
 import pytest
-
-from plas.gateway.compatible.earlier_translations import restrict_body_mac
-from plas.gateway.compatible.responses_chain import ResponseId
-from plas.protocol import calls
 
 
 @pytest.fixture(scope="module")
@@ -33,22 +27,6 @@ def test_forks_run_their_own_calls_once(http, server, order):
     assert user_texts == ["start", "other", "end"]
 
 
-def test_repeat_finds_the_call_of_an_earlier_release_in_the_parent_program(scripted):
-    body = {"input": "next", "previous_response_id": ResponseId("a", "1", True, True).encode()}
-    request = scripted.send("POST", "/v1/responses", body, {"X-Session-Id": "b", "X-Call-Id": "2"})
-    first = scripted.owner.receive(calls.Submit)
-    assert (first.program_id, first.is_lookup) == ("b", True)
-    scripted.owner.send_error(first, "call_not_found")
-    second = scripted.owner.receive(calls.Submit)
-    assert (second.program_id, second.is_lookup) == ("a", True)
-    scripted.owner.send_call(second)
-    assert request.read_json()[1]["id"] == ResponseId("a", "2", True, True).encode()
-    request = scripted.send("POST", "/v1/responses", body, {"X-Session-Id": "a", "X-Call-Id": "2"})
-    scripted.owner.send_call(unforked := scripted.owner.receive(calls.Submit))
-    assert request.read_json()[0] == 200
-    assert second.body_mac == restrict_body_mac(unforked.body_mac, 3)
-
-
 @pytest.mark.parametrize("session", ["cats", "reviewer"])
 def test_call_id_is_reused_if_only_the_session_of_the_parent_differs(http, session):
     def send_turn(name, call_id, text, previous_id=None):
@@ -60,42 +38,6 @@ def test_call_id_is_reused_if_only_the_session_of_the_parent_differs(http, sessi
     responses = [send_turn(session, "2", "summarize", parent) for parent in (cats, dogs, cats)]
     assert [response.status_code for response in responses] == [200, 422, 200]
     assert responses[0].json() == responses[2].json()
-
-
-@pytest.mark.parametrize("has_checksum", [False, True])
-def test_deleted_call_is_a_repeat_only_if_an_earlier_release_had_the_parent(scripted, has_checksum):
-    body = {"input": "next", "previous_response_id": ResponseId("a", "1", True, True).encode()}
-    request = scripted.send("POST", "/v1/responses", body, {"X-Session-Id": "b", "X-Call-Id": "2"})
-    owner = scripted.owner
-    owner.send_error(owner.receive(calls.Submit), "call_not_found")
-    owner.send_error(owner.receive(calls.Submit), "program_deleted")
-    owner.send_call(owner.receive(calls.GetCall))
-    owner.send(calls.Prompt(owner.receive(calls.GetPrompt).request_id, [], has_checksum))
-    if has_checksum:
-        submit = owner.receive(calls.Submit)
-        assert submit.program_id == "b"
-        owner.send_call(submit)
-    else:
-        owner.send_error(owner.receive(calls.Submit), "program_deleted")
-    assert request.read_json()[0] == (200 if has_checksum else 410)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tombstone has only the call ID")
-def test_fork_of_an_earlier_parent_can_use_the_id_of_an_unrelated_deleted_call(scripted):
-    body = {"input": "next", "previous_response_id": ResponseId("a", "1", True, True).encode()}
-    fork = scripted.send("POST", "/v1/responses", body, {"X-Session-Id": "b", "X-Call-Id": "2"})
-    owner = scripted.owner
-    while not select.select([fork.sock], [], [], 0.01)[0]:
-        while owner.has_request():
-            request = owner.receive(calls.Request)
-            if isinstance(request, calls.GetPrompt):
-                owner.send(calls.Prompt(request.request_id, [], has_body_checksum=False))
-            elif isinstance(request, calls.Submit) and request.is_lookup:
-                is_deleted = request.program_id == "a"
-                owner.send_error(request, "program_deleted" if is_deleted else "call_not_found")
-            else:
-                owner.send_call(request)
-    assert fork.read_json()[0] == 200
 
 
 @pytest.mark.parametrize("headers", [{}, {"X-Session-Id": "shared-by-branches"}])

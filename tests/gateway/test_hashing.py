@@ -28,7 +28,7 @@ def build_submit(secret, text):
     messages = [
         {"role": role, "content": text if role == "user" else "a"} for role in ("user", "assistant")
     ]
-    _, call, _ = decode_chat_request(json.dumps({"messages": messages}).encode())
+    _, call = decode_chat_request(json.dumps({"messages": messages}).encode())
     return PromptEncoder(Limits(), False, 0, secret).build_submit("t", "p", "c", call, True)
 
 

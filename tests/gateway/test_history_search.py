@@ -59,7 +59,7 @@ def test_request_is_right_or_is_corrected_after_base_unknown(scripted, head, tur
     conversation = [FIRST_MESSAGE, *turns]
     body = dict([*head, ("messages", conversation), *tail])
     data = json.dumps(body, **encoding).encode()
-    _, call, _ = decode_chat_request(data)
+    _, call = decode_chat_request(data)
     build_submit = scripted.gateway.prompts.build_submit
     expected = build_submit("default", "p", "c", call, is_incremental=True)
     request, actual = submit(scripted, data)
@@ -68,6 +68,8 @@ def test_request_is_right_or_is_corrected_after_base_unknown(scripted, head, tur
         actual = scripted.owner.receive(calls.Submit)
         expected = build_submit("default", "p", "c", call, is_incremental=False)
     expected.request_id, expected.created_unix_s = actual.request_id, actual.created_unix_s
+    expected.model_name = "plas"
+    expected.request_hash = scripted.gateway.prompts.hash.hash_request(CHAT, data)
     actual.sampling.request_id = actual.sampling.traceparent = ""
     expected.wait = calls.Wait.STREAM if "stream" in body else calls.Wait.ADMISSION_AND_FINAL
     expected.sampling.is_streamed = "stream" in body

@@ -1,30 +1,9 @@
-"""Response IDs and programs as the first release formed them."""
+"""Response IDs as the first release formed them."""
 
 import base64
 
 import pytest
 from xxhash import xxh3_64_hexdigest
-
-from plas.gateway.model_routes import ModelRoutes
-from plas.protocol import calls
-from plas.protocol.models import ModelTable
-
-
-@pytest.mark.parametrize("is_upgraded", [False, True])
-def test_only_an_upgraded_fleet_looks_in_the_program_that_a_prompt_id_named(scripted, is_upgraded):
-    table = ModelTable(may_have_earlier_calls=is_upgraded)
-    scripted.gateway.owners.model_routes = ModelRoutes(table)
-    body = {"model": "simulated", "messages": [{"role": "user", "content": "a"}], "max_tokens": 9}
-    headers = {
-        "Idempotency-Key": "k",
-        "x-claude-code-session-id": "s",
-        "x-claude-code-prompt-id": "old",
-    }
-    request = scripted.send("POST", "/v1/messages", body, headers)
-    submit = scripted.owner.receive(calls.Submit)
-    assert (submit.is_lookup, submit.program_id) == (is_upgraded, "old" if is_upgraded else "s")
-    scripted.owner.send_call(submit, text="result")
-    assert request.read_json()[1]["content"][0]["text"] == "result"
 
 
 @pytest.mark.parametrize("old_instructions", ["x" * 400, ""])

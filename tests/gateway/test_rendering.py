@@ -122,10 +122,19 @@ def test_replayed_messages_stream_has_the_same_tool_input(pieces):
     assert read_input(is_replay=False) == read_input(is_replay=True)
 
 
-def test_only_the_last_item_of_a_cut_response_is_incomplete():
-    call = msgspec.structs.replace(CALL, finish_reason="length")
+@pytest.mark.parametrize(
+    ("tool_calls", "statuses"),
+    [
+        ([], ["incomplete"]),
+        (TOOL_CALLS, ["completed"] * 3),
+        ([ToolCall("id", FunctionCall("run", '{"a":'))], ["completed", "incomplete"]),
+    ],
+)
+def test_only_a_cut_item_is_incomplete(tool_calls, statuses):
+    encoded_calls = msgspec.json.encode(tool_calls) if tool_calls else b""
+    call = msgspec.structs.replace(CALL, finish_reason="length", tool_calls=encoded_calls)
     output = json.loads(create_response_renderer().render_response(call))["output"]
-    assert [item["status"] for item in output] == ["completed"] * 3 + ["incomplete"]
+    assert [item["status"] for item in output] == ["completed", *statuses]
 
 
 @pytest.mark.parametrize("channel", [REASONING_CHANNEL, TEXT_CHANNEL, 0])
@@ -146,19 +155,27 @@ def test_cut_tool_call_is_incomplete_if_text_follows_it():
     assert (item["arguments"], item["status"]) == (arguments, "incomplete")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the text has already ended the item")
-def test_complete_tool_call_before_cut_text_has_the_same_status_in_a_repeat():
-    def render_status(*previews):
+@settings(derandomize=True, max_examples=300, deadline=None)
+@given(
+    st.lists(st.sampled_from(['{"a": 1}', '{"a":', ""]), max_size=2),
+    st.permutations([TEXT_CHANNEL, 0, 1]),
+    st.sampled_from(["stop", "length"]),
+)
+def test_statuses_depend_only_on_the_result(arguments, channels, finish_reason):
+    def render_statuses(previews):
         renderer = create_response_renderer()
-        for preview in previews:
-            renderer.render_preview(preview)
-        event = json.loads(renderer.render_stream_end(call).rpartition(b"data: ")[2])
-        [item] = [item for item in event["response"]["output"] if item["type"] == "function_call"]
-        return item["status"]
+        renderer.render_stream_start(call)
+        data = b"".join(map(renderer.render_preview, previews)) + renderer.render_stream_end(call)
+        events = [json.loads(line[6:]) for line in data.splitlines() if line.startswith(b"data: ")]
+        items = [event["item"] for event in events if event["type"].endswith("output_item.done")]
+        assert items == events[-1]["response"]["output"]
+        return {item["id"]: item["status"] for item in items}
 
-    tool_calls = msgspec.json.encode(TOOL_CALLS[:1])
-    call = build_call(text="text", tool_calls=tool_calls, finish_reason="length")
-    first_status = render_status(
-        TextDelta(0, 0, TEXTS[0], 0, "id0", "run"), TextDelta(0, 0, "text")
-    )
-    assert render_status() == first_status
+    texts = {TEXT_CHANNEL: "text", **dict(enumerate(arguments))}
+    tool_calls = [ToolCall(f"id{i}", FunctionCall("run", text)) for i, text in enumerate(arguments)]
+    encoded_calls = msgspec.json.encode(tool_calls) if tool_calls else b""
+    call = build_call(text="text", tool_calls=encoded_calls, finish_reason=finish_reason)
+    previews = [TextDelta(0, 0, texts[c], c, f"id{c}", "run") for c in channels if texts.get(c)]
+    output = json.loads(create_response_renderer().render_response(call))["output"]
+    statuses = {item["id"]: item["status"] for item in output}
+    assert render_statuses(previews) == render_statuses([]) == statuses

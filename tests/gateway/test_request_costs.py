@@ -10,11 +10,23 @@ from plas.gateway.compatible.responses_request import InputItem, append_item
 from plas.gateway.sampling import Parameters, build_sampling
 from plas.protocol import calls
 from plas.protocol.chat import MAX_PART_COUNT
+from tests.gateway.stored_calls import serve_request
 
 CHAT, NATIVE = ("POST", "/v1/chat/completions"), ("PUT", "/v1/programs/p/calls/c")
 USER = {"role": "user", "content": "a"}
 TEXT_PARTS = [{"type": "text", "text": "a"}] * (MAX_PART_COUNT + 1)
 DOCUMENT = {"type": "document", "source": {"type": "text", "data": "a", "content": None}}
+
+
+def send_new_call(scripted, route, body):
+    """Return the status and the error of a request that may only look up its call."""
+
+    def answer_request(lookup):
+        assert (lookup.is_lookup, lookup.content) == (True, b"")
+        scripted.owner.send_error(lookup, "call_not_found")
+
+    status, response = serve_request(scripted, scripted.send(*route, body), answer_request)
+    return status, response["error"]
 
 
 def build_dense_body(value_count, is_in_arguments=False):
@@ -28,10 +40,9 @@ def build_dense_body(value_count, is_in_arguments=False):
 @pytest.mark.parametrize("is_in_arguments", [False, True])
 @pytest.mark.parametrize(("route", "status"), [(CHAT, 400), (NATIVE, 413)])
 def test_body_with_too_many_values_is_an_overflow(scripted, route, status, is_in_arguments):
-    actual_status, body = scripted.send(
-        *route, build_dense_body(1_100_000, is_in_arguments)
-    ).read_json()
-    assert (actual_status, " tokens > " in body["error"]["message"]) == (status, True)
+    body = build_dense_body(1_100_000, is_in_arguments)
+    actual_status, error = send_new_call(scripted, route, body)
+    assert (actual_status, " tokens > " in error["message"]) == (status, True)
 
 
 def test_dense_native_bodies_of_a_tenant_are_limited_in_rate(scripted, monkeypatch):
@@ -40,7 +51,8 @@ def test_dense_native_bodies_of_a_tenant_are_limited_in_rate(scripted, monkeypat
     first = scripted.send(*NATIVE, body)
     scripted.owner.send_call(scripted.owner.receive(calls.Submit))
     assert first.read_json()[0] == 200
-    assert scripted.send(*NATIVE, body).read_error() == (503, "too_many_uploads")
+    status, error = send_new_call(scripted, NATIVE, body)
+    assert (status, error["code"]) == (503, "too_many_uploads")
 
 
 def test_long_namespace_name_is_accepted(scripted):
@@ -93,7 +105,8 @@ def test_further_items_of_an_output_do_not_copy_its_text(fields):
 def test_values_in_arguments_count_whatever_escapes_precede_them(scripted, key):
     body = {"user": '\\"\\'} | build_dense_body(1_100_000, is_in_arguments=True)
     data = json.dumps(body).replace("arguments", key).encode()
-    assert scripted.send(*NATIVE, data).read_error() == (413, "context_limit_exceeded")
+    status, error = send_new_call(scripted, NATIVE, data)
+    assert (status, error["code"]) == (413, "context_limit_exceeded")
 
 
 def test_commas_in_text_do_not_limit_the_rate(scripted, monkeypatch):

@@ -2,8 +2,7 @@
 
 import pytest
 
-from plas.gateway.compatible.earlier_translations import restrict_body_mac
-from plas.protocol import calls
+from tests.gateway.stored_calls import admit_call, build_hashes, send_repeat
 
 USER = {"role": "user", "content": "a"}
 RESPONSES_TOOL = {"type": "function", "name": "run"}
@@ -32,27 +31,7 @@ def test_search_beside_other_tools_is_rejected(http, path, body):
 
 
 @pytest.mark.parametrize(("path", "body"), REQUESTS)
-def test_repeat_is_looked_up_as_an_earlier_release_has_translated_it(scripted, path, body):
-    submits = []
-    for tools in (body["tools"][:1], body["tools"]):
-        headers = {"X-Program-Id": "p", "X-Call-Id": "c"}
-        request = scripted.send("POST", path, body | {"tools": tools}, headers)
-        submits.append(scripted.owner.receive(calls.Submit))
-        scripted.owner.send_call(submits[-1])
-        assert request.read_json()[0] == 200
-    stored, lookup = submits
-    assert (lookup.is_lookup, lookup.body_hash) == (True, stored.body_hash)
-    assert lookup.body_mac == restrict_body_mac(stored.body_mac, 3)
-
-
-def test_repeat_of_an_earlier_call_keeps_its_id_without_the_tool_search(scripted):
-    def send_request(*tools):
-        body = {"input": "a", "tools": [RESPONSES_TOOL, *tools]}
-        return scripted.send("POST", "/v1/responses", body, {"X-Program-Id": "p", "X-Call-Id": "c"})
-
-    original = send_request()
-    scripted.owner.send_call(scripted.owner.receive(calls.Submit))
-    repeat = send_request({"type": "tool_search", "execution": "client", "parameters": {}})
-    scripted.owner.send_error(scripted.owner.receive(calls.Submit), "call_id_reused")
-    scripted.owner.send_call(scripted.owner.receive(calls.Submit))
-    assert repeat.read_json()[1]["id"] == original.read_json()[1]["id"]
+def test_repeat_matches_the_call_that_release_0_3_0_ran_without_the_search(scripted, path, body):
+    headers = {"X-Program-Id": "p", "X-Call-Id": "c"}
+    submit, _ = admit_call(scripted, path, body | {"tools": body["tools"][:1]}, headers)
+    assert send_repeat(scripted, path, body, headers, build_hashes(submit, 3))[0] == 200

@@ -1,14 +1,16 @@
 """A resubmission matches its call, however the release that admitted it has translated it.
 
-After a change of the translation, this fails until `earlier_translations.py` reverts the change.
+After a change of the translation, this fails until `legacy/translations.py` reverts the change.
 """
 
 import random
+from contextlib import suppress
 
 import msgspec
 import pytest
 
-from plas.gateway.compatible.earlier_translations import find_earlier_body, has_changed_opening
+from plas.gateway.http.exchange import HttpError
+from plas.gateway.legacy.translations import revert_body
 from tests.store.test_upgrade import start_upgraded_cluster
 from tests.store.test_upgraded_call_ids import count_calls
 from tests.store.upgrade.translations import CASES, LAST_TEXT, get_output
@@ -63,6 +65,5 @@ def test_invalid_body_is_rewritten_as_json_or_not_at_all():
     for path, body in [requests[-1] for requests in CASES.values()] * 100:
         link = {"previous_response_id": rng.choice([None, "resp_cApjCmg"])}
         data = msgspec.json.encode(corrupt_value(body | link, rng))
-        if earlier := find_earlier_body(path, data, 2):
-            assert isinstance(msgspec.json.decode(earlier.data), dict)
-        has_changed_opening(path, data)  # It raises no exception either.
+        with suppress(HttpError):
+            assert isinstance(msgspec.json.decode(revert_body(path, data, 1)), dict)

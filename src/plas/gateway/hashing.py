@@ -9,7 +9,7 @@ from hashlib import sha256
 
 import msgspec
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from xxhash import xxh3_64
+from xxhash import xxh3_64, xxh3_64_digest, xxh3_64_intdigest
 
 BLOCK_BYTES = 32 * 1024
 KEY_BYTES = 16
@@ -19,20 +19,40 @@ CHECKSUM_BYTES = 10
 
 EncodedMessage = bytes | memoryview | msgspec.Raw
 
+_KEYED_BYTES = KEY_ID_BYTES + KEY_BYTES
 _NONCE = bytes(12)
 
 
-def bind_body_mac(body_mac: bytes, text: str, *, binds_keyed_hash: bool) -> bytes:
-    """Return a `Submit.body_mac` whose unkeyed checksum also covers `text`.
+def is_same_request(stored_hash: bytes, request_hash: bytes) -> bool:
+    """Compare two results of `hash_request`. Under different secrets, only the checksums count."""
+    has_same_key = stored_hash[:KEY_ID_BYTES] == request_hash[:KEY_ID_BYTES]
+    start = 0 if has_same_key else _KEYED_BYTES
+    return bool(stored_hash) and stored_hash[start:] == request_hash[start:]
 
-    Without `binds_keyed_hash`, it still matches a call from before 0.4.0, which has no checksum.
-    """
+
+def matches_body_mac(stored_mac: bytes, body_mac: bytes) -> bool:
+    """Compare as much as `stored_mac` has, and under different secrets only the unkeyed suffix."""
+    start = 0 if stored_mac[:KEY_ID_BYTES] == body_mac[:KEY_ID_BYTES] else _KEYED_BYTES
+    return body_mac[start:].startswith(stored_mac[start:])
+
+
+def bind_parent_program(body_mac: bytes, program_id: str, *, binds_keyed_hash: bool) -> bytes:
+    """Return a `Submit.body_mac` whose unkeyed checksum also covers `program_id`."""
     bound_mac, spans = bytearray(body_mac), [slice(-CHECKSUM_BYTES, None)]
     if binds_keyed_hash:
-        spans.append(slice(KEY_ID_BYTES, KEY_ID_BYTES + KEY_BYTES))
+        spans.append(slice(KEY_ID_BYTES, _KEYED_BYTES))
     for span in spans:
-        bound_mac[span] = sha256(body_mac[span] + text.encode()).digest()[: len(body_mac[span])]
+        digest = sha256(body_mac[span] + program_id.encode()).digest()
+        bound_mac[span] = digest[: len(body_mac[span])]
     return bytes(bound_mac)
+
+
+def bind_instructions(body_mac: bytes, instructions: str) -> bytes:
+    """Return a `Submit.body_mac` whose keyed hash also covers `instructions`, if there are any."""
+    if not instructions:
+        return body_mac
+    digest = sha256(body_mac[:_KEYED_BYTES] + instructions.encode()).digest()
+    return body_mac[:KEY_ID_BYTES] + digest[:KEY_BYTES] + body_mac[_KEYED_BYTES:]
 
 
 class KeyedHash:
@@ -55,6 +75,14 @@ class KeyedHash:
     def compute_digest(self, text: bytes, suffix: bytes = b"") -> bytes:
         """Return `KEY_BYTES` bytes that identify a long `text` together with a short `suffix`."""
         return sha256(self.compute_tag(text) + suffix).digest()[:KEY_BYTES]
+
+    def hash_request(self, route: str, body: bytes) -> bytes:
+        """Return a `Submit.request_hash`, on whose format stored calls depend.
+
+        Its keyed hash excludes a constructed collision, and its checksum outlives the secret.
+        """
+        checksum = xxh3_64_digest(body, xxh3_64_intdigest(route.encode()))
+        return self.key_id + self.compute_digest(body, route.encode()) + checksum
 
     def compute_prompt_keys(
         self,

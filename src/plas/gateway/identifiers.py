@@ -2,6 +2,7 @@
 
 import os
 import re
+from hashlib import sha256
 
 from plas.gateway.http.exchange import HttpError
 
@@ -12,6 +13,8 @@ GENERATED_CALL_ID_PREFIX = "plas-"
 DERIVED_ID_PREFIX = "prompt-"
 PROGRAM_ID_HEADERS = (b"x-program-id",)
 CALL_ID_HEADERS = (b"x-call-id", b"idempotency-key")
+PROXY_REQUEST_ID_HEADER = b"x-plas-request-id"
+"""A proxy gives each request a new value, and sends the same value again in a resend."""
 MESSAGES_PATH, RESPONSES_PATH, CHAT_PATH = "/v1/messages", "/v1/responses", "/v1/chat/completions"
 COMPLETION_PATHS = (MESSAGES_PATH, RESPONSES_PATH, CHAT_PATH)
 """The routes that read these headers."""
@@ -54,8 +57,10 @@ def is_sdk_retry(headers: dict[bytes, bytes]) -> bool:
     return headers.get(b"x-stainless-retry-count", b"0") != b"0"
 
 
-def generate_call_id() -> str:
-    return GENERATED_CALL_ID_PREFIX + os.urandom(10).hex()
+def generate_call_id(proxy_request_id: bytes | None = None) -> str:
+    """Every gateway derives the same ID for a request that a proxy sends several times."""
+    data = sha256(proxy_request_id).digest()[:10] if proxy_request_id else os.urandom(10)
+    return GENERATED_CALL_ID_PREFIX + data.hex()
 
 
 def is_generated_call_id(call_id: str) -> bool:

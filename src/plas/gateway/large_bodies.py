@@ -6,11 +6,11 @@ A body of 32 MB takes about 1 s from the gateway to the server. See journal/gate
 import asyncio
 import re
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any
 
 from plas.gateway.context import Gateway
-from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.http.exchange import Exchange, HttpError, build_body_size_error
 from plas.gateway.http.router import Handler
 from plas.protocol.segments import BYTES_PER_TOKEN, find_context_overflow
 
@@ -27,48 +27,47 @@ MIN_VALUE_LIMIT = 1 << 20
 _find_arguments = re.compile(rb'"[arguments\\0-9A-Fbcdf]{9,54}+"\s*+:\s*+"([^"]*)').findall
 
 
+class DenseBodyError(HttpError):
+    """The body has too many values to be decoded now."""
+
+
 class LargeBodyPacer:
     def __init__(self, gateway: Gateway) -> None:
         self._gateway = gateway
         self._next_start_at: dict[str, float] = {}
         """By tenant. A missing tenant can start at once."""
 
-    def dispatch(self, handler: Handler, exchange: Exchange) -> Coroutine[Any, Any, None] | None:
-        """Call `handler`, after a delay if the body is large and follows another of its tenant."""
+    def dispatch(
+        self,
+        handler: Handler,
+        exchange: Exchange,
+        on_rejection: Callable[[Exchange, HttpError], None] | None = None,
+    ) -> Coroutine[Any, Any, None] | None:
+        """Call `handler`, after a delay if the body is large and follows another of its tenant.
+
+        For a body with too many values, call `on_rejection` instead, or raise `DenseBodyError`.
+        """
         self._gateway.authenticator.get_tenant(exchange)  # The router counts tasks by tenant.
-        cost_bytes = max(len(exchange.body), BYTES_PER_VALUE * self._count_values(exchange))
+        try:
+            value_count = _count_values(self._gateway, exchange.body)
+        except DenseBodyError as error:
+            if on_rejection is None:
+                raise
+            rejection, value_count = error, 0
+            handler = lambda exchange: on_rejection(exchange, rejection)  # noqa: E731
+        cost_bytes = max(len(exchange.body), BYTES_PER_VALUE * value_count)
         if cost_bytes <= MAX_UNPACED_BYTES:
             return handler(exchange)
         delay_s = self._reserve_time(exchange, cost_bytes, MAX_DELAY_S)
         return self._call_later(delay_s, handler, exchange)
 
     def admit_without_delay(self, exchange: Exchange) -> None:
-        """Raise `HttpError` for a body of many values that follows another of its tenant.
+        """Raise `DenseBodyError` for a body of many values that follows another of its tenant.
 
         A delay would let a native call's dependents overtake it.
         """
-        if (value_count := self._count_values(exchange)) > MAX_UNPACED_VALUE_COUNT:
+        if (value_count := _count_values(self._gateway, exchange.body)) > MAX_UNPACED_VALUE_COUNT:
             self._reserve_time(exchange, BYTES_PER_VALUE * value_count, 0.0)
-
-    def _count_values(self, exchange: Exchange) -> int:
-        """Return a bound on the JSON values of a large body, those in tool arguments included."""
-        body = exchange.body
-        if len(body) <= 2 * MAX_UNPACED_VALUE_COUNT:  # Each value takes at least 2 bytes.
-            return 0
-        self._gateway.authenticator.get_tenant(exchange)
-        context_tokens = self._gateway.config.limits.context_tokens
-        max_count = max(MIN_VALUE_LIMIT, BYTES_PER_TOKEN * context_tokens)
-        value_count = _count_delimiters(body)
-        if value_count > MAX_UNPACED_VALUE_COUNT:
-            unescaped_body = body.replace(b"\\\\", b"").replace(b'\\"', b"")
-            # A value and its key have at most 4 quotes, so more quotes prove an excess of values.
-            if unescaped_body.count(b'"') <= 4 * max_count:
-                value_count = _count_delimiters(_remove_text(unescaped_body))
-        if value_count > max_count:
-            overflow = find_context_overflow(value_count // BYTES_PER_TOKEN, context_tokens)
-            message = f"{overflow}; this estimate counts {value_count} commas and opening brackets"
-            raise HttpError(413, "context_limit_exceeded", message)
-        return value_count
 
     def _reserve_time(self, exchange: Exchange, cost_bytes: int, max_delay_s: float) -> float:
         """Return the delay after which the tenant's rate allows `cost_bytes`."""
@@ -80,7 +79,7 @@ class LargeBodyPacer:
                 f"the tenant's bodies above {MAX_UNPACED_BYTES} bytes or {MAX_UNPACED_VALUE_COUNT} "
                 f"values exceed {TENANT_BYTES_PER_S} bytes per second"
             )
-            raise HttpError(503, "too_many_uploads", message, delay_s - max_delay_s)
+            raise DenseBodyError(503, "too_many_uploads", message, delay_s - max_delay_s)
         self._next_start_at[tenant] = now + delay_s + cost_bytes / TENANT_BYTES_PER_S
         return delay_s
 
@@ -93,6 +92,39 @@ class LargeBodyPacer:
             server.buffered_bytes -= body_bytes
         if coroutine := handler(exchange):
             await coroutine
+
+
+def check_body_size(gateway: Gateway, body: bytes) -> None:
+    """The server reads a larger body if it can be the repeat of a call."""
+    if len(body) > (limit_bytes := gateway.config.limits.body_bytes):
+        raise build_body_size_error(limit_bytes)
+
+
+def is_too_dense(gateway: Gateway, data: bytes) -> bool:
+    try:
+        _count_values(gateway, data)
+    except DenseBodyError:
+        return True
+    return False
+
+
+def _count_values(gateway: Gateway, body: bytes) -> int:
+    """Return a bound on the JSON values of a large body, those in tool arguments included."""
+    if len(body) <= 2 * MAX_UNPACED_VALUE_COUNT:  # Each value takes at least 2 bytes.
+        return 0
+    context_tokens = gateway.config.limits.context_tokens
+    max_count = max(MIN_VALUE_LIMIT, BYTES_PER_TOKEN * context_tokens)
+    value_count = _count_delimiters(body)
+    if value_count > MAX_UNPACED_VALUE_COUNT:
+        unescaped_body = body.replace(b"\\\\", b"").replace(b'\\"', b"")
+        # A value and its key have at most 4 quotes, so more quotes prove an excess of values.
+        if unescaped_body.count(b'"') <= 4 * max_count:
+            value_count = _count_delimiters(_remove_text(unescaped_body))
+    if value_count > max_count:
+        overflow = find_context_overflow(value_count // BYTES_PER_TOKEN, context_tokens)
+        message = f"{overflow}; this estimate counts {value_count} commas and opening brackets"
+        raise DenseBodyError(413, "context_limit_exceeded", message)
+    return value_count
 
 
 def _count_delimiters(data: bytes) -> int:

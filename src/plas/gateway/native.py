@@ -1,22 +1,17 @@
 """The native API: programs, calls and results."""
 
 import math
-import time
-from collections.abc import Callable
 from functools import partial
 
 import msgspec
 
 from plas.gateway.call_search import CallSearch
-from plas.gateway.compatible.earlier_translations import find_earlier_body, restrict_body_mac
 from plas.gateway.context import Gateway
-from plas.gateway.errors import build_request_error, decode_json
-from plas.gateway.http.exchange import Exchange, HttpError, build_body_size_error, send_error
+from plas.gateway.errors import build_request_error
+from plas.gateway.http.exchange import Exchange, HttpError, send_error
 from plas.gateway.http.router import Router
 from plas.gateway.identifiers import check_id
 from plas.gateway.large_bodies import LargeBodyPacer
-from plas.gateway.message_fields import find_unknown_field
-from plas.gateway.model_routes import ROUTE_ERROR_CODES
 from plas.gateway.multiplex import MultiplexedExchange
 from plas.gateway.native_bodies import (
     CallRequest,
@@ -26,7 +21,8 @@ from plas.gateway.native_bodies import (
 )
 from plas.gateway.pending import Operation
 from plas.gateway.program_search import ProgramSearch
-from plas.gateway.prompts import NO_TOOLS_MESSAGE, CallInput, encode_messages, encode_tools
+from plas.gateway.steps import run_steps
+from plas.gateway.submission.native import NativeSubmission
 from plas.protocol import calls
 from plas.protocol.calls import Wait
 from plas.protocol.multiplex import ConnectionId
@@ -90,91 +86,11 @@ class NativeApi:
             router.add(method, path, partial(self._send_program_request, request_type))
 
     def _submit_call(self, exchange: Exchange, program_id: str, call_id: str) -> None:
-        tenant = self._authorize(exchange, program_id)
-        wait_s = _parse_wait_s(exchange)
-        self._pacer.admit_without_delay(exchange)
-        limit_bytes = self._gateway.config.limits.body_bytes
-        rejection = build_body_size_error(limit_bytes) if len(exchange.body) > limit_bytes else None
-        try:
-            submit, model = self._build_submit(exchange, exchange.body, tenant, program_id, call_id)
-        except HttpError as error:
-            raise rejection or error from None
-        submit.wait = Wait.ADMISSION_AND_FINAL if wait_s else Wait.NONE
-        submit.route_step = self._owners.model_routes.select_first_step(model)
-        if rejection := rejection or self._find_rejection(submit, exchange.body):
-            # A higher limit or an earlier release can have admitted the call.
-            submit.is_lookup, submit.depends_on = True, ()
-        self._send_submit(exchange, submit, model, wait_s or math.inf, exchange.body, rejection)
-
-    def _find_rejection(self, submit: calls.Submit, data: bytes) -> HttpError | None:
-        """Return the error for `submit` if it is a new call."""
-        if len(submit.depends_on) > (limit := self._gateway.config.limits.dependencies_per_call):
-            message = f"`depends_on` has {len(submit.depends_on)} entries; the limit is {limit}"
-            return HttpError(413, "too_many_dependencies", message)
-        if path := find_unknown_field(data):
-            return build_request_error(f"invalid request body: unknown field `{path}`")
-        return None
-
-    def _build_submit(
-        self, exchange: Exchange, data: bytes, tenant: str, program_id: str, call_id: str
-    ) -> tuple[calls.Submit, str]:
-        """Return the call of the body `data`, and its requested model."""
-        body = decode_json(_request_decoder, data, "request body")
-        depends_on = body.depends_on or ()
-        tools = NO_TOOLS_MESSAGE if body.parent and body.tools == [] else encode_tools(body.tools)
-        call = CallInput(encode_messages(body.messages), tools, body, body.parent, depends_on)
-        call.decoded_messages, call.retains_prompt = body.messages, True
-        if isinstance(exchange, MultiplexedExchange):
-            call.compressed_span = exchange.compressed_span
-        submit = self._gateway.prompts.build_submit(
-            tenant, program_id, check_id(call_id, "call_id"), call, is_incremental=False
-        )
-        submit.created_unix_s = int(time.time())
-        submit.connection_id = _get_connection_id(exchange)
-        sampling = submit.sampling
-        sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
-        default_model = _parse_model(exchange)
-        return submit, body.model or default_model
-
-    def _send_submit(
-        self,
-        exchange: Exchange,
-        submit: calls.Submit,
-        model: str,
-        wait_s: float,
-        data: bytes,
-        rejection: HttpError | None = None,
-    ) -> None:
-        """With a `rejection`, `submit` is a lookup, and an unknown call gets that error."""
-        owners, step = self._owners, submit.route_step
-
-        def choose_fallback(error: calls.Error) -> Callable[[], None] | None:
-            is_unknown = rejection and error.code in ("call_not_found", "program_not_found")
-            if rejection and is_unknown and owners.model_routes.is_last_step(step, error.obstacle):
-                return partial(send_error, exchange, rejection)
-            is_first_mismatch = error.code == "call_id_reused" and (
-                rejection or not submit.is_lookup
-            )
-            if is_first_mismatch and (earlier := find_earlier_body(CALL_PATH, data, 2)):
-                ids = (submit.tenant, submit.program_id, submit.call_id)
-                lookup, _ = self._build_submit(exchange, earlier.data, *ids)
-                lookup.body_mac = restrict_body_mac(lookup.body_mac, earlier.translation_version)
-                lookup.is_lookup, lookup.wait, lookup.route_step = True, submit.wait, step
-                lookup.depends_on = submit.depends_on
-                return partial(self._send_submit, exchange, lookup, model, wait_s, data)
-            if error.code not in ROUTE_ERROR_CODES and not is_unknown:
-                return None
-            next_step = owners.model_routes.select_next_step(
-                model, step, error.code, error.obstacle
-            )
-            # The previous message can still be in the outbox of a connection.
-            next_submit = msgspec.structs.replace(submit, request_id=0, route_step=next_step)
-            return partial(self._send_submit, exchange, next_submit, model, wait_s, data, rejection)
-
-        operation = NativeOperation(exchange, submit.program_id)
-        cell = owners.locate(submit, step.model_index if step else 0)
-        owners.start(operation, cell, submit, wait_s, len(data), choose_fallback)
-        exchange.on_disconnect = partial(owners.cancel, operation)
+        ids = (self._authorize(exchange, program_id), program_id, check_id(call_id, "call_id"))
+        model, wait_s = _parse_model(exchange), _parse_wait_s(exchange)
+        create_operation = partial(NativeOperation, exchange, program_id)
+        submission = NativeSubmission(self._gateway, exchange, ids, model, wait_s, create_operation)
+        run_steps(submission.run(self._pacer))
 
     def _get_call(self, exchange: Exchange, program_id: str, call_id: str) -> None:
         tenant = self._authorize(exchange, program_id)

@@ -4,7 +4,9 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from plas.gateway.errors import decode_json
 from plas.gateway.identifiers import MAX_ID_LENGTH
+from plas.gateway.prompts import NO_TOOLS_MESSAGE, CallInput, encode_messages, encode_tools
 from plas.gateway.sampling import Parameters, Tool
 from plas.protocol import calls
 from plas.protocol.chat import ChatMessage, ToolCall, decode_tool_calls, split_refusal
@@ -85,6 +87,19 @@ class ProgramResponse(msgspec.Struct, gc=False):
     call_count: int
     attained_service: AttainedService
     open_calls: list[CallResponse]
+
+
+_request_decoder = msgspec.json.Decoder(CallRequest)
+
+
+def translate_call(data: bytes) -> tuple[CallInput, str | None]:
+    """Return the call of the body `data`, and its `model`."""
+    body = decode_json(_request_decoder, data, "request body")
+    tools = NO_TOOLS_MESSAGE if body.parent and body.tools == [] else encode_tools(body.tools)
+    call = CallInput(encode_messages(body.messages), tools, body, body.parent)
+    call.depends_on = body.depends_on or ()
+    call.decoded_messages, call.retains_prompt = body.messages, True
+    return call, body.model
 
 
 def build_timing(timing: calls.Timing) -> Timing:

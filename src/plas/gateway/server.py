@@ -15,6 +15,7 @@ from plas.gateway.context import HEALTH_PATH, Gateway
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.http.router import Router
 from plas.gateway.http.stalls import StallDetector
+from plas.gateway.identifiers import CHAT_PATH, MESSAGES_PATH, RESPONSES_PATH
 from plas.gateway.large_bodies import LargeBodyPacer
 from plas.gateway.multiplex import open_channel
 from plas.gateway.native import NativeApi
@@ -22,6 +23,7 @@ from plas.gateway.openapi import build_openapi_document
 from plas.gateway.operations.routes import add_operations_routes
 from plas.gateway.owners import UNAVAILABLE_RETRY_AFTER_S
 from plas.gateway.part_renewal import PartRenewer
+from plas.gateway.submission.compatible import submit_request
 from plas.protocol.multiplex import MULTIPLEX_PATH
 from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
@@ -45,13 +47,15 @@ def build_gateway(config: ClusterConfig, cell: int) -> Gateway:
     multiplexed_router = Router()
     native_api.add_routes(multiplexed_router)
     gateway.router.add("GET", MULTIPLEX_PATH, partial(open_channel, gateway, multiplexed_router))
-    for path, post_handler in (
-        ("/v1/chat/completions", chat.create_chat_completion),
-        ("/v1/responses", responses.create_response),
-        ("/v1/messages", messages.create_message),
-        ("/v1/messages/count_tokens", messages.count_message_tokens),
+    for path, api in (
+        (CHAT_PATH, chat.API),
+        (RESPONSES_PATH, responses.API),
+        (MESSAGES_PATH, messages.API),
     ):
-        gateway.router.add("POST", path, partial(pacer.dispatch, partial(post_handler, gateway)))
+        submit = partial(submit_request, gateway, api)
+        gateway.router.add("POST", path, partial(pacer.dispatch, submit, on_rejection=submit))
+    count_tokens = partial(pacer.dispatch, partial(messages.count_message_tokens, gateway))
+    gateway.router.add("POST", f"{MESSAGES_PATH}/count_tokens", count_tokens)
     for method, path, handler in (
         ("GET", "/v1/models", models.list_models),
         ("GET", models.MODEL_PATH, models.get_model),

@@ -1,5 +1,6 @@
 """`POST /v1/chat/completions`."""
 
+from collections.abc import Sequence
 from typing import Annotated, Any, Generic, Literal, TypeVar
 
 import msgspec
@@ -10,15 +11,21 @@ from plas.gateway.compatible.history import (
     ASSISTANT_FIELD,
     HistorySearch,
     detect_separator,
+    expose_opening,
     restore_history,
 )
 from plas.gateway.compatible.models import DEFAULT_MODEL, ModelName
+from plas.gateway.compatible.programs import find_last_output
 from plas.gateway.compatible.rendering import Renderer
-from plas.gateway.compatible.requests import TRANSLATION_VERSION, CompletionRequest
-from plas.gateway.compatible.submission import submit_request
-from plas.gateway.context import Gateway
+from plas.gateway.compatible.requests import (
+    TRANSLATION_VERSION,
+    Api,
+    CompletionRequest,
+    RequestIdentity,
+)
 from plas.gateway.errors import build_request_error, decode_json
-from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.hashing import EncodedMessage
+from plas.gateway.http.exchange import HttpError
 from plas.gateway.native_bodies import Timing, build_timing
 from plas.gateway.prompts import CallInput, PromptEncoder, encode_tools
 from plas.gateway.sampling import (
@@ -132,6 +139,7 @@ class ChatCompletion(msgspec.Struct, gc=False):
 
 _TEXT_CHUNK = b'%b[{"index":0,"delta":{"content":%b},"finish_reason":null}]}\n\n'
 _request_decoder = BodyDecoder(_RawChatRequest)
+_identity_decoder = msgspec.json.Decoder(ChatRequest[msgspec.Raw, msgspec.Raw])
 _tool_types_decoder = msgspec.json.Decoder(list[_ToolType] | None)
 _tool_fields_decoder = msgspec.json.Decoder(list[dict[str, msgspec.Raw]])
 _tools_decoder = msgspec.json.Decoder(list[msgspec.Raw])
@@ -223,7 +231,7 @@ class ChatRenderer(Renderer):
 
 def decode_chat_request(
     data: bytes, translation_version: int = TRANSLATION_VERSION
-) -> tuple[ChatRequest[msgspec.Raw, msgspec.Raw], CallInput, ChatRenderer]:
+) -> tuple[ChatRequest[msgspec.Raw, msgspec.Raw], CallInput]:
     body, extensions = _request_decoder.decode(data, translation_version)
     if body.user is not None:
         extensions["user"] = body.user
@@ -239,8 +247,7 @@ def decode_chat_request(
         body.messages, encode_tools(body.tools), body, separator=detect_separator(data)
     )
     call.extensions = extensions
-    includes_usage = bool(body.stream_options and body.stream_options.include_usage)
-    return body, call, ChatRenderer(body.model, includes_usage)
+    return body, call
 
 
 def _add_tool_types(body: _RawChatRequest) -> None:
@@ -270,22 +277,40 @@ def _apply_tool_choice(body: _RawChatRequest, choice: ChatToolChoice) -> None:
         raise build_request_error(f"a `tool_choice` of type {choice.type!r} needs `{choice.type}`")
 
 
-def create_chat_completion(gateway: Gateway, exchange: Exchange) -> None:
-    submit_request(gateway, exchange, HISTORY_SEARCH, _decode_request)
-
-
-def _decode_request(
+def decode_request(
     _prompts: PromptEncoder,
     data: bytes,
     history: memoryview | None,
     _is_whole: bool,
     translation_version: int = TRANSLATION_VERSION,
 ) -> CompletionRequest:
-    body, call, renderer = decode_chat_request(data, translation_version)
+    body, call = decode_chat_request(data, translation_version)
     call.messages = restore_history(call.messages, history)
-    return CompletionRequest(
-        body.model, call, renderer, bool(body.stream), None, body.prompt_cache_key
+    return CompletionRequest(_build_identity(body, call.messages), call, lambda: call.messages)
+
+
+def _decode_identity(data: bytes) -> RequestIdentity:
+    body = decode_json(_identity_decoder, data, "request body")
+    return _build_identity(body, body.messages)
+
+
+def _build_identity(
+    body: ChatRequest[msgspec.Raw, msgspec.Raw], messages: Sequence[EncodedMessage]
+) -> RequestIdentity:
+    includes_usage = bool(body.stream_options and body.stream_options.include_usage)
+    return RequestIdentity(
+        body.model,
+        ChatRenderer(body.model, includes_usage),
+        bool(body.stream),
+        lambda _append_item: expose_opening(messages),
+        lambda: find_last_output(messages),
+        body.prompt_cache_key,
     )
+
+
+API = Api(
+    HISTORY_SEARCH, lambda *_: decode_request, _decode_identity, "stream_options prompt_cache_key"
+)
 
 
 def _build_usage(call: Call, details: AnswerDetails) -> ChatUsage:

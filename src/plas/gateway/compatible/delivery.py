@@ -200,13 +200,15 @@ class StreamedCompletion(Completion):
 
 
 class ParentRead(StreamedCompletion):
-    """A read of a parent's state or prompt, which precedes the submission of `child`.
+    """A read of a parent's state or prompt, which precedes the submission of its child.
 
     While the parent runs, a stream gets comments, since its first event needs the admitted call.
     """
 
-    __slots__ = ("child", "on_reply")
-    child: calls.Submit
+    __slots__ = ("child_ids", "is_streaming", "on_reply")
+    child_ids: tuple[str, str]
+    """Of the child's program and call. The first is empty if a successor can admit the call."""
+    is_streaming: bool
     on_reply: Callable[[Any], None]
 
     def handle_reply(self, reply: calls.AnyReply) -> None:
@@ -214,7 +216,7 @@ class ParentRead(StreamedCompletion):
         self.on_reply(reply)
 
     def handle_progress(self, reply: Admitted | calls.TextDelta) -> None:
-        if self.child.wait is calls.Wait.STREAM and self._silence_slot is None:
+        if self.is_streaming and self._silence_slot is None:
             start_at = self._exchange.started_at + self._choose_start_timeout_s()
             self._set_timer(start_at - time.monotonic())
 
@@ -226,9 +228,10 @@ class ParentRead(StreamedCompletion):
 
     def _end_silence(self) -> None:
         if not self._exchange.status:
-            headers = f"X-Call-Id: {self.child.call_id}\r\n"
-            if not self.child.is_inferred:  # Otherwise a successor can admit the call.
-                headers += f"X-Program-Id: {self.child.program_id}\r\n"
+            program_id, call_id = self.child_ids
+            headers = f"X-Call-Id: {call_id}\r\n"
+            if program_id:
+                headers += f"X-Program-Id: {program_id}\r\n"
             self._exchange.start_stream(headers.encode())
         self._exchange.write(b": keep-alive\n\n")
         self._set_timer(self._gateway.config.gateway.keep_alive_interval_s)

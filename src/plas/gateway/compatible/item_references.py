@@ -5,21 +5,16 @@ that a submission translates are read, which are normally those of the last turn
 """
 
 import asyncio
-from collections.abc import Sequence
 from itertools import islice
 
 from plas.gateway.compatible.content import MessageBuffer
 from plas.gateway.compatible.requests import MissingInputError
 from plas.gateway.compatible.responses_chain import ResponseId, decode_item_id
 from plas.gateway.compatible.responses_request import InputItem, append_item
-from plas.gateway.compatible.turns import Conversation
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
-from plas.gateway.hashing import EncodedMessage
 from plas.gateway.http.exchange import Exchange, HttpError
-from plas.gateway.prompts import encode_messages
 from plas.gateway.tool_call_ids import tag_tool_call_id
-from plas.protocol.call_keys import get_root
 from plas.protocol.calls import Call, CallState, GetCall
 from plas.protocol.chat import decode_tool_calls
 
@@ -38,12 +33,9 @@ class ItemReferences:
         """None stands for a call that its shard has deleted."""
         self.has_references = False
         self.error: HttpError | None = None
-        self.unavailable_roots: list[str] = []
-        """The error unless the request repeats a call, and the root of the last deleted call."""
+        """The rejection of the request, unless it repeats a call."""
         self._missing: dict[_CallKey, tuple[str, ResponseId]] = {}
         """The ID of one referencing item, and the response, of each call that must be read."""
-        self._last_turn_keys: set[_CallKey] | None = None
-        """The calls that the first decoding has referenced."""
         self._resolved_bytes = 0
 
     def append_item(self, messages: MessageBuffer, item: InputItem) -> None:
@@ -60,22 +52,13 @@ class ItemReferences:
             self._missing[key] = (item_id, response_id)
         elif (output := self._outputs[key]) is None:
             self.error = _build_unknown_item_error(item_id)
-            self.unavailable_roots = [get_root(response_id.program_id)]
-            append_item(messages, InputItem(role="assistant", content=item_id))
+            append_unresolved_item(messages, item)
         elif resolved := _select_item(output, response_id, kind, index):
             self._count_bytes(len(resolved.content or resolved.arguments))
             append_item(messages, resolved)
 
-    def append_earlier_item(self, messages: MessageBuffer, item: InputItem) -> None:
-        """Release 0.3.0 derived a root before it had read the references outside the last turn."""
-        parts = decode_item_id(item.id or "") if item.type == "item_reference" else None
-        if parts is None or _build_call_key(parts[1]) in (self._last_turn_keys or ()):
-            self.append_item(messages, item)
-
     def check_complete(self) -> None:
         self._resolved_bytes = 0
-        if self._last_turn_keys is None:
-            self._last_turn_keys = set(self._missing)
         if self._missing:
             raise MissingInputError(self._read_outputs)
 
@@ -113,20 +96,19 @@ class ItemReferences:
         self._count_bytes(len(call.text) + len(call.reasoning) + len(call.tool_calls))
 
 
-def translate_unresolved_opening(
-    preamble: Sequence[EncodedMessage], conversation: Conversation[InputItem]
-) -> Sequence[EncodedMessage]:
+def append_unresolved_item(messages: MessageBuffer, item: InputItem) -> None:
     """The root of a program must not depend on referenced text, which can be deleted."""
-    messages, has_reference = MessageBuffer(), False
-    for item in conversation.iterate_opening():
-        if item.type == "item_reference":
-            has_reference = True
-            append_item(messages, InputItem(role="assistant", content=item.id or ""))
-        else:
-            append_item(messages, item)
-        if messages and messages[-1].role == "user":
-            break
-    return [*preamble, *encode_messages(messages.join_pieces())] if has_reference else ()
+    is_reference = item.type == "item_reference"
+    append_item(messages, InputItem(role="assistant", content=item.id) if is_reference else item)
+
+
+def append_tagged_item(messages: MessageBuffer, item: InputItem) -> None:
+    """Replace a reference by a tool call whose ID has the program of the referenced item."""
+    if item.type == "item_reference":
+        parts = decode_item_id(item.id or "")
+        tool_call_id = tag_tool_call_id(parts[1].program_id, "") if parts else ""
+        item = InputItem("function_call", call_id=tool_call_id)
+    append_item(messages, item)
 
 
 def _build_call_key(response_id: ResponseId) -> _CallKey:

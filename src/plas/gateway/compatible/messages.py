@@ -1,26 +1,33 @@
 """`POST /v1/messages` and `POST /v1/messages/count_tokens`."""
 
+from collections.abc import Sequence
+from functools import partial
 from typing import Literal
 
 import msgspec
 
-from plas.gateway.compatible.earlier_translations import EARLIER_MESSAGE_FORMATS
 from plas.gateway.compatible.errors import encode_anthropic_error
 from plas.gateway.compatible.extensions import BodyDecoder
 from plas.gateway.compatible.history import detect_separator, restore_history
 from plas.gateway.compatible.messages_request import (
     HISTORY_SEARCH,
     ITEM_FORMAT,
+    InputMessage,
     MessagesRequest,
     translate_request,
 )
 from plas.gateway.compatible.rendering import EncodedObject, Renderer, encode_arguments_object
-from plas.gateway.compatible.requests import TRANSLATION_VERSION, CompletionRequest
-from plas.gateway.compatible.submission import submit_request
+from plas.gateway.compatible.requests import (
+    TRANSLATION_VERSION,
+    Api,
+    CompletionRequest,
+    RequestIdentity,
+)
 from plas.gateway.compatible.token_counts import fetch_token_count
-from plas.gateway.compatible.turns import Conversation
+from plas.gateway.compatible.turns import Conversation, ItemFormat
 from plas.gateway.context import Gateway
-from plas.gateway.errors import build_request_error
+from plas.gateway.errors import build_request_error, decode_json
+from plas.gateway.hashing import EncodedMessage
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.prompts import PromptEncoder
 from plas.protocol.calls import Admitted, Call, CountTokens, TextDelta, TokenCount
@@ -93,6 +100,7 @@ _ARGUMENTS_FIELDS = b'"type":"input_json_delta","partial_json"'
 _SIGNATURE_FIELDS = b'"type":"signature_delta","signature"'
 
 _request_decoder = BodyDecoder(_RawMessagesRequest)
+_identity_decoder = msgspec.json.Decoder(MessagesRequest[msgspec.Raw])
 _encode = msgspec.json.Encoder().encode
 
 
@@ -178,17 +186,13 @@ class EmptyMessageRenderer(MessageRenderer):
         return super().render_stream_end(_remove_output(call))
 
 
-def create_message(gateway: Gateway, exchange: Exchange) -> None:
-    submit_request(gateway, exchange, HISTORY_SEARCH, _decode_request)
-
-
 async def count_message_tokens(gateway: Gateway, exchange: Exchange) -> None:
     """Answer with a real server's count, or else with the estimate."""
     owners, tenant = gateway.owners, gateway.authenticator.get_tenant(exchange)
-    request = _decode_request(gateway.prompts, exchange.body, None, is_whole=True)
+    request = decode_request(gateway.prompts, exchange.body, None, is_whole=True)
     submit = gateway.prompts.build_submit(tenant, "", "", request.call, is_incremental=False)
     query = CountTokens(0, 0, tenant, "", submit.content, submit.sampling.options)
-    model_index = owners.model_routes.select_model_index(request.model)
+    model_index = owners.model_routes.select_model_index(request.identity.model)
     reply = await fetch_token_count(owners, query, model_index, len(exchange.body))
     assert isinstance(reply, TokenCount)
     if reply.error:
@@ -197,25 +201,46 @@ async def count_message_tokens(gateway: Gateway, exchange: Exchange) -> None:
     exchange.respond(200, _encode(TokenCountResponse(token_count)))
 
 
-def _decode_request(
+def decode_request(
     prompts: PromptEncoder,
     data: bytes,
     history: memoryview | None,
     is_whole: bool,
+    item_format: ItemFormat[InputMessage] = ITEM_FORMAT,
     translation_version: int = TRANSLATION_VERSION,
 ) -> CompletionRequest:
     body, extensions = _request_decoder.decode(data, translation_version)
     items = restore_history(body.messages, history)
-    item_format = EARLIER_MESSAGE_FORMATS.get(translation_version, ITEM_FORMAT)
     conversation = Conversation(item_format, items, detect_separator(data))
     call = translate_request(body, extensions, conversation.ends_with_output())
+    identity = _build_identity(body, call.messages, conversation)
     conversation.translate_prompt(call, prompts, is_whole)
     if body.tool_choice is not None and body.tool_choice.type in ("tool", "any"):
         call.has_message_tools = any(b'"tool_definition"' in bytes(item) for item in items)
-    renderer = (EmptyMessageRenderer if body.max_tokens == 0 else MessageRenderer)(body.model)
-    return CompletionRequest(
-        body.model, call, renderer, bool(body.stream), conversation.translate_outline
+    return CompletionRequest(identity, call, conversation.translate_last_exchange)
+
+
+def _decode_identity(data: bytes) -> RequestIdentity:
+    body = decode_json(_identity_decoder, data, "request body")
+    preamble = translate_request(body, {}, ends_with_output=False).messages
+    return _build_identity(body, preamble, Conversation(ITEM_FORMAT, body.messages, b","))
+
+
+def _build_identity(
+    body: MessagesRequest[msgspec.Raw],
+    preamble: Sequence[EncodedMessage],
+    conversation: Conversation[InputMessage],
+) -> RequestIdentity:
+    return RequestIdentity(
+        body.model,
+        (EmptyMessageRenderer if body.max_tokens == 0 else MessageRenderer)(body.model),
+        bool(body.stream),
+        partial(conversation.translate_opening, preamble),
+        conversation.translate_last_output,
     )
+
+
+API = Api(HISTORY_SEARCH, lambda *_: decode_request, _decode_identity, "system max_tokens")
 
 
 def _render_event(name: str, **fields: object) -> bytes:

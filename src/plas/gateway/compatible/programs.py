@@ -11,7 +11,7 @@ from xxhash import xxh3_64, xxh3_64_hexdigest
 
 from plas.gateway.errors import decode_json
 from plas.gateway.hashing import EncodedMessage
-from plas.gateway.identifiers import DERIVED_ID_PREFIX, MAX_ID_LENGTH, is_valid_id
+from plas.gateway.identifiers import DERIVED_ID_PREFIX, MAX_ID_LENGTH, find_bound_root, is_valid_id
 from plas.gateway.prompts import decode_message
 from plas.protocol.call_keys import get_root
 from plas.protocol.chat import ChatMessage, build_message_segment
@@ -31,7 +31,6 @@ SESSION_HEADERS = (
     b"x-session-id",
     b"x-litellm-session-id",
 )
-SCHEMA_6_PROGRAM_HEADERS = (b"x-claude-code-prompt-id", *SESSION_HEADERS[2:])
 MAX_STOP_SEQUENCE_COUNT = 16
 """Limits the scans of a reply for its alias."""
 MAX_ROOT_LENGTH = MAX_ID_LENGTH - len(SUCCESSOR_SEPARATOR + xxh3_64_hexdigest(b""))
@@ -64,8 +63,17 @@ def find_session(headers: dict[bytes, bytes]) -> Session | None:
     return Session(root, not SUBAGENT_HEADERS.isdisjoint(headers))
 
 
+def select_root(tenant: str, call_id: str, opening: Sequence[EncodedMessage]) -> str:
+    """Return the root of a call that has neither a session nor a program tag."""
+    return find_bound_root(call_id) or derive_root(tenant, opening)
+
+
 def derive_root(tenant: str, messages: Sequence[EncodedMessage]) -> str:
-    """Hash the tenant and the messages up to the first user message, as a cache hint."""
+    """Hash the tenant and the messages up to the first user message.
+
+    The root selects the shard of a call ID, so this function and the translation of those messages
+    are frozen. tests/gateway/test_golden_roots.py has their vectors.
+    """
     hasher = xxh3_64(tenant.encode())
     for index, encoded_message in enumerate(messages):
         hasher.update(encoded_message)
@@ -79,11 +87,9 @@ def build_successor_id(program_id: str, call_digest: bytes) -> str:
     return f"{get_root(program_id)}{SUCCESSOR_SEPARATOR}{call_digest.hex()}"
 
 
-def find_schema_6_program(headers: dict[bytes, bytes], prompt_cache_key: str | None) -> str:
-    """Return the program ID that the request names under the rules of store schema 6, or ""."""
-    value = next(filter(None, map(headers.get, SCHEMA_6_PROGRAM_HEADERS)), b"")
-    program_id = value.strip().decode("utf-8", "surrogateescape") or prompt_cache_key or ""
-    return program_id if is_valid_id(program_id) else ""
+def find_last_output(messages: Sequence[EncodedMessage]) -> ChatMessage | None:
+    decoded = (decode_message(messages, index) for index in reversed(range(len(messages))))
+    return next((message for message in decoded if message.role == "assistant"), None)
 
 
 def build_reply_alias(messages: Sequence[EncodedMessage], stop: str | list[str] | None) -> bytes:

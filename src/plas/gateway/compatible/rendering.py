@@ -61,7 +61,11 @@ class Renderer(ABC):
     def _render_final_events(self, call: Call) -> bytes: ...
 
     def adopt_translation(self, earlier: "Renderer") -> None:  # noqa: B027
-        """Render a call whose tools an earlier translation version has given to `earlier`."""
+        """Render a call of an earlier release, whose translation has created `earlier`."""
+
+    def encode_stored_id(self) -> bytes:
+        """Return the `Submit.response_id`."""
+        return b""
 
     def translate_error(self, error: HttpError) -> HttpError:
         return error

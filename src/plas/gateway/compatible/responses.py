@@ -1,32 +1,52 @@
 """`POST /v1/responses`."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
 import msgspec
 
-from plas.gateway.compatible.earlier_translations import EARLIER_INPUT_FORMATS
 from plas.gateway.compatible.extensions import BodyDecoder
 from plas.gateway.compatible.history import detect_separator, restore_history
 from plas.gateway.compatible.input_tools import find_input_tools, has_other_tools
-from plas.gateway.compatible.item_references import ItemReferences, translate_unresolved_opening
-from plas.gateway.compatible.requests import TRANSLATION_VERSION, CompletionRequest
-from plas.gateway.compatible.responses_chain import ResponseId, continue_response, describe_preamble
+from plas.gateway.compatible.item_references import (
+    ItemReferences,
+    append_tagged_item,
+    append_unresolved_item,
+)
+from plas.gateway.compatible.requests import (
+    TRANSLATION_VERSION,
+    Api,
+    CompletionRequest,
+    ItemAppender,
+    ParentCall,
+    RequestDecoder,
+    RequestIdentity,
+)
+from plas.gateway.compatible.responses_chain import (
+    ResponseId,
+    continue_response,
+    decode_parent,
+    describe_preamble,
+)
 from plas.gateway.compatible.responses_rendering import ResponseRenderer
 from plas.gateway.compatible.responses_request import (
     HISTORY_SEARCH,
     ITEM_FORMAT,
+    InputItem,
+    OfferedTool,
     ResponsesRequest,
     collect_tools,
     translate_request,
 )
-from plas.gateway.compatible.submission import submit_request
 from plas.gateway.compatible.turns import Conversation
 from plas.gateway.context import Gateway
+from plas.gateway.errors import decode_json
 from plas.gateway.hashing import EncodedMessage
-from plas.gateway.http.exchange import Exchange
+from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.prompts import PromptEncoder, encode_messages
+from plas.protocol.chat import ChatMessage
 
 
 class _RawResponsesRequest(ResponsesRequest[msgspec.Raw], forbid_unknown_fields=True):
@@ -34,44 +54,32 @@ class _RawResponsesRequest(ResponsesRequest[msgspec.Raw], forbid_unknown_fields=
 
 
 _request_decoder = BodyDecoder(_RawResponsesRequest)
+_identity_decoder = msgspec.json.Decoder(ResponsesRequest[msgspec.Raw])
+_IDENTITY_FORMAT = replace(ITEM_FORMAT, append_item=append_tagged_item)
 
 
-def create_response(gateway: Gateway, exchange: Exchange) -> None:
-    references = ItemReferences(gateway, exchange)
-    submit_request(gateway, exchange, HISTORY_SEARCH, partial(_decode_request, references))
-
-
-def _decode_request(
+def decode_request(
     references: ItemReferences,
     prompts: PromptEncoder,
     data: bytes,
     history: memoryview | None,
     is_whole: bool,
+    append_item: ItemAppender | None = None,
     translation_version: int = TRANSLATION_VERSION,
 ) -> CompletionRequest:
     body, extensions = _request_decoder.decode(data, translation_version)
-    items: Sequence[EncodedMessage] = (
-        [msgspec.json.encode({"content": body.input})]
-        if isinstance(body.input, str)
-        else body.input
-    )
-    items = restore_history(items, history)
-    conversation = Conversation(
-        EARLIER_INPUT_FORMATS.get(translation_version)
-        or replace(ITEM_FORMAT, append_item=references.append_item),
-        items,
-        detect_separator(data),
-    )
+    items = restore_history(_list_items(body), history)
+    item_format = replace(ITEM_FORMAT, append_item=append_item or references.append_item)
+    conversation = Conversation(item_format, items, detect_separator(data))
     input_tools, listed_tools = find_input_tools(items), body.tools or []
     if input_tools:
         body.tools = [*listed_tools, *input_tools]
     tools = collect_tools(body, translation_version)
     call = translate_request(body, tools, extensions, translation_version)
     instructions, parent = body.instructions or "", None
-    translate_opening = partial(translate_unresolved_opening, call.messages, conversation)
     if body.previous_response_id:
         call.messages = encode_messages(conversation.translate_items())
-        if references.has_references and translation_version > 3:
+        if references.has_references:
             call.hashed_messages = items  # A resubmission can outlive the referenced text.
         response_id, parent = continue_response(
             prompts.hash, call, instructions, body.previous_response_id
@@ -85,18 +93,64 @@ def _decode_request(
     response_id.has_input_tools = bool(input_tools) and has_other_tools(input_tools, listed_tools)
     references.check_complete()
     return CompletionRequest(
-        body.model,
+        _build_identity(body, dict(tools), response_id, conversation, parent),
         call,
-        ResponseRenderer(body, dict(tools), response_id),
-        bool(body.stream),
-        conversation.translate_outline,
-        body.prompt_cache_key,
+        conversation.translate_last_exchange,
         parent,
         requires_stored_text=True,
         rejection=references.error,
-        other_roots=references.unavailable_roots,
-        translate_unresolved_opening=translate_opening if translation_version > 3 else tuple,
-        translate_earlier_opening=lambda: (
-            translate_opening() and conversation.translate_outline(references.append_earlier_item)
-        ),
     )
+
+
+def _create_decoder(gateway: Gateway, exchange: Exchange) -> RequestDecoder:
+    return partial(decode_request, ItemReferences(gateway, exchange))
+
+
+def _decode_identity(data: bytes) -> RequestIdentity:
+    """The stored call supplies the response ID."""
+    body = decode_json(_identity_decoder, data, "request body")
+    items = _list_items(body)
+    tools: dict[str, OfferedTool] = {}
+    for entry in (*(body.tools or ()), *find_input_tools(items)):
+        with suppress(HttpError):  # The model cannot have called a tool that it was not offered.
+            tools |= dict(collect_tools(ResponsesRequest(tools=[entry]), TRANSLATION_VERSION))
+    parent = decode_parent(body.previous_response_id) if body.previous_response_id else None
+    conversation = Conversation(_IDENTITY_FORMAT, items, b",")
+    return _build_identity(body, tools, ResponseId(), conversation, parent)
+
+
+def _list_items(body: ResponsesRequest[msgspec.Raw]) -> Sequence[EncodedMessage]:
+    if isinstance(body.input, str):
+        return [msgspec.json.encode({"content": body.input})]
+    return body.input
+
+
+def _build_identity(
+    body: ResponsesRequest[msgspec.Raw],
+    tools: dict[str, OfferedTool],
+    response_id: ResponseId,
+    conversation: Conversation[InputItem],
+    parent: ParentCall | None,
+) -> RequestIdentity:
+    def translate_opening(append_item: ItemAppender | None) -> Sequence[EncodedMessage]:
+        system = [ChatMessage("system", body.instructions)] if body.instructions else []
+        append_item = append_item or append_unresolved_item
+        return conversation.translate_opening(encode_messages(system), append_item)
+
+    return RequestIdentity(
+        body.model,
+        ResponseRenderer(body, tools, response_id),
+        bool(body.stream),
+        translate_opening,
+        conversation.translate_last_output,
+        body.prompt_cache_key,
+        parent,
+    )
+
+
+API = Api(
+    HISTORY_SEARCH,
+    _create_decoder,
+    _decode_identity,
+    "instructions previous_response_id prompt_cache_key tools tool_choice parallel_tool_calls",
+)

@@ -10,7 +10,7 @@ from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from plas.gateway.compatible.content import append_reasoning
 from plas.gateway.compatible.extensions import build_unsupported_error
-from plas.gateway.compatible.requests import Parent
+from plas.gateway.compatible.requests import Parent, ParentCall
 from plas.gateway.errors import decode_json
 from plas.gateway.hashing import KeyedHash
 from plas.gateway.http.exchange import HttpError
@@ -70,6 +70,11 @@ _match_item_id = re.compile(r"(msg|rs|fc|ctc)_([A-Za-z0-9_-]+)_([0-9]{1,6})").fu
 _id_decoder = msgspec.msgpack.Decoder(ResponseId)
 _messages_decoder = msgspec.json.Decoder(list[ChatMessage])
 _raw_messages_decoder = msgspec.json.Decoder(list[msgspec.Raw])
+
+
+def decode_stored_id(data: bytes) -> ResponseId:
+    """Decode a `Call.response_id`."""
+    return _id_decoder.decode(data)
 
 
 def describe_preamble(keyed_hash: KeyedHash, call: CallInput, instructions: str) -> ResponseId:
@@ -146,25 +151,41 @@ def _decode_base64_id(text: str) -> bytes:
     return base64.urlsafe_b64decode(text.removeprefix(RESPONSE_ID_PREFIX) + "==")
 
 
-def _decode_response_id(
-    text: str, next_id: ResponseId, call: CallInput, instructions: str
-) -> ResponseId:
+def decode_parent(text: str) -> ParentCall:
+    """Return the call of the response ID `text`, whether or not a new call can continue it."""
+    response_id, _ = _parse_response_id(text)
+    return ParentCall(
+        response_id.program_id,
+        response_id.call_id,
+        response_id.is_inferred,
+        response_id.model_index,
+    )
+
+
+def _parse_response_id(text: str) -> tuple[ResponseId, str | None]:
+    """Return the ID, and the second result of `decode_schema_6_id` if it has that format."""
     try:
         try:
-            response_id = _id_decoder.decode(_decode_base64_id(text))
+            response_id, preamble_hash = _id_decoder.decode(_decode_base64_id(text)), None
         except msgspec.DecodeError:
             response_id, preamble_hash = decode_schema_6_id(text)
-            if preamble_hash not in map(xxh3_64_hexdigest, (b"", call.tools_message or b"")):
-                response_id.instructions_length = sys.maxsize  # They are the whole system message.
-            if preamble_hash == xxh3_64_hexdigest(
-                instructions.encode() + (call.tools_message or b"")
-            ):
-                response_id.tools_digest = next_id.tools_digest
-                response_id.instructions_digest = next_id.instructions_digest
     except ValueError:
         raise build_previous_response_error("the ID is malformed") from None
     if not (is_valid_id(response_id.program_id) and is_valid_id(response_id.call_id)):
         raise build_previous_response_error("the ID is malformed")
+    return response_id, preamble_hash
+
+
+def _decode_response_id(
+    text: str, next_id: ResponseId, call: CallInput, instructions: str
+) -> ResponseId:
+    response_id, preamble_hash = _parse_response_id(text)
+    if preamble_hash is not None:
+        if preamble_hash not in map(xxh3_64_hexdigest, (b"", call.tools_message or b"")):
+            response_id.instructions_length = sys.maxsize  # They are the whole system message.
+        if preamble_hash == xxh3_64_hexdigest(instructions.encode() + (call.tools_message or b"")):
+            response_id.tools_digest = next_id.tools_digest
+            response_id.instructions_digest = next_id.instructions_digest
     if not response_id.is_stored:
         raise build_previous_response_error("it was created with `store: false`")
     if response_id.has_input_tools:  # A stored prompt lacks their types and namespaces.

@@ -32,11 +32,21 @@ from plas.gateway.compatible.responses_bodies import (
     ToolCallItem,
     ToolSearchCallItem,
 )
-from plas.gateway.compatible.responses_chain import ResponseId, build_previous_response_error
+from plas.gateway.compatible.responses_chain import (
+    ResponseId,
+    build_previous_response_error,
+    decode_stored_id,
+)
 from plas.gateway.compatible.responses_request import TOOL_SEARCH, OfferedTool, ResponsesRequest
 from plas.gateway.http.exchange import HttpError
 from plas.protocol.calls import Admitted, Call
-from plas.protocol.chat import decode_details, decode_tool_calls, get_token_count, split_refusal
+from plas.protocol.chat import (
+    decode_details,
+    decode_tool_calls,
+    get_token_count,
+    is_json,
+    split_refusal,
+)
 from plas.protocol.engines import REASONING_CHANNEL, REFUSAL_CHANNEL, TEXT_CHANNEL
 
 _INCOMPLETE_REASONS: dict[str | None, str] = {
@@ -69,7 +79,7 @@ class ResponseRenderer(Renderer):
         response_id: ResponseId,
     ) -> None:
         super().__init__()
-        self._id = response_id
+        self.response_id = response_id
         self._response = Response(
             "",
             int(time.time()),
@@ -90,8 +100,6 @@ class ResponseRenderer(Renderer):
         self._input_readers: dict[int, InputReader] = {}
         self._verbatim_channels: set[int] = set()
         """The custom tool calls whose input is their whole arguments."""
-        self._incomplete_channel: int | None = None
-        """The last tool call, once the response is known to be `incomplete`."""
         self._item_offset = 0
         """Where the last item starts in the text of its channel."""
 
@@ -112,9 +120,10 @@ class ResponseRenderer(Renderer):
         self._verbatim_channels = self._find_cut_inputs(call)
         for index, tool_call in enumerate(self._decode_tool_calls(call)):
             item = self._build_tool_item(index, tool_call.id, tool_call.function.name)
-            self._complete_tool_item(index, item, "completed", tool_call.function.arguments)
+            self._complete_tool_item(index, item, tool_call.function.arguments)
             output.append(item)
-        output[-1].status = status
+        if not call.tool_calls:
+            output[-1].status = status
         return _encode(self._response)
 
     def render_stream_start(self, call: Admitted | Call) -> bytes:
@@ -125,8 +134,6 @@ class ResponseRenderer(Renderer):
         self._verbatim_channels = self._find_cut_inputs(call)
         if not self._verbatim_channels.isdisjoint(self._input_readers):
             raise build_divergence_error()
-        if call.finish_reason in _INCOMPLETE_REASONS and call.tool_calls:
-            self._incomplete_channel = len(decode_tool_calls(call.tool_calls)) - 1
         return super().render_stream_end(call)
 
     def render_keep_alive(self) -> bytes:
@@ -145,7 +152,7 @@ class ResponseRenderer(Renderer):
             code, message = detail.code, detail.message
         events = b""
         if not self._event_count:  # SDKs require this as the first event.
-            self._response.id = self._id.encode()
+            self._response.id = self.response_id.encode()
             events = self._render_event("created", response=self._response)
         self._response.status, self._response.output = "failed", []
         self._response.error = {"code": code, "message": message}
@@ -153,8 +160,10 @@ class ResponseRenderer(Renderer):
 
     def adopt_translation(self, earlier: Renderer) -> None:
         assert isinstance(earlier, ResponseRenderer)
-        self._id.tools_digest = earlier._id.tools_digest
-        self._translated_tools = earlier._translated_tools
+        self.response_id, self._translated_tools = earlier.response_id, earlier._translated_tools
+
+    def encode_stored_id(self) -> bytes:
+        return msgspec.msgpack.encode(self.response_id)
 
     def translate_error(self, error: HttpError) -> HttpError:
         if self._is_streaming and is_context_overflow(error):
@@ -182,7 +191,7 @@ class ResponseRenderer(Renderer):
         events = super()._render_late_arguments(channel, text)
         item = self._response.output[self._item_indexes[channel]]
         assert isinstance(item, ToolCallItem)
-        self._complete_tool_item(channel, item, item.status, self._sent_texts[channel] + text)
+        self._complete_tool_item(channel, item, self._sent_texts[channel] + text)
         return events
 
     def _render_delta_event(self, channel: int, text: str) -> bytes:
@@ -201,7 +210,8 @@ class ResponseRenderer(Renderer):
             events = self._add_text_item(TEXT_CHANNEL, 0)
             self._channel, self._sent_texts[TEXT_CHANNEL] = TEXT_CHANNEL, ""
         status = self._complete_response(call)
-        events += self._finish_item(status)
+        # A result does not show whether its text followed its tool calls.
+        events += self._finish_item("completed" if call.tool_calls else status)
         return events + self._render_event(status, response=self._response)
 
     def _add_text_item(self, channel: int, offset: int) -> bytes:
@@ -213,8 +223,7 @@ class ResponseRenderer(Renderer):
         return events + self._render_item_event("content_part.added", content_index=0, part=part)
 
     def _add_item(self, channel: int, item: OutputItem) -> bytes:
-        is_incomplete = self._channel == self._incomplete_channel
-        events = self._finish_item("incomplete" if is_incomplete else "completed")
+        events = self._finish_item("completed")
         index = self._item_indexes[channel] = len(self._response.output)
         self._response.output.append(item)
         return events + self._render_event("output_item.added", output_index=index, item=item)
@@ -227,7 +236,7 @@ class ResponseRenderer(Renderer):
         item, text = self._response.output[index], self._sent_texts[self._channel]
         render, events = self._render_item_event, b""
         if isinstance(item, ToolCallItem):
-            self._complete_tool_item(self._channel, item, status, text)
+            self._complete_tool_item(self._channel, item, text)
             if isinstance(item, CustomToolCallItem):
                 reader = self._input_readers.get(self._channel, InputReader())
                 is_verbatim = self._channel in self._verbatim_channels
@@ -251,9 +260,12 @@ class ResponseRenderer(Renderer):
         return events + self._render_event("output_item.done", output_index=index, item=item)
 
     def _identify_response(self, call: Admitted | Call) -> None:
-        self._id.program_id, self._id.is_inferred = self.program_id, self.is_inferred
-        self._id.call_id, self._id.model_index = call.call_id, self.model_index
-        self._response.id, self._response.created_at = self._id.encode(), call.created_unix_s
+        if call.response_id:
+            self.response_id = decode_stored_id(call.response_id)
+        response_id = self.response_id
+        response_id.program_id, response_id.is_inferred = self.program_id, self.is_inferred
+        response_id.call_id, response_id.model_index = call.call_id, self.model_index
+        self._response.id, self._response.created_at = response_id.encode(), call.created_unix_s
         self._response.model = call.model or self._response.model
 
     def _build_item_id(self, channel: int) -> str:
@@ -261,17 +273,17 @@ class ResponseRenderer(Renderer):
         prefix = "rs" if is_reasoning else "msg"
         prefix_channels = {channel} if is_reasoning else {TEXT_CHANNEL, REFUSAL_CHANNEL}
         index = len(self._response.output) if self._item_indexes.keys() & prefix_channels else 0
-        if self._id.is_stored:
-            return self._id.encode_item_id(prefix, index)
-        return f"{prefix}_{self._id.call_id}" + (f"_{index}" if index else "")
+        if self.response_id.is_stored:
+            return self.response_id.encode_item_id(prefix, index)
+        return f"{prefix}_{self.response_id.call_id}" + (f"_{index}" if index else "")
 
     def _build_tool_item(self, index: int, tool_call_id: str, name: str) -> ToolCallItem:
         namespace, name, tool_type = self._translated_tools.get(name, (None, name, "function"))
         is_custom = tool_type == "custom"
         item_type, prefix = (CustomToolCallItem, "ctc") if is_custom else (FunctionCallItem, "fc")
         item_id = f"{prefix}_{tool_call_id}"
-        if self._id.is_stored:
-            item_id = self._id.encode_item_id(prefix, index)
+        if self.response_id.is_stored:
+            item_id = self.response_id.encode_item_id(prefix, index)
         if tool_type == TOOL_SEARCH:
             return ToolSearchCallItem(item_id, "in_progress", tool_call_id, msgspec.Raw(b"{}"))
         return item_type(item_id, "in_progress", tool_call_id, name, "", namespace or msgspec.UNSET)
@@ -287,10 +299,8 @@ class ResponseRenderer(Renderer):
             and is_input_unterminated(tool_call.function.arguments)
         }
 
-    def _complete_tool_item(
-        self, channel: int, item: ToolCallItem, status: Status, arguments: str
-    ) -> None:
-        item.status = status
+    def _complete_tool_item(self, channel: int, item: ToolCallItem, arguments: str) -> None:
+        item.status = "completed" if is_json(arguments) else "incomplete"
         if isinstance(item, CustomToolCallItem):
             is_verbatim = channel in self._verbatim_channels
             item.input = arguments if is_verbatim else decode_custom_input(arguments)

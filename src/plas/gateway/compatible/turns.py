@@ -4,7 +4,7 @@ A turn is one output of the model and the input that follows it. The items befor
 were the prompt of an earlier call, so the older ones are only hashed into that prompt's key.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import chain, pairwise
 from typing import Generic, TypeVar
@@ -51,7 +51,6 @@ class Conversation(Generic[ItemT]):
         self._items = items
         self._separator = separator
         self._decoded_items: dict[int, ItemT] = {}
-        self._preamble: Sequence[EncodedMessage] = ()
         self._last_turn: Sequence[bytes] = ()
         self._last_start = 0
 
@@ -69,7 +68,6 @@ class Conversation(Generic[ItemT]):
 
         Unless `is_whole`, a prompt that has a base gets only its last turn.
         """
-        self._preamble = call.messages
         bounds = self._find_turn_bounds(self._format.unstable_turn_count + 1)
         turns: list[list[bytes]] = []
         for start, end in pairwise(bounds):
@@ -94,27 +92,33 @@ class Conversation(Generic[ItemT]):
         base = encode_messages(self.translate_items(0, last_start)) if is_whole else ()
         call.messages = [*call.messages, *base, *last_turn]
 
-    def translate_outline(
-        self, append_item: Callable[[MessageBuffer, ItemT], None] | None = None
+    def translate_opening(
+        self,
+        preamble: Sequence[EncodedMessage],
+        append_item: Callable[[MessageBuffer, ItemT], None] | None = None,
     ) -> list[EncodedMessage]:
-        """Return the prompt without the messages between its first and its previous input.
+        """Return `preamble` and the messages up to the first user message.
 
-        Call this after `translate_prompt`. It raises `HttpError` if it needs unparsed history.
+        `append_item` can change its items, which are decoded for it alone.
         """
         messages, append_item = MessageBuffer(), append_item or self._format.append_item
-        opening = expose_opening(self._items[: self._last_start])
-        for index, item in enumerate(opening):
-            if messages and messages[-1].role == "user":
-                append_item(messages, self._decode_item(self._last_start - 1))
-                break
-            decoded_item = decode_json(self._format.decoder, item, self._format.array_name, index)
-            append_item(messages, decoded_item)
-        return [*self._preamble, *encode_messages(messages.join_pieces()), *self._last_turn]
-
-    def iterate_opening(self) -> Iterator[ItemT]:
-        """Yield the items from the start. Those after the first user message can be unparsed."""
+        decoder, name = self._format.decoder, self._format.array_name
         for index, item in enumerate(expose_opening(self._items)):
-            yield decode_json(self._format.decoder, item, self._format.array_name, index)
+            append_item(messages, decode_json(decoder, item, name, index))
+            if messages and messages[-1].role == "user":
+                break
+        return [*preamble, *encode_messages(messages.join_pieces())]
+
+    def translate_last_exchange(self) -> list[EncodedMessage]:
+        """After `translate_prompt`, return the last turn and the item before it."""
+        previous = self.translate_items(max(self._last_start - 1, 0), self._last_start)
+        return [*encode_messages(previous), *self._last_turn]
+
+    def translate_last_output(self) -> ChatMessage | None:
+        start = end = self._find_turn_bounds(1)[0]
+        while end < len(self._items) and self._format.is_output(self._decode_item(end)):
+            end += 1
+        return next(reversed(self.translate_items(start, end)), None)
 
     def _decode_item(self, index: int) -> ItemT:
         if index not in self._decoded_items:

@@ -1,16 +1,14 @@
-"""Translates a request as an earlier release did.
+"""Translates a request as an earlier release did, by undoing what later releases have added.
 
-A stored call has only hashes of its translation, and no migration can recompute those. A request
-that is rejected, or whose hashes differ from those of its call ID, is therefore compared again
-under each earlier translation version. See journal/bug-resubmission-after-upgrade.md.
+A call of version 1 to 4 has only hashes of its translation, and no migration can recompute those.
 
 Top-level fields are rewritten. Items are hashed as bytes, so each version has its own format for
-them. A change of the translation that alters the hashes of a request, or rejects it, needs a new
-version here. tests/store/test_upgraded_translations.py fails without it.
+them. A change of the translation that alters the hashes of a request, or rejects it, needs a
+reversion here. tests/store/test_upgraded_translations.py fails without it.
 """
 
-from collections.abc import Callable, Iterator
-from contextlib import suppress
+import base64
+from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 from typing import Any
@@ -18,35 +16,38 @@ from typing import Any
 import msgspec
 from xxhash import xxh3_64_hexdigest
 
-from plas.gateway.compatible import messages_request, responses_request
+from plas.gateway.compatible import chat, messages, messages_request, responses, responses_request
 from plas.gateway.compatible.content import MessageBuffer
 from plas.gateway.compatible.extensions import UNSUPPORTED_FIELDS
 from plas.gateway.compatible.history import detect_separator
+from plas.gateway.compatible.item_references import ItemReferences
 from plas.gateway.compatible.messages_request import Block, InputMessage
-from plas.gateway.compatible.programs import derive_root
-from plas.gateway.compatible.requests import TRANSLATION_VERSION, RequestDecoder
-from plas.gateway.compatible.responses_chain import decode_schema_6_id
+from plas.gateway.compatible.requests import CompletionRequest, ItemAppender
+from plas.gateway.compatible.responses_chain import (
+    RESPONSE_ID_PREFIX,
+    ResponseId,
+    decode_schema_6_id,
+)
+from plas.gateway.compatible.responses_rendering import ResponseRenderer
 from plas.gateway.compatible.responses_request import (
     InputItem,
     ResponsesRequest,
     collect_tools,
     translate_request,
 )
-from plas.gateway.hashing import CHECKSUM_BYTES, KEY_BYTES, KEY_ID_BYTES
-from plas.gateway.http.exchange import HttpError
-from plas.gateway.identifiers import CHAT_PATH, COMPLETION_PATHS, MESSAGES_PATH, RESPONSES_PATH
-from plas.gateway.prompts import PromptEncoder
+from plas.gateway.compatible.sender import CompletionSender
+from plas.gateway.errors import build_request_error
+from plas.gateway.identifiers import CHAT_PATH, MESSAGES_PATH, RESPONSES_PATH
+from plas.gateway.native_bodies import translate_call
+from plas.gateway.prompts import CallInput
 from plas.gateway.sampling import JsonObject
+from plas.gateway.steps import Steps
 
-_TRANSLATED_PATHS = (MESSAGES_PATH, RESPONSES_PATH)
+NATIVE_PATH = ""
+
 _SEARCH_TYPES = ("web_search", "tool_search")
 _HASHED_ARRAYS = ("messages", "input")
 """Their elements are hashed as bytes, so they stay encoded unless a reversion changes them."""
-_CHANGED_ITEM_TYPES = {
-    MESSAGES_PATH: ("messages", (b'"document"', b'"tool_result"', b'thinking"')),
-    RESPONSES_PATH: ("input", (b'"input_image"', b'"reasoning"', b'"function_call"')),
-}
-"""By path, the array of items, and the types in it whose translation has changed."""
 _INVALID_BODY_ERRORS = (
     msgspec.DecodeError,
     ValueError,
@@ -54,7 +55,6 @@ _INVALID_BODY_ERRORS = (
     KeyError,
     AttributeError,
     RecursionError,
-    HttpError,
 )
 """The body is not validated yet. No release has admitted one that raises these errors."""
 
@@ -62,63 +62,64 @@ _decode = msgspec.json.decode
 _encode = msgspec.json.encode
 
 
-class EarlierBody(msgspec.Struct, gc=False):
-    translation_version: int
-    data: bytes
+class _Version1ResponseId(ResponseId):
+    preamble_hash: str = ""
+
+    def encode(self) -> str:
+        text = f"{self.program_id}\n{self.call_id}\n{self.preamble_hash}"
+        return RESPONSE_ID_PREFIX + base64.urlsafe_b64encode(text.encode()).decode().rstrip("=")
 
 
-def find_earlier_body(path: str, data: bytes, below_version: int) -> EarlierBody | None:
-    """Rewrite `data` for the latest version below `below_version` that can hash it otherwise."""
-    is_compatible = path in COMPLETION_PATHS
+def translate_native_call(data: bytes, version: int) -> CallInput:
+    return translate_call(revert_body(NATIVE_PATH, data, version))[0]
+
+
+def translate_completion(
+    sender: CompletionSender, version: int, references: ItemReferences | None = None
+) -> Steps[CompletionRequest]:
+    path, decode = sender.exchange.path, partial(chat.decode_request, translation_version=version)
+    references = references or ItemReferences(sender.gateway, sender.exchange)
+    append_item = build_appender(path, version, references.append_item)
+    if path == MESSAGES_PATH:
+        item_format = replace(messages_request.ITEM_FORMAT, append_item=append_item)
+        decode = partial(messages.decode_request, item_format=item_format, **decode.keywords)
+    elif path == RESPONSES_PATH:
+        decode = partial(
+            responses.decode_request, references, append_item=append_item, **decode.keywords
+        )
+    data = revert_body(path, sender.body, version)
+    request = yield from sender.translate(decode, data)
+    if version <= 3:
+        request.call.hashed_messages = ()  # It hashed the text of a reference.
+    if version == 1 and isinstance(renderer := request.identity.renderer, ResponseRenderer):
+        fields = _split_body(data) | {"instructions": _split_body(sender.body).get("instructions")}
+        renderer.response_id = _Version1ResponseId(preamble_hash=_translate_preamble(fields)[1])
+    return request
+
+
+def revert_body(path: str, data: bytes, version: int) -> bytes:
+    """Return a body that is translated now as `version` translated `data`, apart from its items."""
     try:
-        fields, original_fields = _split_body(data), None if is_compatible else _split_body(data)
-        for version, revert in _REVERSIONS.items():
-            revert(path, fields)
-            is_distinct = path in _TRANSLATED_PATHS if version == 3 else fields != original_fields
-            if version < below_version and is_distinct:
-                colon = b":" + detect_separator(data)[1:]
-                return EarlierBody(version, _encode(fields).replace(b":", colon, 1))
-    except _INVALID_BODY_ERRORS:
-        pass
-    return None
+        fields = _split_body(data)
+        for result_version, revert in _REVERSIONS.items():
+            if result_version >= version:
+                revert(path, fields)
+        colon = b":" + detect_separator(data)[1:]
+        return _encode(fields).replace(b":", colon, 1)
+    except _INVALID_BODY_ERRORS as error:
+        raise build_request_error(f"invalid request body: {error}") from None
 
 
-def restrict_body_mac(body_mac: bytes, translation_version: int) -> bytes:
-    """Return a `Submit.body_mac` that no call of a later version has."""
-    ends = {1: KEY_ID_BYTES, 2: KEY_ID_BYTES + KEY_BYTES, 3: -CHECKSUM_BYTES}
-    return body_mac[: ends.get(translation_version)]
-
-
-def has_changed_opening(path: str, data: bytes) -> bool:
-    """Return whether an earlier version can have had another opening, which selects the shard."""
-    array_name, item_types = _CHANGED_ITEM_TYPES.get(path, ("", ()))
-    if not any(item_type in data for item_type in item_types):
-        return False
-    with suppress(*_INVALID_BODY_ERRORS):
-        for item in map(bytes, _split_body(data)[array_name]):
-            if any(item_type in item for item_type in item_types):
-                return True
-            if _decode(item).get("role") == "user":
-                break
-    return False
-
-
-def derive_earlier_roots(
-    prompts: PromptEncoder, decode: RequestDecoder, tenant: str, path: str, data: bytes
-) -> Iterator[str]:
-    """Yield the root of the opening under each earlier version that accepted the request."""
-    version = TRANSLATION_VERSION
-    while earlier := find_earlier_body(path, data, version):
-        version = earlier.translation_version
-        with suppress(HttpError):
-            request = decode(prompts, earlier.data, None, False, version)
-            assert request.translate_outline is not None
-            yield derive_root(tenant, request.translate_outline())
+def build_appender(path: str, version: int, append_input: ItemAppender) -> ItemAppender:
+    """Return how `version` translated an item. `append_input` does that now for Responses."""
+    if path == MESSAGES_PATH:
+        return partial(_append_message, version)
+    return partial(_append_input, version, append_input)
 
 
 def _revert_to_version_3(path: str, fields: JsonObject) -> None:
     """Release 0.3.0. Its other differences are in `responses_request`."""
-    if path in _TRANSLATED_PATHS:
+    if path in (MESSAGES_PATH, RESPONSES_PATH):
         _filter_tools(fields, lambda tool: not str(tool.get("type")).startswith(_SEARCH_TYPES))
 
 
@@ -182,11 +183,13 @@ def _revert_blocks(version: int, parent: InputMessage | Block) -> None:
         _revert_blocks(version, block)  # A tool result has blocks too.
 
 
-def _append_input(version: int, messages: MessageBuffer, item: InputItem) -> None:
-    if item.type == "item_reference":  # It was a message without content.
+def _append_input(
+    version: int, append_item: ItemAppender, messages: MessageBuffer, item: InputItem
+) -> None:
+    if version <= 2 and item.type == "item_reference":  # It was a message without content.
         item = InputItem(role=item.role)
     if version > 1:
-        responses_request.append_item(messages, item)
+        append_item(messages, item)
         return
     for parts in (item.content, item.output):
         for part in parts if isinstance(parts, list) else ():
@@ -199,14 +202,12 @@ def _append_input(version: int, messages: MessageBuffer, item: InputItem) -> Non
         responses_request.append_item(messages, item)
 
 
-EARLIER_MESSAGE_FORMATS = {
-    version: replace(messages_request.ITEM_FORMAT, append_item=partial(_append_message, version))
-    for version in (1, 2)
-}
-EARLIER_INPUT_FORMATS = {
-    version: replace(responses_request.ITEM_FORMAT, append_item=partial(_append_input, version))
-    for version in (1, 2)
-}
+def _translate_preamble(fields: JsonObject) -> tuple[bytes, str]:
+    """Return the tools message of version 1, and its hash together with the instructions."""
+    request = _decode(_encode(fields), type=ResponsesRequest[Any])
+    tools_message = translate_request(request, collect_tools(request, 1), {}, 1).tools_message
+    tools_message = tools_message or b""
+    return tools_message, xxh3_64_hexdigest((request.instructions or "").encode() + tools_message)
 
 
 def _revert_continuation(fields: JsonObject, response_id: str) -> None:
@@ -214,11 +215,9 @@ def _revert_continuation(fields: JsonObject, response_id: str) -> None:
     request = _decode(_encode(fields), type=ResponsesRequest[Any])
     items = [{"content": request.input}] if isinstance(request.input, str) else request.input
     fields["input"] = items = [item for item in items if item.get("type") != "reasoning"]
-    tools_message = (
-        translate_request(request, collect_tools(request, 1), {}, 1).tools_message or b""
-    )
-    previous, preamble_hash = decode_schema_6_id(response_id)
-    if preamble_hash == xxh3_64_hexdigest((request.instructions or "").encode() + tools_message):
+    tools_message, preamble_hash = _translate_preamble(fields)
+    previous, previous_hash = decode_schema_6_id(response_id)
+    if preamble_hash == previous_hash:
         return
     if not tools_message:  # The parent's tools were not withdrawn.
         previous.tools_digest = b""

@@ -1,0 +1,99 @@
+"""The steps by which one HTTP request submits, looks up and delivers its call."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+from functools import partial
+from typing import NoReturn
+
+from plas.gateway.context import Gateway
+from plas.gateway.errors import convert_error
+from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.model_routes import ROUTE_ERROR_CODES
+from plas.gateway.pending import Resubmitter
+from plas.gateway.steps import Resume, Step, Steps
+from plas.protocol.calls import CallHashes, Error, GetCall, Submit, Wait
+from plas.protocol.engines import Sampling
+
+_ABSENCE_CODES = ("call_not_found", "program_not_found")
+
+
+class CallSender(ABC):
+    """A step whose request gets the call delivers it. Only an `Error` resumes its generator."""
+
+    has_generated_id = False
+    request_hash = b""
+    model_name = ""
+    model_index = 0
+    wait = Wait.NONE
+
+    def __init__(self, gateway: Gateway, exchange: Exchange, tenant: str, call_id: str) -> None:
+        self.gateway = gateway
+        self.exchange = exchange
+        self.body = exchange.body
+        self.tenant = tenant
+        self.call_id = call_id
+
+    @abstractmethod
+    def identify(self) -> bool:
+        """Decode only what a lookup and a response need. Return false if that is invalid."""
+
+    @abstractmethod
+    def compute_body_mac(self) -> Steps[bytes]:
+        """Return the `Submit.body_mac` of the whole body. Raises `HttpError`."""
+
+    @abstractmethod
+    def _start_operation(self, request: Submit | GetCall, on_error: Resubmitter) -> None: ...
+
+    def send(
+        self, request: Submit | GetCall, can_follow: Callable[[str], bool] | None = None
+    ) -> Step:
+        """`request` must be a new object, because the last one can still be in an outbox.
+
+        The error `other_program` is the outcome only if `can_follow` accepts its program ID.
+        """
+        if type(request) is Submit:
+            request.wait, request.model_name = self.wait, self.model_name
+            self.model_index = request.route_step.model_index if request.route_step else 0
+
+        def handle_error(resume: Resume, error: Error) -> Callable[[], None] | None:
+            if error.code == "other_program" and not (can_follow and can_follow(error.program_id)):
+                return None
+            return partial(resume, error)
+
+        return lambda resume: self._start_operation(request, partial(handle_error, resume))
+
+    def look_up(self, program_id: str, call_id: str = "") -> Steps[CallHashes | None]:
+        """Return what the program, or an inferred program's root, has of the call or `call_id`."""
+        routes = self.gateway.owners.model_routes
+        step = routes.select_first_step(self.model_name)
+        while True:
+            lookup = self._build_lookup(program_id, call_id or self.call_id)
+            lookup.route_step = step
+            error: Error = yield self.send(lookup)
+            if error.stored_call is not None:
+                return error.stored_call
+            if error.code not in (*_ABSENCE_CODES, *ROUTE_ERROR_CODES):
+                raise self.convert_error(error)
+            if error.code != "other_model_table" and routes.is_last_step(step, error.obstacle):
+                return None
+            routes = self.gateway.owners.model_routes
+            step = routes.select_next_step(self.model_name, step, error.code, error.obstacle)
+
+    def deliver(self, call: CallHashes) -> Steps[NoReturn]:
+        """Answer the request with `call`, which it repeats."""
+        request = GetCall(0, 0, self.tenant, call.program_id, self.call_id, self.wait)
+        request.model_name = self.model_name
+        request.claimant = self.call_id if self.has_generated_id else ""
+        raise self.convert_error((yield self.send(request)))
+
+    def convert_error(self, error: Error) -> HttpError:
+        return convert_error(error, self.gateway.config.time_scale)
+
+    def build_reuse_error(self) -> HttpError:
+        message = f"call {self.call_id!r} was already submitted with another body"
+        return HttpError(422, "call_id_reused", message)
+
+    def _build_lookup(self, program_id: str, call_id: str) -> Submit:
+        """It has no hashes, so it matches no call and gets the hashes of the stored one."""
+        ids = (self.tenant, program_id, call_id)
+        return Submit(0, 0, *ids, 0, b"", b"", Sampling(1), is_lookup=True)

@@ -1,0 +1,186 @@
+"""Identifies the call of a request of a compatible API, and starts the operations for it."""
+
+from functools import partial
+from math import inf
+
+from plas.gateway.call_sender import CallSender
+from plas.gateway.compatible.delivery import Completion, ParentRead, StreamedCompletion
+from plas.gateway.compatible.programs import find_session
+from plas.gateway.compatible.requests import (
+    Api,
+    CompletionRequest,
+    MissingInputError,
+    RequestDecoder,
+    RequestIdentity,
+)
+from plas.gateway.compatible.volatility import can_keep_body
+from plas.gateway.context import Gateway
+from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.identifiers import (
+    CALL_ID_HEADERS,
+    PROGRAM_ID_HEADERS,
+    PROXY_REQUEST_ID_HEADER,
+    find_header_id,
+    generate_call_id,
+    is_generated_call_id,
+)
+from plas.gateway.large_bodies import is_too_dense
+from plas.gateway.pending import Resubmitter
+from plas.gateway.prompts import PromptEncoder
+from plas.gateway.steps import Resume, Steps
+from plas.protocol import calls
+from plas.protocol.call_keys import compute_call_digest, get_root
+from plas.protocol.calls import GetCall, Submit, Wait
+from plas.protocol.routing import SUCCESSOR_SEPARATOR
+
+
+class CompletionSender(CallSender):
+    identity: RequestIdentity
+    """`set_identity` sets this and the next attribute."""
+    is_inferred: bool
+
+    def __init__(self, gateway: Gateway, exchange: Exchange, api: Api) -> None:
+        tenant, headers = gateway.authenticator.get_tenant(exchange), exchange.headers
+        self.headers = headers
+        self.explicit_program_id = find_header_id(headers, PROGRAM_ID_HEADERS)
+        self.session = None if self.explicit_program_id else find_session(headers)
+        self.api = api
+        self.decode = api.create_decoder(gateway, exchange)
+        if call_id := find_header_id(headers, CALL_ID_HEADERS):
+            self.request_hash = gateway.prompts.hash.hash_request(exchange.path, exchange.body)
+        else:
+            self.has_generated_id = True
+            call_id = generate_call_id(headers.get(PROXY_REQUEST_ID_HEADER))
+        super().__init__(gateway, exchange, tenant, call_id)
+
+    def identify(self) -> bool:
+        try:
+            self.set_identity(self.api.identify(self.body, partial(is_too_dense, self.gateway)))
+        except HttpError:
+            return False
+        return True
+
+    def set_identity(self, identity: RequestIdentity) -> None:
+        self.identity, self.model_name = identity, identity.model
+        self.wait = Wait.STREAM if identity.is_streaming else Wait.ADMISSION_AND_FINAL
+        self.is_inferred = identity.renderer.is_inferred = self.explicit_program_id is None and (
+            identity.parent is None or identity.parent.is_inferred
+        )
+
+    def compute_call_digest(self) -> bytes:
+        return compute_call_digest(self.call_id, self.identity.prompt_cache_key)
+
+    def mark_inferred(self, submit: Submit) -> None:
+        """Set the fields by which a shard finds the call of `submit` in any program of its root."""
+        submit.is_inferred, submit.is_session_alias = True, self.session is not None
+        if self.identity.prompt_cache_key is not None:
+            submit.call_digest = self.compute_call_digest()
+
+    def find_fork_root(self) -> str | None:
+        """Return the request's session if it has other call IDs than the program of its parent."""
+        parent, session = self.identity.parent, self.session
+        if not (parent and parent.is_inferred and session):
+            return None
+        if is_generated_call_id(self.call_id):  # This also holds for a resubmission with that ID.
+            return None
+        return None if session.root == get_root(parent.program_id) else session.root
+
+    def translate(
+        self,
+        decode: RequestDecoder,
+        data: bytes,
+        history: memoryview | None = None,
+        is_whole: bool = False,
+    ) -> Steps[CompletionRequest]:
+        """Decode `data`, after reading the stored items that it refers to."""
+        while True:
+            try:
+                return decode(self.gateway.prompts, data, history, is_whole)
+            except MissingInputError as error:
+                load_input = partial(self._start_load, error)
+            if load_error := (yield load_input):
+                raise load_error
+
+    def compute_body_mac(self) -> Steps[bytes]:
+        request = yield from self.translate(self.decode, self.body)
+        submit = self.gateway.prompts.build_submit(self.tenant, "", "", request.call, True)
+        return request.bind_body_mac(submit.body_mac, is_fork=bool(self.find_fork_root()))
+
+    def read_parent_prompt(self, program_id: str) -> Steps[calls.Prompt | calls.Error]:
+        """Wait until the parent is final, and read its text for a call of `program_id`."""
+        parent = self.identity.parent
+        assert parent is not None
+        if not 0 <= parent.model_index < len(self.gateway.owners.slot_map.model_table.models):
+            self.gateway.check_model_table()
+            raise HttpError(400, "previous_response_not_found", "its model is not in the fleet")
+
+        def start_read(read: calls.Request, resume: Resume) -> None:
+            operation = ParentRead(self.gateway, self.exchange, self.identity.renderer)
+            operation.on_reply, operation.is_streaming = resume, self.identity.is_streaming
+            operation.child_ids = ("" if self.is_inferred else program_id, self.call_id)
+            self._start(operation, read, parent.model_index, lambda error: partial(resume, error))
+            if not self.has_generated_id:  # The call outlives its client.
+                self.exchange.on_disconnect = None
+
+        ids = (self.tenant, parent.program_id, parent.call_id)
+        state = yield partial(start_read, GetCall(0, 0, *ids, Wait.ADMISSION_AND_FINAL))
+        if isinstance(state, calls.Error):
+            return state
+        prompt: calls.Prompt | calls.Error = yield partial(start_read, calls.GetPrompt(0, 0, *ids))
+        return prompt
+
+    def _start_load(self, missing: MissingInputError, resume: Resume) -> None:
+        async def load_and_resume() -> None:
+            try:
+                await missing.load_input()
+            except HttpError as error:
+                resume(error)
+            else:
+                resume(None)
+
+        self.gateway.router.start_task(self.exchange, load_and_resume())
+
+    def _build_lookup(self, program_id: str, call_id: str) -> Submit:
+        lookup = super()._build_lookup(program_id, call_id)
+        if self.is_inferred:
+            self.mark_inferred(lookup)
+        return lookup
+
+    def _start_operation(self, request: Submit | GetCall, on_error: Resubmitter) -> None:
+        gateway, exchange, renderer = self.gateway, self.exchange, self.identity.renderer
+        if type(request) is Submit:
+            if request.is_volatile:
+                owners = gateway.owners
+                buffer_share = owners.buffered_bytes / owners.settings.buffered_bytes
+                request.is_volatile = can_keep_body(buffer_share, request.program_id)
+            sampling = request.sampling
+            sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
+            sampling.is_streamed = self.identity.is_streaming
+            sampling.shortens_tool_call_ids = (
+                request.is_inferred and SUCCESSOR_SEPARATOR in request.program_id
+            )
+        if self.identity.is_streaming:
+            exchange.check_stream_support()
+        renderer.model_index = self.model_index
+        operation_type = StreamedCompletion if self.identity.is_streaming else Completion
+        encode_prompt = partial(_encode_whole_prompt, gateway.prompts, self.decode, self.body)
+        operation = operation_type(
+            gateway, exchange, renderer, encode_prompt, self.has_generated_id
+        )
+        self._start(operation, request, self.model_index, on_error)
+
+    def _start(
+        self,
+        operation: Completion,
+        request: calls.Request,
+        model_index: int,
+        on_error: Resubmitter,
+    ) -> None:
+        owners = self.gateway.owners
+        cell = owners.locate(request, model_index)
+        owners.start(operation, cell, request, inf, len(self.body), on_error)
+        self.exchange.on_disconnect = operation.handle_disconnect
+
+
+def _encode_whole_prompt(prompts: PromptEncoder, decode: RequestDecoder, body: bytes) -> bytes:
+    return prompts.build_submit("", "", "", decode(prompts, body, None, True).call, False).content

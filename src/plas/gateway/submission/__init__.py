@@ -1,0 +1,1 @@
+"""Takes a request from its body to an admitted call, or to the call that it repeats."""

@@ -1,0 +1,271 @@
+"""The sequence of a request of a compatible API: identify, look up, translate, submit.
+
+A `Submit` is also the lookup of its call. So a request needs a lookup of its own only if it cannot
+be translated, before it reads its parent's prompt, and under a root that does not get its `Submit`.
+"""
+
+import time
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+from msgspec.structs import replace
+
+from plas.gateway.compatible.history import MIN_BODY_BYTES, cut_history
+from plas.gateway.compatible.programs import build_reply_alias, build_successor_id, select_root
+from plas.gateway.compatible.requests import Api, CompletionRequest, Parent
+from plas.gateway.compatible.sender import CompletionSender
+from plas.gateway.context import Gateway
+from plas.gateway.errors import build_request_error
+from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.identifiers import PROXY_REQUEST_ID_HEADER, bind_call_id, is_sdk_retry
+from plas.gateway.large_bodies import check_body_size
+from plas.gateway.legacy import deliver_legacy_call
+from plas.gateway.model_routes import ROUTE_ERROR_CODES
+from plas.gateway.steps import Steps, run_steps
+from plas.gateway.submission.repeats import deliver_if_admitted, deliver_repeat
+from plas.gateway.tool_call_ids import decode_program_tag, find_program_tag
+from plas.protocol.call_keys import get_root
+from plas.protocol.calls import Error, Submit
+from plas.protocol.chat import ChatMessage
+from plas.protocol.models import RouteMode, RouteObstacle, RouteStep
+
+FULL_PROGRAM_RETRY_AFTER_S = 1.0
+
+_SUCCESSOR_CAUSES = ("program_finished", "program_too_large", "too_many_pending_calls")
+_PROMPT_FIELDS = ("parent", "base_key", "prompt_key", "segments", "content", "sampling")
+"""The fields of a `Submit` that depend on the form of its prompt."""
+
+
+def submit_request(
+    gateway: Gateway, api: Api, exchange: Exchange, rejection: HttpError | None = None
+) -> None:
+    """With a `rejection`, the request can only repeat a call."""
+    run_steps(Submission(gateway, exchange, api).run(rejection))
+
+
+class Submission(CompletionSender):
+    def run(self, rejection: HttpError | None) -> Steps[None]:
+        try:
+            if rejection is not None:
+                raise rejection
+            check_body_size(self.gateway, self.body)
+            request, submit = yield from self._translate_new_messages()
+        except HttpError as error:
+            if not self.has_generated_id and self.identify():
+                yield from self._look_up_rejected_request(error)
+            raise
+        yield from self._look_up_and_submit(request, submit)
+
+    def _look_up_and_submit(self, request: CompletionRequest, submit: Submit) -> Steps[None]:
+        if not self.has_generated_id and self.is_inferred and request.parent is None:
+            yield from self._look_up_other_roots(request, submit)
+        submit.route_step = self._select_first_step(request)
+        yield from self._submit(request, submit)
+
+    def _look_up_rejected_request(self, rejection: HttpError) -> Steps[None]:
+        program_ids = [self.explicit_program_id or self._select_parent_program()]
+        if not program_ids[0]:
+            with suppress(HttpError):
+                output = self.identity.translate_last_output()
+                program_ids.append(self._select_tagged_program(output))
+            with suppress(HttpError):
+                program_ids.append(self.session.root if self.session else self._derive_program())
+        yield from deliver_if_admitted(self, filter(None, dict.fromkeys(program_ids)), rejection)
+        yield from deliver_legacy_call(self, known_roots=program_ids, rejection=rejection)
+
+    def _look_up_other_roots(self, request: CompletionRequest, submit: Submit) -> Steps[None]:
+        output = request.call.last_output
+        if output and output.tool_calls and find_program_tag(output):
+            return
+        program_ids = [submit.program_id]
+        if submit.requires_program:  # An earlier attempt can have ignored the tag.
+            program_ids.append(self._derive_program())
+            yield from deliver_if_admitted(self, program_ids[1:])
+        yield from deliver_legacy_call(self, known_roots=program_ids)
+
+    def _translate_new_messages(self) -> Steps[tuple[CompletionRequest, Submit]]:
+        # A reply alias includes the input that precedes the last output.
+        output_count = 1 if self.explicit_program_id or self.session else 2
+        if len(self.body) >= MIN_BODY_BYTES and (
+            parts := cut_history(self.body, self.api.history_search, output_count)
+        ):
+            history, data = parts
+            # An error can result from a wrong guess, so only that of the whole body is reported.
+            with suppress(HttpError):
+                request = yield from self.translate(self.decode, data, history)
+                return request, self._build_submit(request, data)
+        request = yield from self.translate(self.decode, self.body)
+        return request, self._build_submit(request, self.body)
+
+    def _build_submit(
+        self, request: CompletionRequest, data: bytes, is_whole: bool = False
+    ) -> Submit:
+        """`data` is the body, or the part of it that the key of the prompt does not cover."""
+        if request.rejection is not None:
+            raise request.rejection
+        prompts, parent, program_id = self.gateway.prompts, request.parent, self.explicit_program_id
+        self.set_identity(request.identity)
+        submit = prompts.build_submit(
+            self.tenant, program_id or "", self.call_id, request.call, not (parent or is_whole)
+        )
+        submit.created_unix_s, submit.request_hash = int(time.time()), self.request_hash
+        submit.response_id = self.identity.renderer.encode_stored_id()
+        if self.has_generated_id:
+            scope = f"{self.tenant}\n{program_id or (self.session and self.session.root)}".encode()
+            submit.retry_key = prompts.hash.compute_digest(data, submit.body_mac + scope)
+            submit.is_retry = is_sdk_retry(self.headers)
+            submit.is_first_send = not self.headers.get(PROXY_REQUEST_ID_HEADER)
+            submit.is_volatile = not request.requires_stored_text
+        if parent is not None:
+            if program_id not in (None, parent.program_id):
+                raise build_request_error(
+                    f"`previous_response_id` belongs to program {parent.program_id!r}, "
+                    f"but a header names program {program_id!r}"
+                )
+            submit.program_id = self._select_parent_program()
+            submit.body_mac = request.bind_body_mac(submit.body_mac, bool(self.find_fork_root()))
+        if self.is_inferred:
+            self._infer_program(request, submit)
+        return submit
+
+    def _infer_program(self, request: CompletionRequest, submit: Submit) -> None:
+        session, output = self.session, request.call.last_output
+        self.mark_inferred(submit)
+        submit.ends_program = request.call.offers_tools() and not (session and session.is_subagent)
+        if session is not None:
+            submit.alias = session.root.encode()
+        if request.parent is not None:
+            return
+        if program_id := self._select_tagged_program(output):
+            submit.program_id = program_id
+            # A tag has no checksum, so prose can look like one. A session's root is a checksum.
+            submit.requires_program = not (session or (output and output.tool_calls))
+        elif session is not None:
+            submit.program_id = session.root
+        else:
+            self._start_program(request, submit)
+
+    def _start_program(self, request: CompletionRequest, submit: Submit) -> None:
+        """Name a new program, unless the shard knows the one that produced the last output."""
+        submit.program_id, submit.requires_program = self._derive_program(), False
+        if submit.base_key:
+            messages, stop = request.translate_last_exchange(), request.call.parameters.stop
+            submit.alias = build_reply_alias(messages, stop)
+
+    def _select_parent_program(self) -> str:
+        parent = self.identity.parent
+        return (self.find_fork_root() or parent.program_id) if parent else ""
+
+    def _select_tagged_program(self, output: ChatMessage | None) -> str:
+        tag = find_program_tag(output) if output else ""
+        return tag and decode_program_tag(tag, self.session.root if self.session else None)
+
+    def _derive_program(self) -> str:
+        root = select_root(self.tenant, self.call_id, self.identity.translate_opening(None))
+        return build_successor_id(root, self.compute_call_digest())
+
+    def _select_first_step(self, request: CompletionRequest) -> RouteStep | None:
+        """Skip the steps in which no model can have the call, or a program that it extends."""
+        is_explicit, mode = self.explicit_program_id is not None, RouteMode.CREATE
+        if not self.has_generated_id or is_sdk_retry(self.headers):
+            mode = RouteMode.JOIN
+        elif is_explicit or self.session or request.parent or request.call.last_output:
+            mode = RouteMode.CONTINUE
+        return self.gateway.owners.model_routes.select_first_step(
+            self.model_name, mode, is_explicit
+        )
+
+    def _submit(self, request: CompletionRequest, submit: Submit) -> Steps[None]:
+        """Send `submit`, and again in each form that avoids the error of the previous one."""
+        first_submit, parent, can_try_source = submit, request.parent, True
+        if parent is not None and self._needs_copy(parent, submit):
+            # A result can outlive the text of its parent, which only an admission therefore reads.
+            if not self.has_generated_id:
+                yield from deliver_if_admitted(self, [submit.program_id])
+                yield from deliver_legacy_call(self, known_roots=[submit.program_id])
+            submit = yield from self._copy_parent_prompt(parent, submit)
+        while True:
+            can_follow = partial(self._can_follow, submit.program_id, can_try_source)
+            error: Error = yield self.send(submit, can_follow)
+            submit, code = replace(submit, request_id=0), error.code
+            if error.stored_call is not None:
+                yield from deliver_repeat(self, error.stored_call)
+            elif code in ROUTE_ERROR_CODES:
+                step = self.gateway.owners.model_routes.select_next_step(
+                    self.model_name, submit.route_step, code, error.obstacle
+                )
+                self.call_id = first_submit.call_id
+                submit = replace(first_submit, request_id=0, route_step=step)
+                yield from self._submit(request, submit)
+            elif code == "base_unknown" and submit.base_key:
+                submit = yield from self._add_whole_prompt(submit)
+            elif code == "program_not_found" and submit.requires_program:
+                self._start_program(request, submit)
+                first_submit = submit
+            elif code == "other_program":
+                can_try_source &= get_root(error.program_id) != get_root(submit.program_id)
+                self._move_to_program(submit, error.program_id)
+            elif code in _SUCCESSOR_CAUSES and self._move_to_successor(submit, code):
+                if parent is not None and submit.parent is not None:
+                    submit = yield from self._copy_parent_prompt(parent, submit)
+            else:
+                raise self.convert_error(error)
+
+    def _needs_copy(self, parent: Parent, submit: Submit) -> bool:
+        step = submit.route_step
+        if step and (
+            step.mode == RouteMode.JOIN or step.obstacle == RouteObstacle.CALL_POSSIBLY_DELETED
+        ):
+            return False
+        if parent.model_index != (step.model_index if step else 0):
+            return True
+        return bool(parent.new_instructions) or submit.program_id != parent.program_id
+
+    def _copy_parent_prompt(self, parent: Parent, submit: Submit) -> Steps[Submit]:
+        """The call keeps its hashes, so a resubmission matches it without another read."""
+        prompt = yield from self.read_parent_prompt(submit.program_id)
+        if isinstance(prompt, Error):
+            raise self.convert_error(prompt)
+        call = parent.copy_prompt(prompt.parts)
+        whole = self.gateway.prompts.build_submit(self.tenant, "", "", call, is_incremental=False)
+        return replace(submit, **_get_prompt_fields(whole))
+
+    def _add_whole_prompt(self, submit: Submit) -> Steps[Submit]:
+        request = yield from self.translate(self.decode, self.body, is_whole=True)
+        whole = self._build_submit(request, self.body, is_whole=True)
+        if whole.prompt_key != submit.prompt_key:
+            # The guessed history has covered other fields of the body, such as `stream`.
+            yield from self._look_up_and_submit(request, whole)
+        return replace(submit, **_get_prompt_fields(whole))
+
+    def _can_follow(self, program_id: str, can_try_source: bool, other_id: str) -> bool:
+        """Under the same root, `other_id` is that of an alias, and a resize cannot move it yet."""
+        if get_root(other_id) != get_root(program_id):
+            return True
+        is_new = program_id == build_successor_id(program_id, self.compute_call_digest())
+        return can_try_source and is_new
+
+    def _move_to_program(self, submit: Submit, program_id: str) -> None:
+        if get_root(program_id) == get_root(submit.program_id):
+            submit.is_first_send = False
+        else:  # A resubmission finds the other root in the call's ID.
+            submit.call_id = self.call_id = bind_call_id(self.call_id, get_root(program_id))
+            self.mark_inferred(submit)
+        submit.program_id = program_id
+
+    def _move_to_successor(self, submit: Submit, cause: str) -> bool:
+        """Return false if the program of `submit` has no successor for this call."""
+        successor_id = build_successor_id(submit.program_id, self.compute_call_digest())
+        if not submit.is_inferred or submit.program_id == successor_id:
+            return False
+        if cause == "too_many_pending_calls" and not self.has_generated_id:
+            # A successor could run the call twice, because the program may accept a resubmission.
+            message = "the program is at its limit of unfinished calls; resubmit the same call ID"
+            raise HttpError(503, cause, message, FULL_PROGRAM_RETRY_AFTER_S)
+        submit.program_id, submit.requires_program = successor_id, False
+        return True
+
+
+def _get_prompt_fields(submit: Submit) -> dict[str, Any]:
+    return {name: getattr(submit, name) for name in _PROMPT_FIELDS}

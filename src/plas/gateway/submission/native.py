@@ -1,0 +1,115 @@
+"""`PUT /v1/programs/{program_id}/calls/{call_id}`."""
+
+import math
+import time
+from collections.abc import Callable
+from functools import partial
+from typing import NoReturn
+
+import msgspec
+
+from plas.gateway.call_sender import CallSender
+from plas.gateway.context import Gateway
+from plas.gateway.errors import build_request_error, decode_json
+from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.large_bodies import LargeBodyPacer, check_body_size
+from plas.gateway.message_fields import find_unknown_field
+from plas.gateway.model_routes import ROUTE_ERROR_CODES
+from plas.gateway.multiplex import MultiplexedExchange
+from plas.gateway.native_bodies import translate_call
+from plas.gateway.pending import Operation, Resubmitter
+from plas.gateway.steps import Steps
+from plas.gateway.submission.repeats import deliver_if_admitted, deliver_repeat
+from plas.protocol.calls import Error, GetCall, Submit, Wait
+
+
+class _Identity(msgspec.Struct, gc=False):
+    model: str | None = None
+
+
+_identity_decoder = msgspec.json.Decoder(_Identity)
+
+
+class NativeSubmission(CallSender):
+    def __init__(
+        self,
+        gateway: Gateway,
+        exchange: Exchange,
+        ids: tuple[str, str, str],
+        default_model: str,
+        wait_s: float,
+        create_operation: Callable[[], Operation],
+    ) -> None:
+        """`ids` are those of the tenant, the program and the call."""
+        tenant, self._program_id, call_id = ids
+        super().__init__(gateway, exchange, tenant, call_id)
+        self.model_name = default_model
+        self.request_hash = gateway.prompts.hash.hash_request(f"?model={default_model}", self.body)
+        self.wait = Wait.ADMISSION_AND_FINAL if wait_s else Wait.NONE
+        self._wait_s = wait_s or math.inf
+        self._create_operation = create_operation
+
+    def run(self, pacer: LargeBodyPacer) -> Steps[NoReturn]:
+        try:
+            check_body_size(self.gateway, self.body)
+            pacer.admit_without_delay(self.exchange)
+            submit = self._translate()
+            self._validate(submit)
+        except HttpError as rejection:
+            # A higher limit or an earlier release can have admitted the call.
+            if self.identify():
+                yield from deliver_if_admitted(self, [self._program_id], rejection)
+            raise
+        owners = self.gateway.owners
+        submit.route_step = owners.model_routes.select_first_step(self.model_name)
+        error: Error = yield self.send(submit)
+        while error.code in ROUTE_ERROR_CODES:
+            step = owners.model_routes.select_next_step(
+                self.model_name, submit.route_step, error.code, error.obstacle
+            )
+            submit = msgspec.structs.replace(submit, request_id=0, route_step=step)
+            error = yield self.send(submit)
+        if error.stored_call is not None:
+            yield from deliver_repeat(self, error.stored_call)
+        raise self.convert_error(error)
+
+    def identify(self) -> bool:
+        try:
+            identity = decode_json(_identity_decoder, self.body, "request body")
+        except HttpError:
+            return False
+        self.model_name = identity.model or self.model_name
+        return True
+
+    def compute_body_mac(self) -> Steps[bytes]:
+        yield from ()
+        return self._translate().body_mac
+
+    def _translate(self) -> Submit:
+        exchange = self.exchange
+        call, model_name = translate_call(self.body)
+        self.model_name = model_name or self.model_name
+        if isinstance(exchange, MultiplexedExchange):
+            call.compressed_span = exchange.compressed_span
+        submit = self.gateway.prompts.build_submit(
+            self.tenant, self._program_id, self.call_id, call, is_incremental=False
+        )
+        submit.request_hash, submit.created_unix_s = self.request_hash, int(time.time())
+        sampling = submit.sampling
+        sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
+        return submit
+
+    def _validate(self, submit: Submit) -> None:
+        if len(submit.depends_on) > (limit := self.gateway.config.limits.dependencies_per_call):
+            message = f"`depends_on` has {len(submit.depends_on)} entries; the limit is {limit}"
+            raise HttpError(413, "too_many_dependencies", message)
+        if path := find_unknown_field(self.body):
+            raise build_request_error(f"invalid request body: unknown field `{path}`")
+
+    def _start_operation(self, request: Submit | GetCall, on_error: Resubmitter) -> None:
+        owners, exchange, operation = self.gateway.owners, self.exchange, self._create_operation()
+        if isinstance(exchange, MultiplexedExchange):
+            request.connection_id = exchange.channel.connection_id
+        cell = owners.locate(request, self.model_index)
+        owners.start(operation, cell, request, self._wait_s, len(self.body), on_error)
+        exchange.on_disconnect = partial(owners.cancel, operation)
