@@ -2,6 +2,7 @@
 
 import os
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import asyncpg
@@ -12,12 +13,14 @@ from plas.store.interface import (
     Lookup,
     ProgramStatus,
     ReadExpired,
+    ReadProgram,
     ReadResult,
     ReadResults,
     StoredProgram,
     StorePermanentError,
 )
 from plas.store.postgres.client import PostgresStore
+from plas.store.postgres.replicated import ReplicatedStore
 from tests.store.servers import HOST
 from tests.store.test_postgres_lost_rows import ROWS, assert_read_fails
 from tests.store.test_postgres_proofs import connect_store
@@ -112,7 +115,7 @@ async def test_expiry_does_not_skip_a_program_that_a_standby_can_read(postgres, 
         await store.commit([build_batch(3, reads=[ReadExpired(1 << 40, 2)])])
 
 
-def invalidate_page(postgres, relation, page_index=0):
+def invalidate_page(postgres, relation, page_index=0, data=b"\xff" * 24):
     """A copy under another file number has no cached pages."""
     [(directory, path, file_number)] = postgres.execute(
         f"""SELECT current_setting('data_directory'), pg_relation_filepath(oid), relfilenode
@@ -122,10 +125,41 @@ def invalidate_page(postgres, relation, page_index=0):
     path = Path(directory, path)
     with path.open("r+b") as file:
         file.seek(8192 * page_index)
-        file.write(b"\xff" * 24)
+        file.write(data)
     new_number = file_number + (1 << 30)
     path.rename(path.with_name(str(new_number)))
     postgres.execute(f"UPDATE pg_class SET relfilenode = {new_number} WHERE relname = '{relation}'")
+
+
+@pytest.mark.parametrize("is_replicated", [False, True])
+async def test_writes_pass_the_index_entries_of_a_zeroed_page(postgres, store, is_replicated):
+    """PostgreSQL checks those entries when it frees space in their index page."""
+
+    async def commit_batch(number, **parts):
+        [outcome] = await retry_until_available(
+            lambda: store.commit([build_batch(number, **parts)])
+        )
+        return outcome.reads
+
+    keys = [f"p{index:04}" for index in range(1000)]
+    await commit_batch(2, programs=[(key, ProgramStatus.DORMANT, b"state") for key in keys[:100]])
+    invalidate_page(postgres, "programs", data=bytes(8192))
+    [result] = await commit_batch(3, reads=[ReadProgram(keys[99])])
+    assert "has lost a row" in result.error
+    if is_replicated:  # Another member has failed on the same index.
+        store._pool.report_damage = partial(ReplicatedStore._report_damage, store)
+        postgres.execute(
+            "INSERT INTO plas_cell_0.loss_reports VALUES ('stale index programs_pkey', 1)",
+            "INSERT INTO plas_cell_0.loss_reports VALUES ('stale index dormant_programs', 1)",
+        )
+    tombstones = [(key, ProgramStatus.DELETED, b"") for key in keys]
+    await commit_batch(
+        4, programs=[(key, status, bytes(1000)) for key, status, _ in tombstones[100:]]
+    )
+    await commit_batch(5, programs=tombstones)
+    assert postgres.execute("SELECT status, count(*) FROM plas_cell_0.programs GROUP BY 1") == [
+        (ProgramStatus.DELETED, len(keys))
+    ]
 
 
 async def test_deletion_on_an_invalid_page_does_not_fail_its_commit(postgres, store):

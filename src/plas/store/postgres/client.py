@@ -149,6 +149,7 @@ class PostgresStore:
             try:
                 return await self._try_commit(batches)
             except StorePermanentError as error:
+                await self._losses.repair_stale_index(error)
                 remaining = [await self._losses.omit_lost_deletions(b, error) for b in batches]
                 if remaining == batches:
                     raise
@@ -295,13 +296,20 @@ class PostgresStore:
             try:
                 if is_trim_due:
                     await self._trim_log(shard)
-                async with self._use_schema() as connection:
-                    await connection.execute("CALL update_archive($1)", shard)
+                await self._update_archive(shard)
             except StoreUnavailableError as error:
                 logger.warning("cannot maintain the log of shard %d yet: %s", shard, error)
                 is_complete = False
         if is_complete:
             self._archive_deadline = math.inf
+
+    async def _update_archive(self, shard: int) -> None:
+        try:
+            async with self._use_schema() as connection:
+                await connection.execute("CALL update_archive($1)", shard)
+        except StorePermanentError as error:
+            await self._losses.repair_stale_index(error)
+            raise
 
     async def _trim_log(self, shard: int) -> None:
         arguments = shard, MAX_SEGMENT_S, MAX_SEGMENT_BYTES_PER_SHARD

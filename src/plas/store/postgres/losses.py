@@ -23,6 +23,11 @@ DIAGNOSIS_INTERVAL_S = 600.0
 _DAMAGED_VALUE_PATTERN = re.compile(
     r"table (results|programs|archived_prompts) does not match its checksum| (pg_toast_\d+)$"
 )
+_OWNING_TABLE_QUERY = """
+SELECT owner.relname FROM pg_class relation LEFT JOIN pg_index ON indexrelid = relation.oid
+    JOIN pg_class owner ON coalesce(indrelid, relation.oid) IN (owner.oid, owner.reltoastrelid)
+WHERE relation.relname = $1 AND owner.relnamespace = current_schema()::regnamespace
+"""
 _READ_QUERY = "SELECT count(*) FROM perform_read($1, $2, $3)"
 # The message names the damaged file. A row would outlast the repair of an index or a TOAST table.
 _UNDELETABLE_RESULTS_QUERY = r"""
@@ -35,13 +40,19 @@ SELECT ARRAY(
 logger = logging.getLogger(__name__)
 
 
-async def rebuild_indexes(pool: PrimaryPool, table_name: str) -> None:
-    """If `table_name` is a TOAST table, this reindexes its owner, which includes it."""
-    query = """SELECT owner.relname FROM pg_class toast JOIN pg_class owner
-               ON owner.reltoastrelid = toast.oid WHERE toast.relname = $1"""
+async def rebuild_indexes(pool: PrimaryPool, relation_name: str) -> None:
+    """Reindex the table to which a relation belongs. That includes its TOAST table."""
     async with pool.use_connection(timeout_s=None) as connection:
-        owner_name = await connection.fetchval(query, table_name)
-        await connection.execute(f'REINDEX TABLE "{owner_name or table_name}"')
+        table_name = await connection.fetchval(_OWNING_TABLE_QUERY, relation_name)
+        await connection.execute(f'REINDEX TABLE "{table_name or relation_name}"')
+
+
+def find_stale_index(error: BaseException | None) -> str | None:
+    """Return the name of the index in which `error` reports an entry of a lost row."""
+    if not isinstance(error, asyncpg.IndexCorruptedError):
+        return None
+    match = re.fullmatch(r'heap tid from index tuple .* in index "(\w+)"', error.args[0])
+    return match[1] if match else None
 
 
 class LossDiagnosis:
@@ -81,6 +92,18 @@ class LossDiagnosis:
             await self.confirm_loss(batch.shard, ReadResults(lost_ids), message)
         result_ids = [id_ for id_ in batch.dropped_results if id_ not in lost_ids]
         return msgspec.structs.replace(batch, dropped_results=result_ids)
+
+    async def repair_stale_index(self, error: StorePermanentError) -> None:
+        """If a new index ends `error`, build it and raise `StoreUnavailableError`."""
+        if (index_name := find_stale_index(error.__cause__)) is None:
+            return
+        if not self._deadlines and await self._has_external_standby():
+            raise StorePermanentError(
+                f"{error}; promote a standby that has the rows, or, if none has them, run "
+                f"REINDEX INDEX {index_name}"
+            ) from error
+        await rebuild_indexes(self._pool, index_name)
+        raise StoreUnavailableError(f"rebuilt {index_name}, which had entries of lost rows")
 
     async def _rebuild_toast_index(
         self, shard: int, arguments: tuple[int, str, int], message: str

@@ -15,7 +15,7 @@ from plas.runtime.ports import join_address
 from plas.runtime.security import build_credentials
 from plas.store.interface import Acquisition, StorePermanentError, StoreUnavailableError
 from plas.store.postgres.client import PostgresStore
-from plas.store.postgres.losses import rebuild_indexes
+from plas.store.postgres.losses import find_stale_index, rebuild_indexes
 from plas.store.postgres.pool import RESPONSE_TIMEOUT_S, PrimaryPool
 from plas.store.postgres.replication import (
     CLIENT_ROLE,
@@ -59,6 +59,11 @@ class ReplicatedStore(PostgresStore):
         ):
             await rebuild_indexes(self._pool, table_name)
             return
+        if (index_name := find_stale_index(error)) and (
+            await _record_loss(self._pool, f"stale index {index_name}", host_index) is not None
+        ):
+            await rebuild_indexes(self._pool, index_name)
+            return
         if isinstance(error, asyncpg.DataCorruptedError) and await _handle_repeated_loss(
             self._pool, error, host_index
         ):
@@ -81,6 +86,15 @@ class ReplicatedStore(PostgresStore):
         return msgspec.structs.replace(report.store, size_bytes=size_bytes)
 
 
+async def _record_loss(pool: PrimaryPool, message: str, host_index: int) -> float | None:
+    """Return the age of this member's report in seconds, if another member has the same one."""
+    age_s: float | None = None
+    with suppress(StoreUnavailableError):
+        async with pool.use_connection() as connection:
+            age_s = await connection.fetchval("CALL record_loss($1, $2, NULL)", message, host_index)
+    return age_s
+
+
 async def _handle_repeated_loss(
     pool: PrimaryPool, error: asyncpg.DataCorruptedError, host_index: int
 ) -> bool:
@@ -93,12 +107,7 @@ async def _handle_repeated_loss(
     table_name = toast_match[1] if toast_match else error.as_dict().get("table_name")
     if table_name is None:
         return False
-    age_s = None
-    with suppress(StoreUnavailableError):
-        async with pool.use_connection() as connection:
-            call = "CALL record_loss($1, $2, NULL)"
-            age_s = await connection.fetchval(call, error.args[0], host_index)
-    if age_s is None:
+    if (age_s := await _record_loss(pool, error.args[0], host_index)) is None:
         return False
     if not toast_match or age_s >= TOAST_REINDEX_WINDOW_S:
         raise StorePermanentError(f"two store members lack data: {error.args[0]}") from error
