@@ -124,6 +124,15 @@ def test_sglang_is_recognized(server):
     assert ["--tool-call-parser" in warning for warning in info.warnings] == [True]
 
 
+@pytest.mark.parametrize(("cache_tokens", "expected"), [(4096, 4090), (32_768, 8192)])
+def test_context_of_sglang_is_limited_by_its_cache(server, cache_tokens, expected):
+    server.model |= {"owned_by": "sglang", "max_model_len": 8192}
+    document = {"max_total_num_tokens": cache_tokens}
+    document["max_req_input_len"] = min(cache_tokens, 8192) - 6
+    server.documents["/server_info"] = json.dumps(document)
+    assert run_discovery(server).context_tokens == expected
+
+
 @pytest.mark.parametrize(
     ("labels", "expected"),
     [('block_size="16",num_gpu_blocks="10"', 160), ('num_gpu_blocks="None"', None), ("=", None)],

@@ -180,6 +180,7 @@ class PromptEncoder:
             sampling.has_exact_max_tokens = True
         sampling.has_default_max_tokens = not parameters.max_tokens
         sampling.context_tokens = self._context_tokens
+        sampling.shares_cache = not self._is_private
         body = _msgpack_encoder.encode((keys.prompt_key, parent, sampling.options, definition))
         body_hash = xxh3_64_intdigest(definition, seed)
         submit = Submit(0, 0, tenant, program_id, call_id, body_hash, b"", b"", sampling)

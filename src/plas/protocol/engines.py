@@ -48,6 +48,8 @@ class Sampling(msgspec.Struct, array_like=True, gc=False):
     """The `Limits.context_tokens` at the call's admission, or 0 if it was not recorded."""
     shortens_tool_call_ids: bool = False
     """The gateway adds the program to each tool call ID, which must leave enough space for it."""
+    shares_cache: bool = False
+    """The gateway has no API keys, so a real server need not separate its tenants' caches."""
 
     def get_context_limit(self, current_tokens: int) -> int:
         """Return the call's limit, which a reload to `current_tokens` does not change."""

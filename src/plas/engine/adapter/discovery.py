@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import secrets
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
@@ -74,6 +75,7 @@ class _SglangState(msgspec.Struct):
 
 class _SglangInfo(msgspec.Struct):
     max_total_num_tokens: int = 0
+    max_req_input_len: int = 0
     internal_states: list[_SglangState] = []
     enable_priority_scheduling: bool = False
     schedule_low_priority_values_first: bool = False
@@ -104,6 +106,8 @@ async def fetch_model(client: ServerClient, model_id: str | None) -> Model:
         models = msgspec.json.decode(body, type=_ModelList).data
     except (msgspec.DecodeError, UnicodeError) as error:
         raise ServerError(f"/v1/models is not a list of models: {error}") from error
+    if not models:
+        raise ServerError("/v1/models lists no model")
     for model in models:
         if model_id in (None, model.id):
             return model
@@ -265,6 +269,9 @@ async def _inspect_sglang(client: ServerClient, info: ServerInfo) -> None:
     if document is None:
         return
     states = document.internal_states
+    if 0 < document.max_total_num_tokens < (info.context_tokens or math.inf):
+        # The server lists the model's context, but rejects a prompt that exceeds its KV cache.
+        info.context_tokens = document.max_req_input_len or document.max_total_num_tokens
     info.cache_tokens = document.max_total_num_tokens * max(len(states), 1) or None
     info.max_num_seqs = sum(item.effective_max_running_requests_per_dp for item in states) or None
     if document.enable_priority_scheduling:

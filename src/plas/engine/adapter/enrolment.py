@@ -79,15 +79,16 @@ class Enrolment:
         self._count_tasks: set[asyncio.Task[None]] = set()
         self._busy_counts: Counter[int] = Counter()
         self._task_group = asyncio.TaskGroup()
-        self._has_api_keys = asyncio.Event()
+        self._expects_isolation = asyncio.Event()
+        """The host's file has API keys, or a call has come from a gateway that has them."""
         self.apply_config(config)
 
     def apply_config(self, config: ClusterConfig) -> None:
-        """Use the API keys and the limits of `config` for the requests that follow."""
+        """Use the secret and the limits of `config` for the requests that follow."""
         self._config, self.engine.limits = config, config.limits
         self._token_counter = TokenCounter(self._client, self._info, config.limits.context_tokens)
         if config.auth.api_keys:
-            self._has_api_keys.set()
+            self._expects_isolation.set()
 
     async def serve(self, shard: int) -> tuple[int, ServerError]:
         """Join `shard` and serve until a fault. Return the engine's last shard and the fault."""
@@ -113,7 +114,8 @@ class Enrolment:
         shard = self._host.get_engine_shard(command.engine)
 
         async def report_count() -> None:
-            salt = self._get_tenant_salt(command.tenant)
+            is_isolated = self._expects_isolation.is_set()
+            salt = self._compute_salt(command.tenant) if is_isolated else None
             report = await self._token_counter.answer_command(command, salt)
             if self._host.get_engine_shard(command.engine) == shard:  # Query IDs are per shard.
                 self._host.update_engine(self.engine, lambda _: self.engine.reports.append(report))
@@ -163,7 +165,7 @@ class Enrolment:
                     self._host.update_engine(engine, partial(engine.accept_step_time, step_s))
 
     async def _test_cache_salt(self) -> None:
-        await self._has_api_keys.wait()
+        await self._expects_isolation.wait()
         while self._info.is_cache_salt_untested:
             try:
                 await probe_cache_salt(self._client, self._info)
@@ -175,6 +177,8 @@ class Enrolment:
 
     async def _load_conversation(self, dispatch: Dispatch) -> None:
         attempt_id = dispatch.attempt_id
+        if not dispatch.sampling.shares_cache:
+            self._expects_isolation.set()
         if dispatch.prompt_parts:
             parts = _decode_prompt_parts(dispatch.prompt_parts)
             dispatch.prompt_parts = b""  # The host keeps the dispatch until it is acknowledged.
@@ -187,7 +191,7 @@ class Enrolment:
                 conversation.options.setdefault(BUDGET_OPTION, msgspec.Raw(b"%d" % budget_tokens))
             if self._info.kind != "llama.cpp":  # It accepts any `max_tokens`.
                 conversation.has_exact_max_tokens = dispatch.sampling.has_exact_max_tokens
-            salt = self._get_tenant_salt(dispatch.tenant)
+            salt = self._get_tenant_salt(dispatch)
             overflow = await self._token_counter.enforce_limit(dispatch, conversation, salt)
         except InvalidPromptError as error:
             self._end_attempt(attempt_id, "failed", str(error), 400)
@@ -250,7 +254,7 @@ class Enrolment:
             if is_current and engine.accept_chunk(attempt_id, chunk, get_time()):
                 self._host.update_engine(engine, engine.advance)
 
-        salt = self._get_tenant_salt(dispatch.tenant)
+        salt = self._get_tenant_salt(dispatch)
         headers = {"X-Request-Id": sampling.request_id, "traceparent": sampling.traceparent}
         body = encode_request(request, self._info, salt)
         try:
@@ -296,7 +300,7 @@ class Enrolment:
         Raises `ServerError` with the size of a prompt that overflows by itself. Agents compact by
         that size, and vLLM's own error stops counting at the context.
         """
-        salt, context_tokens = self._get_tenant_salt(dispatch.tenant), self._info.context_tokens
+        salt, context_tokens = self._get_tenant_salt(dispatch), self._info.context_tokens
         conversation, remaining_tokens = request.conversation, None
         token_count = await self._token_counter.count_rejected_prompt(conversation, salt)
         if token_count and context_tokens:
@@ -350,7 +354,8 @@ class Enrolment:
         retry = partial(self.engine.retry_request, attempt_id, is_overload=True)
         self._end_operation(attempt_id, retry)
 
-    def _get_tenant_salt(self, tenant: str) -> str | None:
-        if not self._config.auth.api_keys:
-            return None
+    def _get_tenant_salt(self, dispatch: Dispatch) -> str | None:
+        return None if dispatch.sampling.shares_cache else self._compute_salt(dispatch.tenant)
+
+    def _compute_salt(self, tenant: str) -> str:
         return hmac.digest(self._config.secret.encode(), tenant.encode(), "sha256").hex()
