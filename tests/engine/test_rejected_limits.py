@@ -99,7 +99,7 @@ def test_call_keeps_its_slot_while_the_server_counts_its_rejected_prompt():
         )
         reject = AsyncMock(side_effect=ServerError("maximum context length", 400))
         client = SimpleNamespace(stream_completion=reject, fetch=count_prompt)
-        config = Mock(limits=Limits(), time_scale=1.0, auth=Mock(api_keys={}))
+        config = Mock(limits=Limits(), time_scale=1.0, secret="", auth=Mock(api_keys={}))
         fields = {"spec": harness.engine.spec, "info": harness.info, "model": None}
         enrolment = Enrolment(host, config, client, **fields, stall_timeout_s=1.0)
         enrolment.engine = harness.engine
