@@ -18,4 +18,4 @@ Closing that gap needs a change of PostgreSQL. An external PostgreSQL has no sca
 **Cost.** Each start reads all tables once, with a fifth of the disk's time after the first 5 s. An election just after a start waits for
 that, and for a restartpoint on each standby: up to 5 s each. VACUUM no longer shrinks the files of large values.
 
-**Tests.** tests/store/test_member_zeroed_pages.py. The expected failure in test_postgres_reused_pages.py shows the open part.
+**Tests.** tests/store/test_member_zeroed_pages.py. zeroed-data.md continues this entry.
