@@ -2,8 +2,8 @@
 
 import select
 
-from plas.gateway.compatible.requests import TRANSLATION_VERSION
 from plas.gateway.hashing import CHECKSUM_BYTES, KEY_BYTES, KEY_ID_BYTES
+from plas.gateway.legacy.translations import CURRENT_VERSION
 from plas.protocol import calls
 from plas.protocol.call_keys import get_root
 from plas.protocol.segments import SEGMENT_BYTES
@@ -27,10 +27,10 @@ def admit_call(scripted, path, body, headers=None):
     return submits[0], response
 
 
-def build_hashes(submit, version=TRANSLATION_VERSION):
+def build_hashes(submit, version=CURRENT_VERSION):
     return calls.CallHashes(
         submit.program_id,
-        submit.request_hash if version == TRANSLATION_VERSION else None,
+        submit.request_hash if version == CURRENT_VERSION else None,
         submit.body_hash,
         submit.body_mac[: _MAC_ENDS.get(version)],
         submit.parent,
@@ -59,8 +59,8 @@ def send_repeat(scripted, path, body, headers, stored, parent_prompt=None, **cal
         if isinstance(request, calls.GetPrompt):
             owner.send(calls.Prompt(request.request_id, [calls.PromptPart(parent_prompt, None)]))
         elif isinstance(request, calls.GetCall):
-            if request.call_id == headers["X-Call-Id"] or parent_prompt:
-                owner.send_call(request, **call_fields)
+            if parent_prompt:
+                owner.send_call(request)
             else:
                 owner.send_error(request, "program_deleted")
         elif not is_stored_root:

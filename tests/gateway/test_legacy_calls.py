@@ -9,7 +9,7 @@ from plas.gateway.compatible.responses_chain import ResponseId
 from plas.gateway.hashing import KeyedHash
 from plas.gateway.identifiers import CHAT_PATH, MESSAGES_PATH, RESPONSES_PATH
 from plas.gateway.large_bodies import MIN_VALUE_LIMIT
-from plas.gateway.legacy.translations import revert_body
+from plas.gateway.legacy.bodies import revert_body
 from plas.protocol import calls
 from plas.protocol.models import ModelTable
 from tests.gateway.stored_calls import admit_call, build_hashes, send_repeat

@@ -99,7 +99,7 @@ def test_repeat_with_a_wrongly_guessed_history_is_streamed(scripted):
     guess = owner.receive(calls.Submit)
     assert guess.wait != calls.Wait.STREAM
     owner.send(calls.Error(guess.request_id, "call_id_reused", "", stored_call=build_hashes(guess)))
-    owner.send_call(owner.receive(calls.GetCall))
+    owner.send_call(owner.receive(calls.Submit))
     assert request.read_remaining_events()[-1] == "data: [DONE]"
 
 

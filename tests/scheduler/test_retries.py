@@ -134,6 +134,6 @@ def test_bodies_with_equal_hashes_are_told_apart_by_their_macs(harness, has_comp
         harness.host.complete_next()
     harness.restart()
     fields = {"wait": Wait.ADMISSION_AND_FINAL}
-    assert harness.submit("c0", body_mac=b"key1other", **fields)[0].code == "call_id_reused"
-    for body_mac in (b"key1first", b"key1first+suffix", b"key2other"):
-        assert not isinstance(harness.submit("c0", body_mac=body_mac, **fields)[0], calls.Error)
+    [error] = harness.submit("c0", body_mac=b"key1other", **fields)
+    assert (error.code, error.stored_call.body_mac) == ("call_id_reused", b"key1first")
+    assert not isinstance(harness.submit("c0", body_mac=b"key1first", **fields)[0], calls.Error)

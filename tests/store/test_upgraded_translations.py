@@ -1,6 +1,6 @@
 """A resubmission matches its call, however the release that admitted it has translated it.
 
-After a change of the translation, this fails until `legacy/translations.py` reverts the change.
+After a change of the translation, this fails until `gateway/legacy` reverts the change.
 """
 
 import random
@@ -10,14 +10,10 @@ import msgspec
 import pytest
 
 from plas.gateway.http.exchange import HttpError
-from plas.gateway.legacy.translations import revert_body
+from plas.gateway.legacy.bodies import revert_body
 from tests.store.test_upgrade import start_upgraded_cluster
 from tests.store.test_upgraded_call_ids import count_calls
 from tests.store.upgrade.translations import CASES, LAST_TEXT, get_output
-
-HAS_OTHER_ID = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="gateways encode an ID only in the current format"
-)
 
 
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
@@ -38,7 +34,7 @@ def test_same_body_gets_the_result_and_another_body_is_rejected(tmp_path, releas
         assert count_calls(client) == call_count
 
 
-@pytest.mark.parametrize("release", [pytest.param("0.1.0", marks=HAS_OTHER_ID), "0.3.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
 def test_repeat_of_a_response_has_its_id(tmp_path, release):
     """The stored follow-ups name the IDs that `release` returned for their parents."""
     with start_upgraded_cluster(

@@ -11,8 +11,9 @@ from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.model_routes import ROUTE_ERROR_CODES
 from plas.gateway.pending import Resubmitter
 from plas.gateway.steps import Resume, Step, Steps
-from plas.protocol.calls import CallHashes, Error, GetCall, Submit, Wait
+from plas.protocol.calls import CallHashes, Error, Submit, Wait
 from plas.protocol.engines import Sampling
+from plas.protocol.models import RouteStep
 
 _ABSENCE_CODES = ("call_not_found", "program_not_found")
 
@@ -25,6 +26,7 @@ class CallSender(ABC):
     model_name = ""
     model_index = 0
     wait = Wait.NONE
+    _route_step: RouteStep | None = None
 
     def __init__(self, gateway: Gateway, exchange: Exchange, tenant: str, call_id: str) -> None:
         self.gateway = gateway
@@ -42,18 +44,16 @@ class CallSender(ABC):
         """Return the `Submit.body_mac` of the whole body. Raises `HttpError`."""
 
     @abstractmethod
-    def _start_operation(self, request: Submit | GetCall, on_error: Resubmitter) -> None: ...
+    def _start_operation(self, request: Submit, on_error: Resubmitter) -> None: ...
 
-    def send(
-        self, request: Submit | GetCall, can_follow: Callable[[str], bool] | None = None
-    ) -> Step:
+    def send(self, request: Submit, can_follow: Callable[[str], bool] | None = None) -> Step:
         """`request` must be a new object, because the last one can still be in an outbox.
 
         The error `other_program` is the outcome only if `can_follow` accepts its program ID.
         """
-        if type(request) is Submit:
-            request.wait, request.model_name = self.wait, self.model_name
-            self.model_index = request.route_step.model_index if request.route_step else 0
+        request.wait, request.model_name = self.wait, self.model_name
+        self._route_step = request.route_step
+        self.model_index = request.route_step.model_index if request.route_step else 0
 
         def handle_error(resume: Resume, error: Error) -> Callable[[], None] | None:
             if error.code == "other_program" and not (can_follow and can_follow(error.program_id)):
@@ -81,9 +81,9 @@ class CallSender(ABC):
 
     def deliver(self, call: CallHashes) -> Steps[NoReturn]:
         """Answer the request with `call`, which it repeats."""
-        request = GetCall(0, 0, self.tenant, call.program_id, self.call_id, self.wait)
-        request.model_name = self.model_name
-        request.claimant = self.call_id if self.has_generated_id else ""
+        request = self._build_lookup(call.program_id, self.call_id)
+        request.body_hash, request.body_mac = call.body_hash, call.body_mac
+        request.request_hash, request.route_step = self.request_hash, self._route_step
         raise self.convert_error((yield self.send(request)))
 
     def convert_error(self, error: Error) -> HttpError:

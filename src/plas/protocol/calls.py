@@ -31,6 +31,8 @@ PromptKey = int | bytes
 
 PROMPT_LOST_CAUSE = "no gateway holds the call's prompt any more"
 """The `Call.error` of a call that is cancelled because a `PromptNeeded` had no answer."""
+ABANDONED_CAUSE = "the client left and did not retry"
+"""The `Call.error` of a call with a `retry_key` that is cancelled because no request waits."""
 
 CallStatus = Literal["waiting", "running", "completed", "cancelled", "failed"]
 ErrorCode = Literal[
@@ -102,10 +104,10 @@ class Submit(Request):
     is_retry: bool = False
     """The client marks the request as a retry, so it can join a call whose output it has seen."""
     body_mac: bytes = b""
-    """A 4-byte key ID and a keyed hash of the call's definition. It tells apart two calls whose
-    `body_hash` collides. A suffix holds the thinking budget and the truncation, which neither hash
-    covers, and an unkeyed checksum of the request. A call of an earlier release lacks the checksum
-    or the whole suffix, and matches any."""
+    """A key ID, a keyed hash of the call's translation, and an unkeyed suffix.
+
+    The request joins a call only if this and `body_hash` are equal. Otherwise the gateway gets the
+    call's hashes, and submits those if it finds that the request is a repeat."""
     retry_key: bytes = b""
     """A keyed hash of the tenant and the whole body, set only if the gateway generated `call_id`.
 
@@ -149,8 +151,7 @@ class Submit(Request):
     model_name: str = ""
     """The request's `model`, or empty if it has none. The admitting commit resolves it."""
     request_hash: bytes = b""
-    """If the client chose `call_id`, a hash of the request's route and bytes. A call that has it
-    matches, whatever the other fields say. See `request_hashes.py`."""
+    """If the client chose `call_id`, a hash of the request's route and bytes."""
     response_id: bytes = b""
     """What the ID of a response of the Responses API holds beside the IDs of program and call."""
 
@@ -436,8 +437,6 @@ class PromptPart(msgspec.Struct, array_like=True, gc=False):
 
 class Prompt(Reply):
     parts: list[PromptPart]
-    has_body_checksum: bool = False
-    """If true, release 0.4.0 or a later one has admitted the call."""
 
 
 class TokenCount(Reply):

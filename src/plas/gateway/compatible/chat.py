@@ -18,7 +18,6 @@ from plas.gateway.compatible.models import DEFAULT_MODEL, ModelName
 from plas.gateway.compatible.programs import find_last_output
 from plas.gateway.compatible.rendering import Renderer
 from plas.gateway.compatible.requests import (
-    TRANSLATION_VERSION,
     Api,
     CompletionRequest,
     RequestIdentity,
@@ -229,10 +228,8 @@ class ChatRenderer(Renderer):
         return b'%b[{"index":0,"delta":%b,"finish_reason":%b}]%b}\n\n' % values
 
 
-def decode_chat_request(
-    data: bytes, translation_version: int = TRANSLATION_VERSION
-) -> tuple[ChatRequest[msgspec.Raw, msgspec.Raw], CallInput]:
-    body, extensions = _request_decoder.decode(data, translation_version)
+def decode_chat_request(data: bytes) -> tuple[ChatRequest[msgspec.Raw, msgspec.Raw], CallInput]:
+    body, extensions = _request_decoder.decode(data)
     if body.user is not None:
         extensions["user"] = body.user
     limits = (body.max_completion_tokens, body.max_tokens)
@@ -282,9 +279,8 @@ def decode_request(
     data: bytes,
     history: memoryview | None,
     _is_whole: bool,
-    translation_version: int = TRANSLATION_VERSION,
 ) -> CompletionRequest:
-    body, call = decode_chat_request(data, translation_version)
+    body, call = decode_chat_request(data)
     call.messages = restore_history(call.messages, history)
     return CompletionRequest(_build_identity(body, call.messages), call, lambda: call.messages)
 

@@ -25,6 +25,7 @@ REDIRECT_AFTER_S = FETCH_TIMEOUT_S - 20
 REDIRECT_DELAY_S = 1.0
 """The shard must learn that a call has no waiter before the redirected request can join it."""
 
+_OUTAGE_CAUSES = (calls.PROMPT_LOST_CAUSE, calls.ABANDONED_CAUSE)
 _CLIENT_ERROR_STATUSES = (400, 413, 415, 422)
 """A server's other 4xx statuses, such as 401 and 404, are not caused by the client's request."""
 # The scheduler has already retried whatever a retry could fix.
@@ -79,7 +80,7 @@ class Completion(Operation):
         if call.status == "completed":
             self._set_creation_time(call)
             self._deliver_result(call)
-        elif call.error == calls.PROMPT_LOST_CAUSE and self._has_generated_id:
+        elif call.error in _OUTAGE_CAUSES and self._has_generated_id:
             message = f"call {call.call_id!r} was cancelled during an outage; repeat the request"
             self.handle_error(HttpError(503, "call_cancelled", message, UNAVAILABLE_RETRY_AFTER_S))
         else:

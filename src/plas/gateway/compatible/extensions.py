@@ -42,11 +42,6 @@ UNSUPPORTED_FIELDS = {
     }.items()
     for name in names.split()
 }
-_VERSION_2_EXTENSIONS = (
-    "logprob_token_ids return_token_offsets return_prompt_text return_weight_versions thread "
-    "enable_response_messages previous_input_messages resumption ec_transfer_params"
-)
-"""Translation version 2 forwarded these, so the hashes of its calls cover them."""
 _DISABLED_VALUES = (b"null", b"false", b"0", b"[]", b'{"type":"disabled"}')
 
 _fields_decoder = msgspec.json.Decoder(dict[str, msgspec.Raw])
@@ -59,7 +54,7 @@ class BodyDecoder(Generic[BodyT]):
         self._decoder = msgspec.json.Decoder(body_type)
         self._field_names = frozenset(body_type.__struct_encode_fields__)
 
-    def decode(self, data: bytes, translation_version: int) -> tuple[BodyT, JsonObject]:
+    def decode(self, data: bytes) -> tuple[BodyT, JsonObject]:
         """Return the body and its extensions."""
         try:
             return self._decoder.decode(data), {}
@@ -72,8 +67,7 @@ class BodyDecoder(Generic[BodyT]):
         extensions: JsonObject = {}
         for name in sorted(fields.keys() - self._field_names):
             value = fields.pop(name)
-            was_forwarded = translation_version == 2 and name in _VERSION_2_EXTENSIONS.split()
-            if (reason := _find_rejection_reason(name)) is None or was_forwarded:
+            if (reason := _find_rejection_reason(name)) is None:
                 extensions[name] = decode_json(_value_decoder, value, f"`{name}`")
             elif not _is_disabled(name, bytes(value).replace(b" ", b"")):
                 raise build_unsupported_error(name, reason)

@@ -18,7 +18,6 @@ from plas.gateway.compatible.messages_request import (
 )
 from plas.gateway.compatible.rendering import EncodedObject, Renderer, encode_arguments_object
 from plas.gateway.compatible.requests import (
-    TRANSLATION_VERSION,
     Api,
     CompletionRequest,
     RequestIdentity,
@@ -207,9 +206,8 @@ def decode_request(
     history: memoryview | None,
     is_whole: bool,
     item_format: ItemFormat[InputMessage] = ITEM_FORMAT,
-    translation_version: int = TRANSLATION_VERSION,
 ) -> CompletionRequest:
-    body, extensions = _request_decoder.decode(data, translation_version)
+    body, extensions = _request_decoder.decode(data)
     items = restore_history(body.messages, history)
     conversation = Conversation(item_format, items, detect_separator(data))
     call = translate_request(body, extensions, conversation.ends_with_output())

@@ -18,9 +18,6 @@ from plas.protocol.chat import ChatMessage
 
 ItemAppender = Callable[[MessageBuffer, Any], None]
 
-TRANSLATION_VERSION = 5
-"""Version N is how release 0.N translated requests. See the package `legacy`."""
-
 
 class ParentCall(msgspec.Struct, gc=False):
     """The stored call that a request continues."""

@@ -16,7 +16,6 @@ from plas.gateway.compatible.item_references import (
     append_unresolved_item,
 )
 from plas.gateway.compatible.requests import (
-    TRANSLATION_VERSION,
     Api,
     CompletionRequest,
     ItemAppender,
@@ -37,6 +36,7 @@ from plas.gateway.compatible.responses_request import (
     InputItem,
     OfferedTool,
     ResponsesRequest,
+    ToolCollector,
     collect_tools,
     translate_request,
 )
@@ -65,17 +65,17 @@ def decode_request(
     history: memoryview | None,
     is_whole: bool,
     append_item: ItemAppender | None = None,
-    translation_version: int = TRANSLATION_VERSION,
+    collect_tools: ToolCollector = collect_tools,
 ) -> CompletionRequest:
-    body, extensions = _request_decoder.decode(data, translation_version)
+    body, extensions = _request_decoder.decode(data)
     items = restore_history(_list_items(body), history)
     item_format = replace(ITEM_FORMAT, append_item=append_item or references.append_item)
     conversation = Conversation(item_format, items, detect_separator(data))
     input_tools, listed_tools = find_input_tools(items), body.tools or []
     if input_tools:
         body.tools = [*listed_tools, *input_tools]
-    tools = collect_tools(body, translation_version)
-    call = translate_request(body, tools, extensions, translation_version)
+    tools = collect_tools(body)
+    call = translate_request(body, tools, extensions)
     instructions, parent = body.instructions or "", None
     if body.previous_response_id:
         call.messages = encode_messages(conversation.translate_items())
@@ -113,7 +113,7 @@ def _decode_identity(data: bytes) -> RequestIdentity:
     tools: dict[str, OfferedTool] = {}
     for entry in (*(body.tools or ()), *find_input_tools(items)):
         with suppress(HttpError):  # The model cannot have called a tool that it was not offered.
-            tools |= dict(collect_tools(ResponsesRequest(tools=[entry]), TRANSLATION_VERSION))
+            tools |= dict(collect_tools(ResponsesRequest(tools=[entry])))
     parent = decode_parent(body.previous_response_id) if body.previous_response_id else None
     conversation = Conversation(_IDENTITY_FORMAT, items, b",")
     return _build_identity(body, tools, ResponseId(), conversation, parent)

@@ -1,5 +1,6 @@
 """Requests of the OpenAI Responses API, and their chat completions form."""
 
+from collections.abc import Callable, Iterator
 from typing import Any, Generic, Literal
 
 import msgspec
@@ -222,12 +223,22 @@ class OfferedTool(msgspec.Struct, gc=False):
         return has_one_search or self.namespace != other.namespace
 
 
-def collect_tools(
-    request: ResponsesRequest[msgspec.Raw], translation_version: int
-) -> list[tuple[str, OfferedTool]]:
-    """Return each tool with the name that the model sees. Only version 1 repeats a name."""
-    by_name: dict[str, OfferedTool] = {}
-    all_tools, excess_bytes = [], 0
+ToolCollector = Callable[[ResponsesRequest[msgspec.Raw]], list[tuple[str, OfferedTool]]]
+
+
+def collect_tools(request: ResponsesRequest[msgspec.Raw]) -> list[tuple[str, OfferedTool]]:
+    """Return each tool that the model sees, with its name there."""
+    tools: dict[str, OfferedTool] = {}
+    for index, name, tool in iterate_tools(request):
+        if name in tools and tools[name].conflicts_with(tool):
+            raise build_request_error(f"`tools[{index}]` repeats the name {name!r}")
+        tools[name] = tool
+    return select_allowed_tools(request, tools)
+
+
+def iterate_tools(request: ResponsesRequest[msgspec.Raw]) -> Iterator[tuple[int, str, OfferedTool]]:
+    """Yield each tool with the index of its entry and its qualified name."""
+    excess_bytes = 0
     for index, entry in enumerate(request.tools or ()):
         namespace, tools = (
             (entry.name, entry.tools) if entry.type == "namespace" else (None, [entry])
@@ -246,28 +257,19 @@ def collect_tools(
                 raise build_vendor_tool_error(f"tools[{index}]", tool.type)
             if tool.function is not None and not tool.name:
                 raise build_request_error(f"`tools[{index}]` needs `name`, and no `function`")
-            name = _qualify_name(namespace, tool.name)
             offered = OfferedTool(namespace, tool, entry.description if namespace else None)
-            if (
-                name in by_name
-                and by_name[name].conflicts_with(offered)
-                and translation_version > 3
-            ):
-                raise build_request_error(f"`tools[{index}]` repeats the name {name!r}")
-            by_name[name] = offered
-            all_tools.append((name, by_name[name]))
-    choice = request.tool_choice
-    if isinstance(choice, FunctionChoice) and choice.type == "allowed_tools":
-        return _select_allowed_tools(by_name, choice.tools or [])
-    return all_tools if translation_version == 1 else list(by_name.items())
+            yield index, _qualify_name(namespace, tool.name), offered
 
 
-def _select_allowed_tools(
-    tools: dict[str, OfferedTool], entries: list[JsonObject]
+def select_allowed_tools(
+    request: ResponsesRequest[msgspec.Raw], tools: dict[str, OfferedTool]
 ) -> list[tuple[str, OfferedTool]]:
     """An entry's name matches members of namespaces only if it is not a key of `tools`."""
+    choice = request.tool_choice
+    if not (isinstance(choice, FunctionChoice) and choice.type == "allowed_tools"):
+        return list(tools.items())
     names, namespaces = set(), set()
-    for entry in entries:
+    for entry in choice.tools or ():
         name = str(entry.get("name") or entry.get("type"))
         if entry.get("type") == "namespace":
             namespaces.add(name)
@@ -285,14 +287,12 @@ def translate_request(
     request: ResponsesRequest[msgspec.Raw],
     tools: list[tuple[str, OfferedTool]],
     extensions: JsonObject,
-    translation_version: int,
 ) -> CallInput:
     """Return the call without the items of `request.input`."""
-    if translation_version > 2:
-        _check_fields(request, extensions)
+    _check_fields(request, extensions)
     instructions = [ChatMessage("system", request.instructions)] if request.instructions else []
     functions = _translate_tools(tools)
-    parameters = _build_parameters(request, dict(tools) if translation_version > 3 else {})
+    parameters = _build_parameters(request, dict(tools))
     if request.text is not None:
         _add_text_options(request.text, parameters, extensions)
     return CallInput(

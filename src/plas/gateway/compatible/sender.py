@@ -146,19 +146,18 @@ class CompletionSender(CallSender):
             self.mark_inferred(lookup)
         return lookup
 
-    def _start_operation(self, request: Submit | GetCall, on_error: Resubmitter) -> None:
+    def _start_operation(self, request: Submit, on_error: Resubmitter) -> None:
         gateway, exchange, renderer = self.gateway, self.exchange, self.identity.renderer
-        if type(request) is Submit:
-            if request.is_volatile:
-                owners = gateway.owners
-                buffer_share = owners.buffered_bytes / owners.settings.buffered_bytes
-                request.is_volatile = can_keep_body(buffer_share, request.program_id)
-            sampling = request.sampling
-            sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
-            sampling.is_streamed = self.identity.is_streaming
-            sampling.shortens_tool_call_ids = (
-                request.is_inferred and SUCCESSOR_SEPARATOR in request.program_id
-            )
+        if request.is_volatile:
+            owners = gateway.owners
+            buffer_share = owners.buffered_bytes / owners.settings.buffered_bytes
+            request.is_volatile = can_keep_body(buffer_share, request.program_id)
+        sampling = request.sampling
+        sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
+        sampling.is_streamed = self.identity.is_streaming
+        sampling.shortens_tool_call_ids = (
+            request.is_inferred and SUCCESSOR_SEPARATOR in request.program_id
+        )
         if self.identity.is_streaming:
             exchange.check_stream_support()
         renderer.model_index = self.model_index

@@ -3,13 +3,14 @@
 from collections.abc import Collection
 
 from plas.gateway.call_sender import CallSender
-from plas.gateway.compatible.requests import TRANSLATION_VERSION, CompletionRequest
+from plas.gateway.compatible.requests import CompletionRequest
 from plas.gateway.compatible.responses_chain import find_tools_message
 from plas.gateway.compatible.sender import CompletionSender
 from plas.gateway.hashing import KEY_BYTES, KEY_ID_BYTES, bind_instructions, matches_body_mac
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.legacy.roots import list_legacy_roots
 from plas.gateway.legacy.translations import (
+    CURRENT_VERSION,
     translate_completion,
     translate_native_call,
 )
@@ -71,13 +72,13 @@ def _search_parent_program(sender: CompletionSender) -> Steps[None]:
 def _get_version(call: CallHashes) -> int:
     """Return N for a call of release 0.N."""
     if call.request_hash is not None:
-        return TRANSLATION_VERSION
+        return CURRENT_VERSION
     return next((key for key, size in _MAX_MAC_BYTES.items() if len(call.body_mac) <= size), 4)
 
 
 def _is_repeat(sender: CallSender, call: CallHashes) -> Steps[bool]:
     """A later version is tried too, in case a reversion removes more than its release ignored."""
-    for version in range(_get_version(call), TRANSLATION_VERSION + 1):
+    for version in range(_get_version(call), CURRENT_VERSION + 1):
         try:
             if isinstance(sender, CompletionSender):
                 request = yield from translate_completion(sender, version)

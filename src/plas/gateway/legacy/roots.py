@@ -6,12 +6,12 @@ from functools import partial
 from plas.gateway.compatible.content import MessageBuffer
 from plas.gateway.compatible.item_references import ItemReferences, append_unresolved_item
 from plas.gateway.compatible.programs import SESSION_HEADERS, select_root
-from plas.gateway.compatible.requests import TRANSLATION_VERSION
 from plas.gateway.compatible.responses_request import InputItem, append_item
 from plas.gateway.compatible.sender import CompletionSender
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.identifiers import CHAT_PATH, RESPONSES_PATH, is_valid_id
-from plas.gateway.legacy.translations import build_appender, translate_completion
+from plas.gateway.legacy.items import build_appender
+from plas.gateway.legacy.translations import CURRENT_VERSION, translate_completion
 from plas.gateway.steps import Steps
 
 _VERSION_1_PROGRAM_HEADERS = (b"x-claude-code-prompt-id", *SESSION_HEADERS[2:])
@@ -26,7 +26,7 @@ def list_legacy_roots(sender: CompletionSender) -> Steps[set[str]]:
     if path == CHAT_PATH or (sender.session and (named_root or not has_old_calls)):
         return roots
     select = partial(select_root, sender.tenant, sender.call_id)
-    for version in range(1 if has_old_calls else 4, TRANSLATION_VERSION):
+    for version in range(1 if has_old_calls else 4, CURRENT_VERSION):
         with suppress(HttpError):
             appender = build_appender(path, version, append_unresolved_item)
             roots.add(select(sender.identity.translate_opening(appender)))

@@ -20,7 +20,7 @@ from plas.gateway.native_bodies import translate_call
 from plas.gateway.pending import Operation, Resubmitter
 from plas.gateway.steps import Steps
 from plas.gateway.submission.repeats import deliver_if_admitted, deliver_repeat
-from plas.protocol.calls import Error, GetCall, Submit, Wait
+from plas.protocol.calls import Error, Submit, Wait
 
 
 class _Identity(msgspec.Struct, gc=False):
@@ -106,7 +106,7 @@ class NativeSubmission(CallSender):
         if path := find_unknown_field(self.body):
             raise build_request_error(f"invalid request body: unknown field `{path}`")
 
-    def _start_operation(self, request: Submit | GetCall, on_error: Resubmitter) -> None:
+    def _start_operation(self, request: Submit, on_error: Resubmitter) -> None:
         owners, exchange, operation = self.gateway.owners, self.exchange, self._create_operation()
         if isinstance(exchange, MultiplexedExchange):
             request.connection_id = exchange.channel.connection_id

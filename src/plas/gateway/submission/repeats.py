@@ -22,11 +22,14 @@ def deliver_repeat(
     """Deliver `call` if the request equals its request. Otherwise raise `rejection` or 422."""
     if call.request_hash is None:
         yield from deliver_legacy_call(sender, call)
-    elif sender.identify() and (
-        is_same_request(call.request_hash, sender.request_hash)
-        or (yield from _has_same_translation(sender, call, rejection))
-    ):
-        yield from sender.deliver(call)
+    elif sender.identify():
+        if is_same_request(call.request_hash, sender.request_hash):
+            sender.request_hash = call.request_hash  # It can be under another secret.
+            yield from sender.deliver(call)
+        if not isinstance(rejection, DenseBodyError) and matches_body_mac(
+            call.body_mac, (yield from sender.compute_body_mac())
+        ):
+            yield from sender.deliver(call)
     raise rejection or sender.build_reuse_error()
 
 
@@ -37,11 +40,3 @@ def deliver_if_admitted(
     for program_id in program_ids:
         if call := (yield from sender.look_up(program_id)):
             yield from deliver_repeat(sender, call, rejection)
-
-
-def _has_same_translation(
-    sender: CallSender, call: CallHashes, rejection: HttpError | None
-) -> Steps[bool]:
-    if isinstance(rejection, DenseBodyError):
-        return False
-    return matches_body_mac(call.body_mac, (yield from sender.compute_body_mac()))

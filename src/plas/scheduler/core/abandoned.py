@@ -205,7 +205,7 @@ class AbandonedCalls:
 
     def claim(self, request: Submit) -> AbandonedCall | None:
         """Remove and return the most recently abandoned call that `request` repeats, if any."""
-        entry = self._find_claimable(request.tenant, request.retry_key, request.is_retry)
+        entry = self._find_repeated_call(request)
         if entry is not None:
             self._remove(entry)
             entry.program.claimants[entry.call_id] = request.call_id
@@ -228,13 +228,24 @@ class AbandonedCalls:
         return (now - entry.abandoned_at) / self._time_scale
 
     def _must_wait(self, request: Submit) -> bool:
-        entry = self._find_claimable(request.tenant, request.retry_key, request.is_retry)
+        entry = self._find_repeated_call(request)
         return entry is not None and self._tick_count < entry.first_claimable_tick
 
     def _discard_sent_result(self, key: tuple[str, str, str]) -> None:
         if (entry := self._sent_results.pop(key, None)) is not None:
             entry.program.sent_result_count -= 1
             self._forget_if_unused(entry.program)
+
+    def _find_repeated_call(self, request: Submit) -> AbandonedCall | None:
+        """The resend of the request that a call has lost needs no mark, since it has the same ID.
+
+        The ID of the call is longer if the gateway has bound it to a root.
+        """
+        entry = self._find_claimable(request.tenant, request.retry_key, is_retry=True)
+        if entry is None or request.is_retry or not entry.needs_marked_retry:
+            return entry
+        last_id = entry.program.claimants.get(entry.call_id, entry.call_id)
+        return entry if last_id.startswith(request.call_id) else None
 
     def _find_claimable(
         self, tenant: str, retry_key: bytes, is_retry: bool

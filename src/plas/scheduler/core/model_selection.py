@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 
 from plas.protocol.calls import Submit
-from plas.protocol.request_hashes import is_same_request
 from plas.scheduler.core.state import ANY_ALIAS, OpenCall, Program
 from plas.scheduler.core.submission import RequestError, find_call
 from plas.scheduler.log.records import CallSummary
@@ -54,7 +53,7 @@ def check_repeated_call(
     selected = _find_pool(pools, program, request)
     if selected is None or selected is pool:
         return selected
-    if is_same_request(known.request_hash, request.request_hash):
+    if request.request_hash and request.request_hash == known.request_hash:
         return None
     message = f"call {request.call_id!r} was already submitted to the model {pool.model!r}"
     raise RequestError("call_id_reused", message)

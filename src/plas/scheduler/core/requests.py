@@ -290,8 +290,7 @@ class RequestHandler:
             if parts is None:
                 error = submission.build_dropped_prompt_error(request.call_id)
                 return error.build_reply(request.request_id)
-            has_checksum = len(record.body_mac) > submission.MAX_MAC_BYTES_WITHOUT_CHECKSUM
-            return calls.Prompt(request.request_id, parts, has_checksum)
+            return calls.Prompt(request.request_id, parts)
 
         def report_loss(now: float) -> None:
             error = build_loss_error(request.request_id)

@@ -6,7 +6,6 @@ from plas.protocol.call_keys import hash_id
 from plas.protocol.calls import CallHashes, Error, ErrorCode, PromptKey, Submit
 from plas.protocol.chat import measure_content
 from plas.protocol.models import RouteMode, RouteObstacle
-from plas.protocol.request_hashes import is_same_request
 from plas.protocol.segments import SEGMENT_BYTES, find_context_overflow
 from plas.protocol.settings import Limits
 from plas.scheduler.core.call_index import get_call_digest
@@ -25,10 +24,6 @@ MAX_HISTORY_BYTES = 8 << 20
 MAX_PROMPT_MESSAGES = 1 << 16
 # Nor does it bound the bytes of images, and a whole prompt is one read and one message.
 MAX_CONVERSATION_BYTES = 128 << 20
-MAC_KEY_ID_BYTES = 4
-MAC_SUFFIX_OFFSET = 20
-# A longer `body_mac` ends in an unkeyed checksum of the whole request.
-MAX_MAC_BYTES_WITHOUT_CHECKSUM = 31
 
 UNRECORDED_MODEL_NAME = "<unrecorded>"
 """Starts `Program.model_names` if the first calls ran while the fleet accepted any name."""
@@ -115,28 +110,9 @@ def find_submitted_call(program: Program, request: Submit) -> OpenCall | CallSum
     ):
         raise RequestError("other_model", "this model has the call ID under another name")
     known = call.record if isinstance(call, OpenCall) else call
-    if is_same_request(known.request_hash, request.request_hash):
-        return call
-    # Store schema 9 hashed the copy of a parent's prompt, so only the new input is comparable.
-    is_old_copy = (
-        request.is_lookup and request.parent and (known.digest, known.parent) == (None, None)
-    )
-    if is_old_copy and known.segments.endswith(request.segments[-SEGMENT_BYTES:]):
-        return call
-    if not _has_same_body(known, request):
+    if (known.body_hash, known.body_mac) != (request.body_hash, request.body_mac):
         raise CallIdReusedError(program, known)
     return call
-
-
-def _has_same_body(known: CallRecord | CallSummary, request: Submit) -> bool:
-    body_mac = request.body_mac
-    if body_mac[:MAC_KEY_ID_BYTES] != known.body_mac[:MAC_KEY_ID_BYTES]:
-        # Across keys, only the suffix and the length (the translation version) are comparable.
-        keyed_bytes = min(len(body_mac), MAC_SUFFIX_OFFSET)
-        body_mac = known.body_mac[:keyed_bytes] + body_mac[keyed_bytes:]
-    if len(known.body_mac) > MAX_MAC_BYTES_WITHOUT_CHECKSUM:
-        return body_mac == known.body_mac  # A follow-up's `body_hash` depends on the key.
-    return known.body_hash == request.body_hash and body_mac.startswith(known.body_mac)
 
 
 def find_prompt_overflow(call: OpenCall, limits: Limits) -> str | None:

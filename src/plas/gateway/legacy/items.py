@@ -1,0 +1,55 @@
+"""Translates the items of a conversation as an earlier release did.
+
+Items are also hashed as bytes, so they are reverted after decoding, and not in the body.
+"""
+
+from functools import partial
+
+from plas.gateway.compatible import messages_request, responses_request
+from plas.gateway.compatible.content import MessageBuffer
+from plas.gateway.compatible.messages_request import Block, InputMessage
+from plas.gateway.compatible.requests import ItemAppender
+from plas.gateway.compatible.responses_request import InputItem
+from plas.gateway.identifiers import MESSAGES_PATH
+
+
+def build_appender(path: str, version: int, append_input: ItemAppender) -> ItemAppender:
+    """Return how `version` translated an item. `append_input` does that now for Responses."""
+    if path == MESSAGES_PATH:
+        return partial(_append_message, version)
+    return partial(_append_input, version, append_input)
+
+
+def _append_message(version: int, messages: MessageBuffer, message: InputMessage) -> None:
+    _revert_blocks(version, message)
+    messages_request.ITEM_FORMAT.append_item(messages, message)
+
+
+def _revert_blocks(version: int, parent: InputMessage | Block) -> None:
+    if not isinstance(blocks := parent.content, list):
+        return
+    if version == 1:
+        blocks[:] = [block for block in blocks if not block.type.endswith("thinking")]
+    for block in blocks:
+        if version == 1:
+            block.is_error = block.title = block.context = block.citations = None
+        _revert_blocks(version, block)  # A tool result has blocks too.
+
+
+def _append_input(
+    version: int, append_item: ItemAppender, messages: MessageBuffer, item: InputItem
+) -> None:
+    if version <= 2 and item.type == "item_reference":  # It was a message without content.
+        item = InputItem(role=item.role)
+    if version > 1:
+        append_item(messages, item)
+        return
+    for parts in (item.content, item.output):
+        for part in parts if isinstance(parts, list) else ():
+            part.detail = None
+    if item.type == "message":  # It never extended the preceding output.
+        new_messages = MessageBuffer()
+        responses_request.append_item(new_messages, item)
+        messages.extend(new_messages)
+    elif item.type != "reasoning":
+        responses_request.append_item(messages, item)
