@@ -99,6 +99,7 @@ def test_lost_program_expires(harness):
     harness.send(calls.GetProgram)
     del harness.database.commit
     harness.restart()
+    assert [reply.code for reply in harness.submit("first")] == ["data_lost"]
     advance_with_retention(harness, 2 * RETENTION_S)
     assert [reply.code for reply in harness.submit("first")] == ["program_deleted"]
 

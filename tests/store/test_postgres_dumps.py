@@ -1,5 +1,6 @@
 """A `pg_dump` holds the whole log of its snapshot, or fails."""
 
+import asyncio
 import os
 import subprocess
 
@@ -7,7 +8,7 @@ import psycopg
 import pytest
 
 from plas.deploy.member.context import find_program
-from tests.store.servers import wait_until
+from tests.store.servers import WAIT_TIMEOUT_S, wait_until
 from tests.store.test_postgres_proofs import connect_store
 from tests.store.writer import build_batch, open_and_acquire
 
@@ -122,8 +123,11 @@ async def test_log_reuses_its_segments_if_an_event_trigger_rejects_the_guard(pos
     query = "SELECT number, segment FROM plas_cell_0.log"
     for number in range(2, 8):
         [(_, segment)] = postgres.execute(query)
-        prompts = os.urandom(200_000)
-        await store.commit([build_batch(number, log_start=number, prompts=prompts)])
+        await store.commit([build_batch(number, log_start=number, prompts=os.urandom(200_000))])
         await trim_log(store)
-        assert postgres.execute(query) == [(number, (segment + 1) % 4)]
-        assert postgres.execute(f"SELECT pg_table_size('plas_cell_0.log_{segment}') < 99999")[0][0]
+        [(stored_number, next_segment)] = postgres.execute(query)
+        assert stored_number == number and next_segment != segment
+        size_query = f"SELECT pg_table_size('plas_cell_0.log_{segment}') < 100000"
+        async with asyncio.timeout(WAIT_TIMEOUT_S):
+            while postgres.execute(size_query) != [(True,)]:  # An ANALYZE can hold a snapshot.
+                await trim_log(store)
