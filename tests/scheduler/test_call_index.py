@@ -127,6 +127,7 @@ def test_no_call_runs_twice_with_pipelined_commits(build_harness, monkeypatch, s
         opened_ids.append(call.record.call_id) or open_call(call)
     )
     session = STOCK_FIELDS | {"alias": b"root", "is_session_alias": True, "wait": calls.Wait.NONE}
+    session["ignores_idle_program"] = True  # No gateway follows that error here.
     for request_id in range(1000, 1400):
         program_id = f"root~plas-{rng.randrange(request_id // 20 - 3, request_id // 20)}"
         header, choice = (request_id, 0, "t", program_id), rng.random()

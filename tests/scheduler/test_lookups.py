@@ -16,6 +16,7 @@ from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 from tests.scheduler.test_inferred_programs import STOCK_FIELDS
 
 SESSION_FIELDS = STOCK_FIELDS | {"alias": b"root", "is_session_alias": True}
+SESSION_FIELDS["ignores_idle_program"] = True  # No gateway follows that error here.
 
 
 def send_submit(harness, request_id, program_id, call_id, **fields):

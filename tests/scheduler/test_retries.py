@@ -42,6 +42,14 @@ def test_one_retry_with_the_same_body_joins_an_abandoned_call(harness, has_compl
     assert submit(harness, "second-retry", is_retry=True)[0].call_id == "second-retry"
 
 
+def test_resend_of_an_unmarked_retry_joins_the_call_that_it_has_claimed(harness):
+    harness.unsubscribe(submit(harness, "first"))
+    assert submit(harness, "retry")[0].call_id == "first"
+    harness.shard.handle_disconnect(GATEWAY_PEER)
+    assert submit(harness, "other")[0].call_id == "other"
+    assert submit(harness, "retry")[0].call_id == "first"
+
+
 @pytest.mark.parametrize(("output", "expected_id"), [("", "first"), ("seen", "unmarked")])
 def test_unmarked_request_joins_a_stream_only_before_its_output(harness, output, expected_id):
     harness.program_id = "program-first"

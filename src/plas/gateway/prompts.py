@@ -29,6 +29,7 @@ from plas.protocol.calls import Submit
 from plas.protocol.chat import TOOLS_ROLE, ChatMessage, build_message_segment
 from plas.protocol.segments import build_namespace_segment, build_segment, count_tokens
 from plas.protocol.settings import Limits
+from plas.protocol.tool_call_ids import index_tool_names
 from plas.protocol.translation import SYSTEM_SEPARATOR as SYSTEM_SEPARATOR
 from plas.protocol.translation import SourceApi, TranslatedMessage
 
@@ -95,6 +96,23 @@ class CallInput(msgspec.Struct, gc=False):
         return self.tools_message not in (None, NO_TOOLS_MESSAGE)
 
 
+class _ToolNames(msgspec.Struct, gc=False):
+    """Few IDs need these names, so they are collected on demand."""
+
+    messages: list[ChatMessage]
+    tools_message: bytes | None
+    index: dict[str, str] | None = None
+
+    def get_index(self) -> dict[str, str]:
+        if self.index is None:
+            tools = decode_tools_message(self.tools_message) if self.tools_message else ()
+            tool_calls = (item for message in self.messages for item in message.tool_calls or ())
+            self.index = index_tool_names(
+                [tool.function.name for tool in tools] + [item.function.name for item in tool_calls]
+            )
+        return self.index
+
+
 class PromptEncoder:
     def __init__(
         self, limits: Limits, is_private: bool, min_compressed_bytes: int, secret: str = ""
@@ -123,11 +141,13 @@ class PromptEncoder:
         api, has_stop = call.source_api, bool(call.parameters.stop)
         if api and prepare_messages(messages, api, is_opening, has_stop):
             encoded_messages[:] = encode_messages(messages)
+        list_tools = _ToolNames(messages, call.tools_message).get_index
         for index, message in enumerate(messages):
             if message.role == "assistant":
                 call.last_output = message
             if message.tool_calls or message.tool_call_id:
-                encoded_messages[index] = remove_program_tags(message, encoded_messages[index])
+                encoded = encoded_messages[index]
+                encoded_messages[index] = remove_program_tags(message, encoded, list_tools)
         if call.tools_message and not (call.has_parent_tools or submit.base_key):
             messages.insert(0, _decode_tools(call.tools_message))
             encoded_messages.insert(0, call.tools_message)

@@ -1,11 +1,12 @@
 """Tool call IDs that carry their inferred program, so that a follow-up request finds it.
 
 A tagged ID is `TAG_PREFIX`, 22 characters for the program and the format of the remainder, and
-the server's own ID in at most 16 characters. See journal/gateway-programs.md.
+the server's packed ID. That is at most 40 characters, to which clients of OpenAI's API cut IDs.
+See journal/gateway-programs.md.
 """
 
 import re
-from base64 import urlsafe_b64decode, urlsafe_b64encode
+from base64 import urlsafe_b64decode
 
 from xxhash import xxh3_64_hexdigest
 
@@ -13,14 +14,10 @@ from plas.gateway.hashing import EncodedMessage
 from plas.gateway.identifiers import DERIVED_ID_PREFIX
 from plas.protocol.chat import ChatMessage
 from plas.protocol.routing import SUCCESSOR_SEPARATOR
+from plas.protocol.tool_call_ids import ToolLister, encode_base64, pack_server_id, unpack_server_id
 
-MAX_TOOL_CALL_ID_LENGTH = 40
-"""The limit of OpenAI's API. Clients cut longer IDs, which can make them equal."""
 TAG_PREFIX = "P-"
-SERVER_ID_PREFIXES = ("chatcmpl-tool-", "call_", "functions.", "toolu_", "")
-"""A tag stores the index of one of these, so clients' histories depend on their order."""
 
-_VERBATIM, _EVEN_HEX, _ODD_HEX = _ENCODINGS = range(3)
 _PROGRAM_BYTES = 16
 # Versions 0.1 and 0.2 wrote `plas_PROGRAM_` before the server's ID.
 _TAG = r"plas_([\w-]{22})_|(?<![\w-])P-([\w-]{22})"
@@ -28,47 +25,35 @@ _find_tags = re.compile(_TAG, re.ASCII).findall
 _match_tag = re.compile(_TAG, re.ASCII).match
 # Quotes inside a JSON string are escaped, so this pattern cannot match in any text.
 _replace_id_fields = re.compile(rb'(id"\s*:\s*")((?:plas_|P-)[^"]*)').sub
-_is_hex = re.compile(r"[0-9a-f]+").fullmatch
 _match_program_id = re.compile(
     f"(?:{DERIVED_ID_PREFIX}([0-9a-f]{{16}})|(.+)){SUCCESSOR_SEPARATOR}([0-9a-f]{{16}})"
 ).fullmatch
 
 
-def tag_tool_call_id(program_id: str, server_id: str) -> str:
+def tag_tool_call_id(program_id: str, server_id: str, tool_name: str = "") -> str:
     """Return the ID that the client gets, which is `server_id` if no tag fits.
 
     The first program of a session needs no tag, because the session header names it.
     """
-    if not (match := _match_program_id(program_id)):
+    match = _match_program_id(program_id)
+    if not (match and (packed := pack_server_id(server_id, tool_name))):
         return server_id
-    opening_hash, session_root, suffix = match.groups()
+    (opening_hash, session_root, suffix), (id_format, packed_id) = match.groups(), packed
     program = bytes.fromhex((opening_hash or xxh3_64_hexdigest(session_root.encode())) + suffix)
-    prefix = next(filter(server_id.startswith, SERVER_ID_PREFIXES))
-    remainder, encoding = server_id.removeprefix(prefix), _VERBATIM
-    if _is_hex(remainder):
-        encoding = _ODD_HEX if len(remainder) % 2 else _EVEN_HEX
-        remainder = _encode_base64(bytes.fromhex("0" * (encoding == _ODD_HEX) + remainder))
-    id_format = SERVER_ID_PREFIXES.index(prefix) * len(_ENCODINGS) + encoding
     # The program leaves 4 bits of the 22nd character for the format.
-    tagged_id = TAG_PREFIX + _encode_base64(program + bytes([id_format << 4]))[:22] + remainder
-    return tagged_id if len(tagged_id) <= MAX_TOOL_CALL_ID_LENGTH else server_id
+    return TAG_PREFIX + encode_base64(program + bytes([id_format << 4]))[:22] + packed_id
 
 
-def restore_server_id(tool_call_id: str) -> str:
+def restore_server_id(tool_call_id: str, list_tools: ToolLister) -> str:
     """Undo `tag_tool_call_id`. Any other ID stays unchanged."""
     if not (match := _match_tag(tool_call_id)):
         return tool_call_id
-    remainder = tool_call_id[match.end() :]
+    packed_id = tool_call_id[match.end() :]
     if match[1]:
-        return remainder
+        return packed_id
     id_format = urlsafe_b64decode(match[2] + "AA")[_PROGRAM_BYTES] >> 4
-    prefix_index, encoding = divmod(id_format, len(_ENCODINGS))
-    try:
-        if encoding != _VERBATIM:
-            remainder = urlsafe_b64decode(remainder + "==").hex()[encoding == _ODD_HEX :]
-        return SERVER_ID_PREFIXES[prefix_index] + remainder
-    except (ValueError, IndexError):
-        return tool_call_id
+    server_id = unpack_server_id(id_format, packed_id, list_tools)
+    return tool_call_id if server_id is None else server_id
 
 
 def find_program_tag(message: ChatMessage) -> str:
@@ -93,16 +78,14 @@ def decode_program_tag(tag: str, session_root: str | None) -> str:
     return f"{session_root or DERIVED_ID_PREFIX + root_hash}{SUCCESSOR_SEPARATOR}{suffix}"
 
 
-def remove_program_tags(message: ChatMessage, encoded_message: EncodedMessage) -> EncodedMessage:
+def remove_program_tags(
+    message: ChatMessage, encoded_message: EncodedMessage, list_tools: ToolLister
+) -> EncodedMessage:
     """Return `encoded_message` with the server's own tool call IDs, which some models need."""
     ids = [call.id for call in message.tool_calls or ()] or [message.tool_call_id or ""]
     if not any(map(_match_tag, ids)):
         return encoded_message
     return _replace_id_fields(
-        lambda match: match[1] + restore_server_id(match[2].decode()).encode(),
+        lambda match: match[1] + restore_server_id(match[2].decode(), list_tools).encode(),
         bytes(encoded_message),
     )
-
-
-def _encode_base64(data: bytes) -> str:
-    return urlsafe_b64encode(data).decode().rstrip("=")

@@ -45,6 +45,7 @@ ErrorCode = Literal[
     "connection_replaced",  # The client has resent the request on a later connection.
     "model_required",  # The program began without a name, which can mean `required_model_name`.
     "model_not_found",  # No served model has the name or alias `model_name`.
+    "idle_program",  # `Submit.alias` names `Error.program_id`, which has left memory.
     "program_not_found",
     "call_not_found",
     "program_deleted",
@@ -154,6 +155,8 @@ class Submit(Request):
     """If the client chose `call_id`, a hash of the request's route and bytes."""
     response_id: bytes = b""
     """What the ID of a response of the Responses API holds beside the IDs of program and call."""
+    ignores_idle_program: bool = False
+    """The gateway has already tried the program of an `idle_program` error."""
 
 
 class GetCall(Request):

@@ -12,6 +12,7 @@ from plas.protocol.engines import (
     Dispatch,
     OutputDelta,
 )
+from plas.protocol.tool_call_ids import shorten_server_id
 
 
 class Output:
@@ -80,10 +81,14 @@ class Output:
         return OutputDelta(channel, offset, text[offset:])
 
     def _list_tool_calls(self) -> list[ToolCall]:
-        """Return the tool calls, with an ID in place of any that the server has left out."""
-        dispatch = self._dispatch
+        """Return the tool calls, with an ID in place of any that is missing or too long."""
+        dispatch, tool_calls = self._dispatch, []
         for index, tool_call in enumerate(self.completion.tool_calls):
             if not tool_call.id:
                 digest = xxh3_64_hexdigest(dispatch.prompt + dispatch.call_id.encode())
                 tool_call.id = f"call_{digest}{index}"
-        return self.completion.tool_calls
+            if dispatch.sampling.shortens_tool_call_ids:
+                short_id = shorten_server_id(tool_call.id, tool_call.function.name)
+                tool_call = ToolCall(short_id, tool_call.function)
+            tool_calls.append(tool_call)
+        return tool_calls

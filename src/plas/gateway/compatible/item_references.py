@@ -126,7 +126,7 @@ def _select_item(call: Call, response_id: ResponseId, kind: str, index: int) -> 
         raise _build_unknown_item_error(response_id.encode_item_id(kind, index))
     tool_call_id, function = tool_calls[index].id, tool_calls[index].function
     if response_id.is_inferred:
-        tool_call_id = tag_tool_call_id(response_id.program_id, tool_call_id)
+        tool_call_id = tag_tool_call_id(response_id.program_id, tool_call_id, function.name)
     return InputItem(
         "function_call", call_id=tool_call_id, name=function.name, arguments=function.arguments
     )

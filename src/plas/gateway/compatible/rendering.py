@@ -125,11 +125,11 @@ class Renderer(ABC):
         """Return the tool calls of `call` with the IDs that the client gets."""
         tool_calls = decode_tool_calls(call.tool_calls)
         for tool_call in tool_calls:
-            tool_call.id = self._tag_tool_call_id(tool_call.id)
+            tool_call.id = self._tag_tool_call_id(tool_call.id, tool_call.function.name)
         return tool_calls
 
-    def _tag_tool_call_id(self, tool_call_id: str) -> str:
-        return tag_tool_call_id(self.program_id, tool_call_id) if self.is_inferred else tool_call_id
+    def _tag_tool_call_id(self, server_id: str, name: str) -> str:
+        return tag_tool_call_id(self.program_id, server_id, name) if self.is_inferred else server_id
 
     def _can_switch_channel(self, channel: int) -> bool:
         """Clients take a switch for the end of a tool call, so its arguments must be complete."""
@@ -143,7 +143,7 @@ class Renderer(ABC):
             if self._sent_tools[channel] != (tool_call_id, name):
                 raise build_divergence_error()
             return b""
-        events = self._render_tool_start(channel, self._tag_tool_call_id(tool_call_id), name)
+        events = self._render_tool_start(channel, self._tag_tool_call_id(tool_call_id, name), name)
         self._sent_tools.append((tool_call_id, name))
         self._channel, self._sent_texts[channel] = channel, ""
         return events

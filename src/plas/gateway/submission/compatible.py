@@ -206,6 +206,9 @@ class Submission(CompletionSender):
             elif code == "other_program":
                 can_try_source &= get_root(error.program_id) != get_root(submit.program_id)
                 self._move_to_program(submit, error.program_id)
+            elif code == "idle_program":
+                submit.ignores_idle_program = True
+                self._move_to_program(submit, error.program_id)
             elif code in _SUCCESSOR_CAUSES and self._move_to_successor(submit, code):
                 if parent is not None and submit.parent is not None:
                     submit = yield from self._copy_parent_prompt(parent, submit)

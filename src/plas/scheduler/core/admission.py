@@ -2,10 +2,11 @@
 
 from plas.protocol.call_keys import get_root
 from plas.protocol.calls import Submit, Wait
+from plas.protocol.routing import split_program_key
 from plas.protocol.segments import count_tokens, find_context_overflow
 from plas.protocol.settings import Limits
 from plas.scheduler.core import model_selection, submission
-from plas.scheduler.core.aliases import Aliases
+from plas.scheduler.core.aliases import Aliases, AliasTarget
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.model_names import (
@@ -61,18 +62,27 @@ class Admission:
 
     def select_program(self, program: Program, request: Submit) -> Program:
         """Return the live program that `request` continues by its alias, or else `program`."""
-        if program.call_count or request.parent or not request.alias:
-            return program
-        target = self._aliases.find(request.tenant, request.alias)
-        if target is None:
+        if (target := self._find_alias_target(program, request)) is None:
             return program
         program.inherited_engines = target.last_engines
         aliased = self._programs.live.get(target.program_key)
         if aliased is None or submission.find_program_error(aliased, request, self._limits):
             return program
-        # A client's resubmission looks for its call under the root of `program`.
-        has_same_root = get_root(aliased.key) == get_root(program.key)
-        return aliased if request.retry_key or has_same_root else program
+        return aliased if _can_join(program, request, aliased.key) else program
+
+    def find_idle_program(self, program: Program, request: Submit) -> str:
+        """Return the ID of the evicted program that `request` continues by its alias, or ""."""
+        target = self._find_alias_target(program, request)
+        if target is None or request.ignores_idle_program or not target.expects_calls:
+            return ""
+        key = target.program_key
+        is_idle = key != program.key and key not in self._programs.live
+        return split_program_key(key)[1] if is_idle and _can_join(program, request, key) else ""
+
+    def _find_alias_target(self, program: Program, request: Submit) -> AliasTarget | None:
+        if program.call_count or request.parent or not request.alias:
+            return None
+        return self._aliases.find(request.tenant, request.alias)
 
     def admit_call(self, program: Program, request: Submit, waiter: Waiter, now: float) -> None:
         """Open the call of `request`, or raise `RequestError` and at most renew the program."""
@@ -217,3 +227,8 @@ class Admission:
         ):
             program.get_member(parent.model).awaits_tool_results = False
             call.member.awaits_tool_results = True
+
+
+def _can_join(program: Program, request: Submit, other_key: str) -> bool:
+    """A client's resubmission looks for its call under the root of `program`."""
+    return bool(request.retry_key) or get_root(other_key) == get_root(program.key)

@@ -20,6 +20,7 @@ class AliasTarget(msgspec.Struct, gc=False):
     program_key: str
     last_engines: dict[str, str]
     """By model, the engine that probably caches the context, which a successor inherits."""
+    expects_calls: bool
     continuation_count: int = 0
 
 
@@ -71,7 +72,8 @@ class Aliases:
     def _register(self, program: Program, alias: bytes) -> None:
         key = (program.tenant, alias)
         engines = {model: member.last_engine for model, member in program.members.items()}
-        self._targets.setdefault(key, []).append(AliasTarget(program.key, engines))
+        target = AliasTarget(program.key, engines, program.expects_calls())
+        self._targets.setdefault(key, []).append(target)
         self._targets.move_to_end(key)
         self._target_count += 1
         if self._target_count > MAX_ALIAS_COUNT:

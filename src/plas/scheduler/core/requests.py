@@ -132,6 +132,9 @@ class RequestHandler:
             # A resend must compute the call key of `target`, and reach its shard after a resize.
             reply = calls.Error(request.request_id, "other_program", "", 0.0, target.program_id)
             self._commits.add_reply(peer, reply)
+        elif target is program and (idle_id := self._admission.find_idle_program(program, request)):
+            reply = calls.Error(request.request_id, "idle_program", "", program_id=idle_id)
+            self._commits.add_reply(peer, reply)
         else:
             self._admission.admit_call(target, request, waiter, now)
 

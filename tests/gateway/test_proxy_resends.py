@@ -1,0 +1,50 @@
+"""A proxy's resend joins its call, which is still one without a client's ID."""
+
+import threading
+
+import httpx
+import pytest
+
+from plas.protocol import calls
+from tests.http.background import wait_until
+
+CHAT = "/v1/chat/completions"
+
+
+@pytest.fixture(scope="module")
+def cluster(server_cluster):
+    return server_cluster
+
+
+def build_body(text):
+    return {"messages": [{"role": "user", "content": text}]}
+
+
+@pytest.mark.parametrize("headers", [{}, {"X-Session-Id": "s"}, {"X-Program-Id": "p"}])
+def test_resend_gets_a_result_that_its_first_gateway_has_lost(http, headers):
+    def send_request(request_id):
+        proxy_headers = headers | {"X-Plas-Request-Id": f"{request_id} {headers}"}
+        body = build_body("a") | {"tools": [{"type": "function", "function": {"name": "run"}}]}
+        return http.post(CHAT, json=body, headers=proxy_headers).raise_for_status().json()
+
+    responses = [send_request(request_id) for request_id in (1, 2, 1, 2)]
+    assert responses[:2] == responses[2:]
+    assert responses[0]["id"] != responses[1]["id"]
+
+
+def test_retry_of_an_sdk_joins_under_a_new_request_id(http, server):
+    server.scripts, server.requests = [[can_finish := threading.Event(), {"content": "b"}]], []
+    with pytest.raises(httpx.TimeoutException):
+        http.post(CHAT, json=build_body("retry"), headers={"X-Plas-Request-Id": "3"}, timeout=1)
+    wait_until(lambda: server.requests and not http.get("/v1/cluster").json()["waiter_count"])
+    can_finish.set()
+    headers = {"X-Plas-Request-Id": "4", "x-stainless-retry-count": "1"}
+    response = http.post(CHAT, json=build_body("retry"), headers=headers)
+    assert response.json()["choices"][0]["message"]["content"] == "b"
+
+
+def test_resend_after_the_cancellation_of_its_call_is_retryable(scripted):
+    request = scripted.send("POST", CHAT, build_body("a"), {"X-Plas-Request-Id": "5"})
+    submit = scripted.owner.receive(calls.Submit)
+    scripted.owner.send_call(submit, "cancelled", error=calls.ABANDONED_CAUSE)
+    assert request.read_error() == (503, "call_cancelled")
