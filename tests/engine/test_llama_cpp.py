@@ -4,6 +4,7 @@ import itertools
 import shutil
 import subprocess
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -50,6 +51,9 @@ class LlamaServer(ExitStack):
         )
         self.callback(process.kill)
         return process
+
+    def count_requests(self) -> int:
+        return self._log_path.read_text().count("processing task")
 
 
 @pytest.fixture
@@ -149,3 +153,23 @@ def test_calls_that_overflow_a_shared_cache_together_all_complete(server, start_
         calls = [client.wait_for_call(letter, "c0") for letter in "abcd"]
     assert {call.status for call in calls} == {"completed"}
     assert max(call.attempt_count for call in calls) > 1
+
+
+@pytest.mark.parametrize("options", [(), ("--no-slots",)], ids=["slots", "no slots"])
+def test_health_checks_overflow_no_shared_cache(server, start_cluster, options):
+    """Two unstreamed calls leave fewer free tokens than a canary needs."""
+    server.start("--parallel", "4", "--kv-unified", "--ctx-size", "256", *options)
+    cluster = start_cluster("--server-url", server.url)
+
+    def run_call(letter):
+        messages = [{"role": "user", "content": f"{letter} " * 10}]
+        body = {"messages": messages, "max_tokens": 80, "ignore_eos": True}
+        url = f"{cluster.url}/v1/programs/{letter}/calls/c0?wait_s={TIMEOUT_S}"
+        return httpx.put(url, json=body, timeout=TIMEOUT_S).json()
+
+    with Client(cluster.url) as client, ThreadPoolExecutor() as executor:
+        wait_until(lambda: client.get_cluster().engine_count)
+        earlier_count = server.count_requests()
+        calls = list(executor.map(run_call, "ab"))
+    assert [(call["status"], call["attempt_count"]) for call in calls] == [("completed", 1)] * 2
+    assert server.count_requests() - earlier_count == 2
