@@ -30,6 +30,7 @@ Single runs with default settings unless stated, through streamed chat completio
 | One of two is 20 times slower; 180 calls from 6; 16; 180 clients | It gets 6; 14; 90. The last burst is placed before any token has been timed |
 
 The timing of the canary and the rules for slots have since changed: [server-estimates.md](server-estimates.md).
+So has what ends an open request: [suspicion.md](suspicion.md).
 
 ## Slots
 

@@ -44,6 +44,15 @@ def test_late_overflow_of_a_stream_is_a_status_for_sdks(start_scripted, path, he
     assert request.read_head().status == 400
 
 
+def test_overflow_after_the_start_of_a_stream_is_an_event(start_scripted):
+    scripted = start_scripted(gateway=GatewaySettings(keep_alive_interval_s=SHORT_S))
+    request, submit = admit_request(scripted, BODY | {"stream": True})
+    response = request.read_head()
+    scripted.owner.send_call(submit, "failed", error=f"{CONTEXT_OVERFLOW_PREFIX}too long")
+    assert response.status == 200
+    assert "context_length_exceeded" in str(request.read_remaining_events())
+
+
 @pytest.mark.parametrize("timeout", ["0.05", "", "soon", "nan", "-1"])
 def test_stream_starts_before_a_short_or_unknown_timeout(start_scripted, timeout):
     settings = GatewaySettings(keep_alive_interval_s=SHORT_S, response_start_timeout_s=600)

@@ -3,8 +3,6 @@
 import pytest
 
 from plas.protocol import calls
-from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX
-from plas.runtime.config import GatewaySettings
 
 USER = {"role": "user", "content": "a"}
 
@@ -22,13 +20,3 @@ def receive_submit(scripted, path, body, headers=None):
 def test_call_with_a_cache_key_needs_only_its_own_shard_in_an_upgraded_fleet(scripted):
     body = {"messages": [USER], "prompt_cache_key": "key"}
     assert not receive_submit(scripted, "/v1/chat/completions", body, {"X-Call-Id": "c"}).is_lookup
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stream has already started")
-def test_overflow_after_a_long_wait_has_its_status(start_scripted):
-    scripted = start_scripted(gateway=GatewaySettings(keep_alive_interval_s=0.01))
-    stream = scripted.send("POST", "/v1/messages", {"messages": [USER], "stream": True})
-    scripted.owner.send_call(submit := scripted.owner.receive(calls.Submit), "waiting")
-    status = stream.read_head().status
-    scripted.owner.send_call(submit, "failed", error=f"{CONTEXT_OVERFLOW_PREFIX}too long")
-    assert status == 400

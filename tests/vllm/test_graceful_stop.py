@@ -13,7 +13,9 @@ OUTPUT_TOKENS = 2500
 """These take 20 s, which is longer than the stall deadline."""
 
 
-def test_stopping_server_completes_its_request_and_stops_counting_as_an_engine(start_cluster, tmp_path):
+def test_stopping_server_completes_its_request_and_stops_counting_as_an_engine(
+    start_cluster, tmp_path
+):
     def find_busy_index():
         counts = [read_metrics(url)["vllm:num_requests_running"] for url in engines.urls]
         return [index for index, count in enumerate(counts) if count]
