@@ -3,6 +3,7 @@
 import select
 
 from plas.gateway.hashing import CHECKSUM_BYTES, KEY_BYTES, KEY_ID_BYTES
+from plas.gateway.identifiers import COMPLETION_PATHS
 from plas.gateway.legacy.translations import CURRENT_VERSION
 from plas.protocol import calls
 from plas.protocol.call_keys import get_root
@@ -70,4 +71,5 @@ def send_repeat(scripted, path, body, headers, stored, parent_prompt=None, **cal
         else:
             owner.send(calls.Error(request.request_id, "call_id_reused", "", stored_call=stored))
 
-    return serve_request(scripted, scripted.send("POST", path, body, headers), answer_request)
+    method = "POST" if path in COMPLETION_PATHS else "PUT"
+    return serve_request(scripted, scripted.send(method, path, body, headers), answer_request)
