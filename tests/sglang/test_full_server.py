@@ -16,6 +16,7 @@ OUTPUT_TOKENS = 1000
 @pytest.fixture(scope="module")
 def small_server(tmp_path_factory):
     arguments = (f"--max-total-tokens={CACHE_TOKENS}", "--max-running-requests=2")
+    arguments += ("--priority-scheduling-preemption-threshold=0",)
     with deploy_sglang(
         tmp_path_factory.mktemp("small"), *arguments, *RANDOM_WEIGHT_ARGUMENTS
     ) as server:
@@ -27,15 +28,21 @@ def fetch_prefill_tokens(server):
     return load["total_prefill_uncached_tokens"]
 
 
-def test_context_is_that_of_the_cache_and_health_checks_preempt_no_call(
-    small_server, start_cluster
-):
-    cluster = start_cluster("--server-url", small_server.url)
+@pytest.fixture
+def cluster(small_server, start_cluster):
+    """It expects more slots than the server has, as it does when the KV cache is full."""
+    cluster = start_cluster("--server-url", small_server.url, "--server-concurrency=8")
     with Client(cluster.url) as client:
         wait_until(lambda: client.get_cluster().engine_count)
+    return cluster
+
+
+def test_context_is_that_of_the_cache(cluster):
     (model,) = httpx.get(f"{cluster.url}/v1/models").json()["data"]
     assert CACHE_TOKENS - 16 <= model["max_model_len"] <= CACHE_TOKENS
 
+
+def test_health_checks_preempt_no_call(small_server, cluster):
     def request_usage(text):
         body = {"messages": [{"role": "user", "content": text}], "max_tokens": OUTPUT_TOKENS}
         url = f"{cluster.url}/v1/chat/completions"
