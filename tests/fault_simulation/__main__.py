@@ -10,6 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from tests.fault_simulation.cluster import Cluster
+from tests.fault_simulation.fleet.recovery import RecoveryScenario
 from tests.fault_simulation.fleet.scenario import FleetScenario
 from tests.fault_simulation.fleet.servers import ServerFleetScenario
 from tests.fault_simulation.resizing_cluster import ResizingCluster
@@ -43,6 +44,7 @@ def main():
     for option, scenario_type, description in (
         ("--resize", ResizingCluster, "resize twice during each run"),
         ("--fleet", FleetScenario, "run whole processes, with retention, resizes and backups"),
+        ("--recovery", RecoveryScenario, "replace stores of a fleet, and crash its recoveries"),
         ("--server-fleet", ServerFleetScenario, "like --fleet, with servers behind the adapter"),
     ):
         scenarios.add_argument(
