@@ -1,4 +1,4 @@
-"""A model of stores under writes, resizes with delayed maps, restores and interrupted recoveries."""
+"""A model of writes, resizes with delayed maps, restores and interrupted recoveries."""
 
 import itertools
 import random

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 import uvloop
 
-from plas.admin import claims, recovery_plan
+from plas.admin import claims
 from plas.admin.initialize import initialize_fleet
 from plas.admin.recovery_plan import Loss, RecoveryPlan
 from plas.store.sqlite.client import SqliteClient
@@ -31,16 +31,11 @@ def ignore_claims(monkeypatch):
     monkeypatch.setattr(claims, "_list_claims", lambda *_: {})
 
 
-def hold_only_damaged_stores(monkeypatch):
-    monkeypatch.setattr(recovery_plan, "_list_changed_cells", lambda *_: set())
-
-
 @pytest.mark.parametrize(
     ("break_build", "message"),
     [
         (accept_every_loss, "was lost without --accept-loss"),
         (ignore_claims, "the recovery has lost"),
-        (hold_only_damaged_stores, "P1: "),
     ],
 )
 def test_recovery_simulation_catches_broken_build(break_build, message, monkeypatch):

@@ -425,7 +425,9 @@ async def test_stop_rejects_every_write_until_a_recovery(store: Store) -> None:
     await store.hold(7)
     assert await store.release(7, SlotMapRow(8, b"recovered", 9), 8)
     await store.set_stop_reason("delayed", 0)
-    assert await store.commit([build_batch(1, epoch=50)]) == [Outcome(CommitStatus.FENCED)]
+    for recovery_version, status in ((0, CommitStatus.FENCED), (8, CommitStatus.COMMITTED)):
+        batch = build_batch(1, epoch=3, recovery_version=recovery_version)
+        assert await store.commit([batch]) == [Outcome(status)]
     assert await store.exchange_slot_map(0, b"", 1) == b"recovered"
     await store.raise_epochs(5000)
     membership = await store.send_heartbeat(SchedulerRow("s", 1, "h:1", False))

@@ -6,6 +6,8 @@ import pytest
 
 from plas.protocol.wire import ShardPosition
 from plas.store.interface import (
+    CommitStatus,
+    Outcome,
     SchedulerRow,
     SlotMapRow,
     StorePermanentError,
@@ -105,3 +107,12 @@ async def test_store_from_before_a_recovery_stops(detector):
     detector.report_position(ShardPosition(0, 5, 1, 1))
     with pytest.raises(StorePermanentError, match="lost acknowledged commit"):
         await detector.send_heartbeat(SCHEDULER)
+
+
+async def test_recovery_fences_an_owner_whose_epoch_is_repeated(database, detector):
+    await detector.acquire_shard(0, 1, 9)
+    database._execute("UPDATE shards SET epoch = 0")  # As in a backup.
+    recover_store(database, 5)
+    for epoch in (0, 1):
+        database.acquire_shard(0, epoch, 10)
+    assert await detector.commit([build_batch(3, epoch=2)]) == [Outcome(CommitStatus.FENCED)]

@@ -12,8 +12,6 @@ SCHEMA_VERSION = 15
 LOG_PAGE_BYTES = 8 << 20
 """A takeover reads the log in pages, each of which ends once it has this size."""
 MAX_PURGED_ROW_COUNT = 256
-RECOVERY_EPOCH_GAP = 1024
-"""A recovery skips this many epochs, so that it also fences an owner from after the backup."""
 KEY_COLUMNS = {
     "programs": "key",
     "call_index": "call_key",
@@ -160,11 +158,13 @@ class Batch(Row):
     """By key in `programs`, the seconds by which `updated_at` precedes `uptime_s`."""
     uptime_s: float = 0.0
     """The shard's retention clock, and the `updated_at` of the other rows in `programs`."""
+    recovery_version: int | None = None
+    """That of the owner's acquisition. A later one fences the batch, because epochs can repeat."""
 
 
 class CommitStatus(IntEnum):
     COMMITTED = 0
-    FENCED = 1  # The stored epoch is higher. Nothing was written.
+    FENCED = 1  # The stored epoch or recovery version is higher. Nothing was written.
     COMMIT_MISSING = 2  # The store lacks the previous commit or the epoch. Nothing was written.
 
 

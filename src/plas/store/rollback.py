@@ -1,9 +1,9 @@
 """Detects that a store has lost what it acknowledged, and stops the cell."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Awaitable, Iterable
 from contextlib import suppress
-from typing import NoReturn
+from typing import NoReturn, TypeVar
 
 from plas.protocol.wire import ShardPosition
 from plas.store.interface import (
@@ -24,6 +24,7 @@ REMEDY = (
     "`plas up --clear-rollback`, after which acknowledged calls can run again"
 )
 
+T = TypeVar("T")
 Position = tuple[int, int]
 """The epoch and the commit number of a shard. Within a recovery version, neither ever falls."""
 
@@ -60,6 +61,8 @@ class RollbackDetector:
         self._reported_positions: dict[tuple[int, int], Position] = {}
         """The highest that other nodes have reported, by shard and recovery version."""
         self._acquisitions: dict[int, Position] = {}
+        self._acquired_versions: dict[int, int] = {}
+        """By shard, the recovery version of its last acquisition."""
         self._lost: ShardPosition | None = None
         self._last_commit_end = asyncio.Event()
         self._last_commit_end.set()
@@ -103,6 +106,9 @@ class RollbackDetector:
                 self._lost = reported
 
     async def commit(self, batches: list[Batch]) -> list[Outcome]:
+        for batch in batches:
+            if batch.recovery_version is None:  # A repeat keeps its version.
+                batch.recovery_version = self._acquired_versions.get(batch.shard)
         previous_commit_end = self._last_commit_end
         commit_end = self._last_commit_end = asyncio.Event()
         try:
@@ -144,8 +150,9 @@ class RollbackDetector:
 
     async def acquire_shard(self, shard: int, epoch: int, incarnation: int) -> Acquisition | None:
         confirmed = self._positions.get(shard, (0, 0))  # Replies can arrive out of order.
-        acquisition = await self._store.acquire_shard(shard, epoch, incarnation)
+        acquisition = await self._await_reply(self._store.acquire_shard(shard, epoch, incarnation))
         if acquisition is not None:
+            self._acquired_versions[shard] = self._recovery_version
             if _is_behind((epoch, acquisition.commit_number), confirmed):
                 await self.stop_cell(_describe_loss(shard, confirmed))
             self._confirm_position(shard, acquisition.epoch, acquisition.commit_number)
@@ -161,16 +168,22 @@ class RollbackDetector:
                 raise StorePermanentError(reason)
             await asyncio.sleep(RETRY_INTERVAL_S)
 
+    async def _await_reply(self, request: Awaitable[T]) -> T:
+        """Positions from before a recovery must not be compared with those after it."""
+        recovery_version = self._recovery_version
+        reply = await request
+        if recovery_version != self._recovery_version:
+            raise StoreUnavailableError("the store was recovered during the request")
+        return reply
+
     async def _stop_if_lost(self) -> None:
         if self._lost is not None:
             await self.stop_cell(_describe_loss(self._lost.shard, _get_position(self._lost)))
 
     async def _try_commit(self, batches: list[Batch]) -> list[Outcome] | None:
         """Return None if a pipelined batch has overtaken its predecessor."""
-        confirmed, recovery_version = self._positions.copy(), self._recovery_version
-        outcomes = await self._store.commit(batches)
-        if recovery_version != self._recovery_version:
-            raise StoreUnavailableError("the store was recovered during a commit")
+        confirmed = self._positions.copy()
+        outcomes = await self._await_reply(self._store.commit(batches))
         await self._stop_if_lost()
         is_in_order = True
         for batch, outcome in zip(batches, outcomes, strict=True):

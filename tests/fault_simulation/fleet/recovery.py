@@ -172,8 +172,11 @@ class RecoveryScenario:
             if results := [result for result in self.results if result.program_id == program_id]:
                 result, was_accepted = self.rng.choice(results), self._is_loss_accepted
                 is_stored = await self._is_stored(result)
-                assert is_stored or was_accepted or self._is_loss_accepted or (
-                    result not in self.results
+                assert (
+                    is_stored
+                    or was_accepted
+                    or self._is_loss_accepted
+                    or (result not in self.results)
                 ), f"P1: {result} was lost without --accept-loss"
 
     async def _is_stored(self, result):

@@ -17,7 +17,6 @@ from plas.store.interface import (
     LOG_PAGE_BYTES,
     MAX_PURGED_ROW_COUNT,
     MAX_READ_BYTES,
-    RECOVERY_EPOCH_GAP,
     Acquisition,
     Batch,
     CommitStatus,
@@ -272,7 +271,7 @@ class PostgresStore:
     async def release(self, hold_version: int, slot_map: SlotMapRow, recovery_version: int) -> bool:
         arguments = hold_version, *msgspec.structs.astuple(slot_map), recovery_version
         async with self._use_schema() as connection:
-            call = f"CALL release_store($1, $2, $3, $4, $5, {RECOVERY_EPOCH_GAP}, NULL)"
+            call = "CALL release_store($1, $2, $3, $4, $5, NULL)"
             return bool(await connection.fetchval(call, *arguments))
 
     async def read_status(self) -> StoreStatus:

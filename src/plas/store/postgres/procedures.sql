@@ -224,7 +224,9 @@ BEGIN
             PERFORM pg_sleep(0.001);
         END LOOP;
         SELECT epoch, commit_number INTO stored FROM shards WHERE shard = batch_shard FOR UPDATE;
-        IF NOT FOUND THEN  -- The store is older than the shard.
+        IF (batch ->> 'recovery_version')::bigint < (SELECT restored_at_ms FROM layout) THEN
+            statuses[i] := 1;
+        ELSIF NOT FOUND THEN  -- The store is older than the shard.
             PERFORM check_shards();
             statuses[i] := 2;
         ELSIF stored.epoch = batch_epoch AND stored.commit_number = batch_number - 1 THEN

@@ -30,7 +30,7 @@ END $$;
 
 CREATE PROCEDURE release_store(
     old_hold_version bigint, new_version bigint, new_body bytea, new_shard_count integer,
-    recovery_version bigint, epoch_gap bigint, OUT is_released boolean
+    recovery_version bigint, OUT is_released boolean
 ) LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM check_fleet();
@@ -40,10 +40,8 @@ BEGIN
         PERFORM store_slot_map(new_version, new_body, new_shard_count);
         PERFORM FROM shards ORDER BY shard FOR UPDATE;
         UPDATE shards SET epoch = epoch + 1 WHERE epoch > 0;
-        IF recovery_version > 0 THEN
-            UPDATE layout SET restored_at_ms = recovery_version, stop_reason = NULL;
-            UPDATE shards SET epoch = epoch + epoch_gap;
-        END IF;
+        UPDATE layout SET restored_at_ms = recovery_version, stop_reason = NULL
+            WHERE recovery_version > 0;
     END IF;
     COMMIT;
     PERFORM confirm_replication();

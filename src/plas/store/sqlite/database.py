@@ -16,7 +16,6 @@ from plas.store.interface import (
     KEY_COLUMNS,
     LOG_PAGE_BYTES,
     MAX_PURGED_ROW_COUNT,
-    RECOVERY_EPOCH_GAP,
     SCHEMA_VERSION,
     Acquisition,
     Batch,
@@ -165,7 +164,6 @@ class SqliteDatabase:
                 if recovery_version:
                     set_recovery_version(self._connection, recovery_version)
                     self._execute("UPDATE layout SET stop_reason = NULL")
-                    self._execute("UPDATE shards SET epoch = epoch + ?", (RECOVERY_EPOCH_GAP,))
             self._force_flush(0)
             [(stored_version,)] = self._execute("SELECT hold_version FROM layout")
             return bool(stored_version == hold_version)
@@ -188,7 +186,8 @@ class SqliteDatabase:
 
     def write_batches(self, batches: list[Batch]) -> list[CommitStatus]:
         with self.transaction():
-            return [self._write_batch(batch) for batch in batches]
+            recovery_version, _ = read_versions(self._connection)
+            return [self._write_batch(batch, recovery_version) for batch in batches]
 
     def read_outcomes(self, batches: list[Batch], statuses: list[CommitStatus]) -> list[Outcome]:
         """Perform the reads of batches that `write_batches` has committed."""
@@ -313,8 +312,10 @@ class SqliteDatabase:
                 "INSERT OR IGNORE INTO shards (shard) VALUES (?)", zip(range(row.shard_count))
             )
 
-    def _write_batch(self, batch: Batch) -> CommitStatus:
+    def _write_batch(self, batch: Batch, recovery_version: int) -> CommitStatus:
         self._force_flush(batch.shard)
+        if batch.recovery_version is not None and batch.recovery_version < recovery_version:
+            return CommitStatus.FENCED
         query = "SELECT epoch, commit_number FROM shards WHERE shard = ?"
         if not (rows := self._execute(query, (batch.shard,)).fetchall()):
             return CommitStatus.COMMIT_MISSING  # The store is older than the shard.
