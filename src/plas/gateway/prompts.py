@@ -15,6 +15,7 @@ from xxhash import xxh3_64_intdigest, xxh3_128_digest
 from plas.gateway.errors import build_request_error, decode_json
 from plas.gateway.hashing import CHECKSUM_BYTES, KEY_BYTES, EncodedMessage, KeyedHash
 from plas.gateway.http.exchange import HttpError
+from plas.gateway.lenient_messages import LenientMessage
 from plas.gateway.sampling import (
     JsonObject,
     Parameters,
@@ -30,7 +31,6 @@ from plas.protocol.chat import TOOLS_ROLE, ChatMessage, build_message_segment
 from plas.protocol.segments import build_namespace_segment, build_segment, count_tokens
 from plas.protocol.settings import Limits
 from plas.protocol.tool_call_ids import index_tool_names
-from plas.protocol.translation import SYSTEM_SEPARATOR as SYSTEM_SEPARATOR
 from plas.protocol.translation import SourceApi, TranslatedMessage
 
 MAX_MESSAGE_COUNT = 20_000
@@ -38,10 +38,9 @@ COMPRESSION_LEVEL = 1
 KEY_SALTS = {True: b"r", False: b"t"}
 """By `retains_prompt`, so that a retained prompt never extends one whose text will be dropped."""
 
-_message_decoder = msgspec.json.Decoder(ChatMessage)
-_translated_message_decoder: msgspec.json.Decoder[ChatMessage] = msgspec.json.Decoder(
-    TranslatedMessage
-)
+_MessageDecoder = msgspec.json.Decoder[ChatMessage]
+_message_decoder: _MessageDecoder = msgspec.json.Decoder(LenientMessage)
+_translated_message_decoder: _MessageDecoder = msgspec.json.Decoder(TranslatedMessage)
 _json_encoder = msgspec.json.Encoder()
 _msgpack_encoder = msgspec.msgpack.Encoder()
 

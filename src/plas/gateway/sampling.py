@@ -57,7 +57,7 @@ class Parameters(msgspec.Struct, gc=False, kw_only=True, omit_defaults=True):
     seed: int | None = None
     stop: str | list[str] | None = None
     response_format: JsonObject | None = None
-    reasoning_effort: str | None = None
+    reasoning_effort: str | float | None = None
     chat_template_kwargs: JsonObject | None = None
     continue_final_message: bool | None = None
     """The output continues a final assistant message, instead of starting a new one."""

@@ -27,6 +27,10 @@ ENCRYPTED = {"type": "reasoning", "summary": [], "encrypted_content": "e"}
 NAMESPACE = {"type": "namespace", "name": "n", "tools": [FUNCTION]}
 TOOL_CALL = {"type": "function_call", "call_id": "i", "name": "f", "arguments": "{}"}
 TOOL_OUTPUT = {"type": "function_call_output", "call_id": "i", "output": "o"}
+SYSTEM = {"role": "system", "content": "rule"}
+REFERENCE = {"type": "tool_reference", "tool_name": "f"}
+REMOVAL = {"type": "tool_removal", "tool": {"type": "tool_reference", "name": "f"}}
+FILE = {"type": "input_file", "file_data": "data:,a", "filename": "a.txt"}
 
 
 def build_tool_turn(*blocks, text="result", **fields):
@@ -100,6 +104,20 @@ CASES = {
     "text_after_call": [
         build_responses(),
         build_responses(TOOL_CALL, ASSISTANT, TOOL_OUTPUT, LAST),
+    ],
+    "deferred_tool": [build_messages(tools=[TOOL | {"defer_loading": True}])],
+    "tool_reference": [build_messages(USER, *build_tool_turn(text=[REFERENCE], id="j"), LAST)],
+    "tool_removal": [build_messages(SYSTEM | {"content": [REMOVAL]}, *TURNS, tools=[TOOL])],
+    "clear_at": [build_messages(USER, SYSTEM | {"clear_at": "next_user_message"}, *TURNS[1:])],
+    "message_effort": [build_messages(SYSTEM | {"output_config": {"effort": "low"}}, *TURNS)],
+    "result_in_output": [build_messages(USER, build_tool_turn()[1] | {"role": "assistant"}, LAST)],
+    "deferred_function": [build_responses(tools=[FUNCTION | {"defer_loading": True}])],
+    "namespace_description": [build_responses(tools=[NAMESPACE | {"description": "d"}])],
+    "nested_function": [build_responses(tools=[CHAT_TOOL])],
+    "unfinished_output": [build_responses(*TURNS, ASSISTANT | {"status": "incomplete"})],
+    "message_fields": [
+        build_responses(USER | {"name": "n", "content": [FILE]}, ASSISTANT, LAST),
+        build_responses(ASSISTANT | {"phase": "commentary"}, LAST | {"name": "n"}),
     ],
     "native_reasoning": [(NATIVE, {"messages": [USER, ASSISTANT | {"reasoning": "r"}, LAST]})],
     "native_no_tools": [

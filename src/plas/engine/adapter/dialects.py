@@ -20,10 +20,6 @@ from plas.protocol.translation import (
 
 _Object = dict[str, Any]
 
-OMITTED_PART_TEXTS = {
-    "file": "[A file was omitted here, because the model cannot read files.]",
-    "image_url": "[An image was omitted here, because the model cannot read images.]",
-}
 _HOST_FIELDS = TranslatedMessage.__struct_fields__[len(ChatMessage.__struct_fields__) :]
 _encode = msgspec.json.encode
 
@@ -124,8 +120,7 @@ def _adapt_tool_results(messages: list[_Object], info: ServerInfo) -> Iterator[_
             elif part_type == "image_url" and (api == "messages" or not info.rejects_images):
                 kept_parts.append(part)
             else:
-                text = OMITTED_PART_TEXTS.get(part_type) or part["text"]
-                kept_parts.append({"type": "text", "text": text})
+                kept_parts.append({"type": "text", "text": _describe_part(part)})
         is_text = all(part["type"] == "text" for part in kept_parts)
         content = "\n".join(part["text"] for part in kept_parts) if is_text else kept_parts
         if content or not references or info.kind == "vllm":
@@ -134,6 +129,19 @@ def _adapt_tool_results(messages: list[_Object], info: ServerInfo) -> Iterator[_
             yield message | {"content": references}
     if images:
         yield {"role": "user", "content": images}
+
+
+def _describe_part(part: _Object) -> str:
+    """Return the text of `part`, or a note that tells the model what it has not received."""
+    if part["type"] == "image_url":
+        return "[An image was omitted here, because the model cannot read images.]"
+    if part["type"] == "file":
+        file = part["file"]
+        url = file["file_data"] if file.get("file_data", "").startswith("http") else ""
+        name = file.get("filename") or file.get("file_id") or url
+        suffix = f" ({name})" if name else ""
+        return f"[A file{suffix} was omitted here, because the model cannot read files.]"
+    return str(part["text"])
 
 
 def _adapt_outputs(messages: list[_Object], info: ServerInfo) -> list[_Object]:

@@ -124,3 +124,5 @@ def _continue_final_message(body: dict[str, Any], needs_string: bool) -> None:
             message["content"] = join_text(message["content"])
         messages.append(msgspec.Raw(msgspec.json.encode(message)))
         body |= {"continue_final_message": True, "add_generation_prompt": False}
+    elif message.get("reasoning") or message.get("reasoning_content"):
+        messages.append(last_message)  # No template can continue it, so it is a finished turn.

@@ -68,7 +68,7 @@ class AllowedTools(msgspec.Struct, gc=False):
 class ChatToolChoice(msgspec.Struct, gc=False):
     """This has the fields of the types `function` and `allowed_tools`."""
 
-    type: Literal["function", "allowed_tools"]
+    type: Literal["function", "allowed_tools"] = "function"
     function: FunctionName | None = None
     allowed_tools: AllowedTools | None = None
 

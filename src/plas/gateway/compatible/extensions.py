@@ -1,5 +1,6 @@
 """Fields of a request that its API does not define. Servers do, so they are forwarded."""
 
+import re
 from typing import Generic, TypeVar
 
 import msgspec
@@ -44,6 +45,7 @@ UNSUPPORTED_FIELDS = {
 }
 _DISABLED_VALUES = (b"null", b"false", b"0", b"[]", b'{"type":"disabled"}')
 
+_match_integral_number = re.compile(rb"(-?[1-9][0-9]*|0)\.0+").fullmatch
 _fields_decoder = msgspec.json.Decoder(dict[str, msgspec.Raw])
 _value_decoder = msgspec.json.Decoder()
 
@@ -71,6 +73,9 @@ class BodyDecoder(Generic[BodyT]):
                 extensions[name] = decode_json(_value_decoder, value, f"`{name}`")
             elif not _is_disabled(name, bytes(value).replace(b" ", b"")):
                 raise build_unsupported_error(name, reason)
+        for name, value in fields.items():  # Servers also take `5.0` for an integer.
+            if match := _match_integral_number(value):
+                fields[name] = msgspec.Raw(match[1])
         return decode_json(self._decoder, msgspec.json.encode(fields), "request body"), extensions
 
 

@@ -52,6 +52,7 @@ class Source(msgspec.Struct, gc=False):
     media_type: str = ""
     data: str = ""
     url: str = ""
+    file_id: str = ""
     content: "str | list[Block] | None" = None
 
 
@@ -104,8 +105,10 @@ class Block(msgspec.Struct, gc=False, omit_defaults=True):
 _block_decoder = msgspec.json.Decoder(Block)
 
 
-class MessageOutputConfig(msgspec.Struct, gc=False, forbid_unknown_fields=True):
+class MessageOutputConfig(msgspec.Struct, gc=False):
     effort: str | None = None
+    format: Any = None
+    task_budget: Any = None
 
 
 class InputMessage(msgspec.Struct, gc=False):
@@ -257,7 +260,7 @@ def _append_message(messages: list[ChatMessage], message: InputMessage) -> None:
         return
     tool_uses, other_blocks, reasoning = [], [], ""
     for block in message.content:
-        if block.type == "tool_result":
+        if block.type == "tool_result" and message.role == "user":
             messages.append(_translate_tool_result(block))
         elif block.type == "tool_use":
             tool_uses.append(block)
@@ -276,6 +279,9 @@ def _append_message(messages: list[ChatMessage], message: InputMessage) -> None:
 
 def _translate_system_message(message: InputMessage) -> TranslatedMessage:
     content, changes = message.content, []
+    config = message.output_config or MessageOutputConfig()
+    if config.format or config.task_budget:
+        raise build_request_error("the `output_config` of a message can have only `effort`")
     if isinstance(content, list):
         changes = [_translate_tool_change(block, block.tool) for block in content if block.tool]
         content = [block for block in content if not block.tool]
@@ -283,7 +289,7 @@ def _translate_system_message(message: InputMessage) -> TranslatedMessage:
         "system",
         _translate_content(content),
         is_turn_scoped=message.clear_at == "next_user_message",
-        reasoning_effort=message.output_config.effort if message.output_config else None,
+        reasoning_effort=config.effort,
         tool_changes=changes or None,
     )
 
@@ -317,11 +323,16 @@ def _translate_content(
 
 def _translate_any(block: Block, is_result: bool) -> list[Part]:
     """A tool's result can hold any block, since its client cannot remove one from the history."""
+    if is_result and isinstance(block.source, Source) and block.source.type == "file":
+        return [{"type": "file", "file": {"file_id": block.source.file_id}}]
     if block.type in ("document", "search_result"):
         return _translate_document(block)
+    if block.type == "tool_result":  # Outside a user message, it has no call to answer.
+        content = _translate_tool_result(block).content or ""
+        return [f"Tool result: {content}"] if isinstance(content, str) else [*content]
     if block.type == "tool_reference" and is_result:  # The result of a client's tool search.
         name = block.tool_name or block.name
-        return [{"type": block.type, "name": name, "text": _translate_block(block)}]
+        return [{"type": block.type, "name": name, "text": describe_tool_reference(block)}]
     if block.type in WEB_TOOL_BLOCK_TYPES or (is_result and block.type not in ("text", "image")):
         return _describe_block(block)
     return [_translate_block(block)]
@@ -354,14 +365,18 @@ def _translate_document(block: Block) -> list[Part]:
     return [*heading, _translate_block(block)]
 
 
+def describe_tool_reference(block: Block) -> str:
+    """Return the text for a position or a server that cannot take the block itself."""
+    name = block.tool.name if block.tool else block.tool_name or block.name
+    state = "no longer available" if block.type == "tool_removal" else "available"
+    return f"The tool {name} is {state}."
+
+
 def _translate_block(block: Block) -> Part:
     if block.type in ("text", "thinking"):
         return block.text or block.thinking or ""
-    if block.type == "tool_reference":
-        return f"The tool {block.tool_name or block.name} is available."
-    if block.tool is not None and block.tool.type == "tool_reference":  # Outside a system message.
-        state = "no longer available" if block.type == "tool_removal" else "available"
-        return f"The tool {block.tool.name} is {state}."
+    if block.type == "tool_reference" or (block.tool and block.tool.type == "tool_reference"):
+        return describe_tool_reference(block)
     if block.type in ("image", "document") and isinstance(source := block.source, Source):
         if source.type == "text":
             return source.data

@@ -90,6 +90,8 @@ def decode_request(
         response_id = (
             describe_preamble(prompts.hash, call, instructions) if is_stored else ResponseId()
         )
+    if items and conversation.decode_last_item().is_unfinished_message():
+        call.parameters.continue_final_message = True  # As in vLLM's own route.
     response_id.has_input_tools = bool(input_tools) and has_other_tools(input_tools, listed_tools)
     references.check_complete()
     return CompletionRequest(
@@ -103,7 +105,16 @@ def decode_request(
 
 
 def _create_decoder(gateway: Gateway, exchange: Exchange) -> RequestDecoder:
-    return partial(decode_request, ItemReferences(gateway, exchange))
+    omits_search = gateway.config.gateway.omit_web_search
+    collect = _collect_tools_without_web_search if omits_search else collect_tools
+    return partial(decode_request, ItemReferences(gateway, exchange), collect_tools=collect)
+
+
+def _collect_tools_without_web_search(
+    request: ResponsesRequest[msgspec.Raw],
+) -> list[tuple[str, OfferedTool]]:
+    request.tools = [tool for tool in request.tools or () if not tool.is_codex_default()]
+    return collect_tools(request)
 
 
 def _decode_identity(data: bytes) -> RequestIdentity:

@@ -17,7 +17,6 @@ from plas.gateway.http.exchange import HttpError
 from plas.gateway.identifiers import DERIVED_ID_PREFIX, is_valid_id
 from plas.gateway.prompts import (
     NO_TOOLS_MESSAGE,
-    SYSTEM_SEPARATOR,
     CallInput,
     decode_message,
     encode_messages,
@@ -31,6 +30,7 @@ from plas.protocol.chat import (
     decompress_content,
     extend_content,
 )
+from plas.protocol.translation import SYSTEM_SEPARATOR, TranslatedMessage
 
 RESPONSE_ID_PREFIX = "resp_"
 
@@ -68,7 +68,7 @@ class ResponseId(msgspec.Struct, gc=False, array_like=True):
 
 _match_item_id = re.compile(r"(msg|rs|fc|ctc)_([A-Za-z0-9_-]+)_([0-9]{1,6})").fullmatch
 _id_decoder = msgspec.msgpack.Decoder(ResponseId)
-_messages_decoder = msgspec.json.Decoder(list[ChatMessage])
+_messages_decoder = msgspec.json.Decoder(list[TranslatedMessage])
 _raw_messages_decoder = msgspec.json.Decoder(list[msgspec.Raw])
 
 

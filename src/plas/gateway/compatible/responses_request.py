@@ -88,13 +88,13 @@ class InputPart(msgspec.Struct, gc=False):
 class InputItem(msgspec.Struct, gc=False):
     """This has the fields of messages, reasoning, and tool calls and their outputs."""
 
-    type: str = "message"
+    type: str | None = None
     role: Literal["user", "assistant", "system", "developer", "tool"] = "user"
     content: str | list[InputPart] | None = None
     call_id: str | None = None
     name: str | None = None
     namespace: str | None = None
-    arguments: str | JsonObject = "{}"
+    arguments: Any = "{}"
     input: str = ""
     output: str | list[InputPart] | None = None
     summary: list[InputPart] | None = None
@@ -115,6 +115,7 @@ class InputItem(msgspec.Struct, gc=False):
         return is_output and self.status in ("in_progress", "incomplete")
 
     def __post_init__(self) -> None:
+        self.type = self.type or "message"
         if self.content is None and self.id and self.type == "message":
             self.type = "item_reference"  # Its `type` is optional too.
 
@@ -399,7 +400,7 @@ def _append_message(messages: MessageBuffer, item: InputItem) -> None:
 
 
 def _encode_arguments(item: InputItem) -> str:
-    arguments = item.arguments
+    arguments = {} if item.arguments is None else item.arguments
     return arguments if isinstance(arguments, str) else msgspec.json.encode(arguments).decode()
 
 

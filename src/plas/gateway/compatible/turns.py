@@ -55,7 +55,10 @@ class Conversation(Generic[ItemT]):
         self._last_start = 0
 
     def ends_with_output(self) -> bool:
-        return self._format.is_output(self._decode_item(len(self._items) - 1))
+        return self._format.is_output(self.decode_last_item())
+
+    def decode_last_item(self) -> ItemT:
+        return self._decode_item(len(self._items) - 1)
 
     def translate_items(self, start: int = 0, end: int | None = None) -> list[ChatMessage]:
         messages = MessageBuffer()

@@ -13,6 +13,7 @@ from plas.gateway.compatible.responses_chain import decode_schema_6_id
 from plas.gateway.compatible.responses_request import (
     OfferedTool,
     ResponsesRequest,
+    collect_tools,
     iterate_tools,
     select_allowed_tools,
     translate_request,
@@ -76,7 +77,15 @@ def revert_body(path: str, data: bytes, version: int) -> bytes:
 def collect_legacy_tools(
     version: int, request: ResponsesRequest[msgspec.Raw]
 ) -> list[tuple[str, OfferedTool]]:
-    """Up to version 3, two tools could have one name. Version 1 offered both."""
+    """Version 4 ignored these fields. Before it, two tools could have one name, and version 1
+    offered both."""
+    for entry in request.tools or ():
+        if entry.type == "namespace":
+            entry.description = None
+        for tool in (entry, *entry.tools):
+            tool.defer_loading = tool.function = None
+    if version == 4:
+        return collect_tools(request)
     tools = [(name, tool) for _, name, tool in iterate_tools(request)]
     return tools if version == 1 else select_allowed_tools(request, dict(tools))
 
@@ -104,7 +113,9 @@ def _mark_forwarded_fields(path: str, fields: JsonObject, version: int) -> JsonO
 
 
 def _revert_to_version_4(path: str, fields: JsonObject) -> None:
-    """Release 0.4.0."""
+    """Release 0.4.0. `collect_legacy_tools` reverts the other tools of Responses."""
+    if path == MESSAGES_PATH:
+        _remove_nested_keys(fields, "tools", "defer_loading")
     if path == RESPONSES_PATH and len(_decode(fields.get("tools", b"null")) or ()) > 1:
         _filter_tools(fields, lambda tool: tool.get("external_web_access") is None)
 

@@ -21,8 +21,16 @@ def build_appender(path: str, version: int, append_input: ItemAppender) -> ItemA
 
 
 def _append_message(version: int, messages: MessageBuffer, message: InputMessage) -> None:
-    _revert_blocks(version, message)
-    messages_request.ITEM_FORMAT.append_item(messages, message)
+    append_item = messages_request.ITEM_FORMAT.append_item
+    if version <= 4:
+        message.clear_at = message.output_config = None
+        _revert_blocks(version, message)
+        if message.role != "user" and isinstance(blocks := message.content, list):
+            results = [block for block in blocks if block.type == "tool_result"]
+            append_item(messages, InputMessage("user", results))
+            other_blocks = [block for block in blocks if block.type != "tool_result"]
+            message = InputMessage(message.role, other_blocks)
+    append_item(messages, message)
 
 
 def _revert_blocks(version: int, parent: InputMessage | Block) -> None:
@@ -30,7 +38,12 @@ def _revert_blocks(version: int, parent: InputMessage | Block) -> None:
         return
     if version == 1:
         blocks[:] = [block for block in blocks if not block.type.endswith("thinking")]
-    for block in blocks:
+    for index, block in enumerate(blocks):
+        block.status = None
+        if block.type == "tool_result":
+            block.id = None
+        elif block.type == "tool_reference" or (block.tool and not block.tool.definition):
+            blocks[index] = Block("text", messages_request.describe_tool_reference(block))
         if version == 1:
             block.is_error = block.title = block.context = block.citations = None
         _revert_blocks(version, block)  # A tool result has blocks too.
@@ -41,15 +54,24 @@ def _append_input(
 ) -> None:
     if version <= 2 and item.type == "item_reference":  # It was a message without content.
         item = InputItem(role=item.role)
+    if version <= 4:
+        _revert_input(version, item)
     if version > 1:
         append_item(messages, item)
         return
-    for parts in (item.content, item.output):
-        for part in parts if isinstance(parts, list) else ():
-            part.detail = None
     if item.type == "message":  # It never extended the preceding output.
         new_messages = MessageBuffer()
         responses_request.append_item(new_messages, item)
         messages.extend(new_messages)
     elif item.type != "reasoning":
         responses_request.append_item(messages, item)
+
+
+def _revert_input(version: int, item: InputItem) -> None:
+    if item.type == "message":
+        item.name = item.phase = item.status = item.tool_calls = item.tool_call_id = None
+    for parts in (item.content, item.output):
+        for part in parts if isinstance(parts, list) else ():
+            part.filename = None
+            if version == 1:
+                part.detail = None

@@ -58,7 +58,7 @@ def translate_completion(
         item_format = replace(messages_request.ITEM_FORMAT, append_item=append_item)
         decode = partial(messages.decode_request, item_format=item_format)
     elif path == RESPONSES_PATH:
-        collect = collect_tools if version > 3 else partial(collect_legacy_tools, version)
+        collect = collect_tools if version > 4 else partial(collect_legacy_tools, version)
         decode = partial(
             responses.decode_request, references, append_item=append_item, collect_tools=collect
         )

@@ -1,0 +1,27 @@
+"""Reads the tool calls that SGLang accepts in a history. The server gets the client's own bytes."""
+
+from typing import Any
+
+import msgspec
+
+from plas.protocol.chat import ChatMessage, FunctionCall, ToolCall
+
+
+class _LenientFunctionCall(FunctionCall, gc=False):
+    arguments: Any = "{}"
+
+    def __post_init__(self) -> None:
+        if not isinstance(self.arguments, str):
+            self.arguments = msgspec.json.encode(self.arguments).decode()
+
+
+class _LenientToolCall(ToolCall, gc=False, kw_only=True):
+    id: str | None = None  # type: ignore[assignment]
+    function: _LenientFunctionCall
+
+    def __post_init__(self) -> None:
+        self.id = self.id or ""
+
+
+class LenientMessage(ChatMessage, gc=False):
+    tool_calls: list[_LenientToolCall] | None = None  # type: ignore[assignment]
