@@ -1,5 +1,6 @@
 """Authentication, tenant isolation, TLS and safe listening addresses."""
 
+import json
 import socket
 import ssl
 import subprocess
@@ -162,3 +163,16 @@ def test_usage_applies_its_filters_and_rejects_others(https):
     assert get_usage("key-a", "model=other") == {"a": False}
     assert get_usage("key-a", "tenant=b") == 403
     assert get_usage("key-a", "start_time=1") == get_usage("key-a", "model=a&model=b") == 400
+
+
+@pytest.mark.parametrize("api", ["chat/completions", "messages", "responses"])
+@pytest.mark.parametrize(("is_streamed", "status"), [(True, b"505"), (False, b"200")])
+def test_http_1_0_gets_no_stream_over_tls(https, api, is_streamed, status):
+    body = json.dumps(BODY | {"input": "a", "stream": is_streamed})
+    head = f"POST /v1/{api} HTTP/1.0\r\nx-api-key: key-a\r\nContent-Length: {len(body)}\r\n\r\n"
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    address = (https.base_url.host, https.base_url.port)
+    with context.wrap_socket(socket.create_connection(address, 60)) as client:
+        client.sendall((head + body).encode())
+        assert client.recv(12).split()[1] == status

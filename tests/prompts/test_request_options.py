@@ -1,0 +1,60 @@
+"""Options that plas cannot apply get 400, and `max_tokens: 0` only fills the cache."""
+
+import anthropic
+import pytest
+
+from plas.protocol import calls
+from plas.runtime.config import GatewaySettings
+from tests.gateway import conftest
+from tests.prompts.cases import SYSTEM, USER, build_function
+
+start_scripted, scripted, cluster = conftest.start_scripted, conftest.scripted, conftest.cluster
+
+CODEX_TOOLS = [build_function("run"), {"type": "web_search", "external_web_access": True}]
+
+
+@pytest.mark.parametrize(
+    ("api", "fields", "expected"),
+    [
+        ("responses", {"tools": CODEX_TOOLS}, 'web_search = "disabled"'),
+        ("responses", {"tools": CODEX_TOOLS}, "gateway.omit_web_search"),
+        ("responses", {"prompt_cache_options": {"prewarm": True}}, "prewarm"),
+        ("responses", {"tools": [{"type": "function", "function": {"name": "a"}}]}, "tools[0]"),
+        ("chat/completions", {"return_prompt_token_ids": True}, "return_prompt_token_ids"),
+        ("chat/completions", {"return_meta_info": True}, "return_meta_info"),
+        ("messages", {"messages": [USER | {"clear_at": "never"}]}, "clear_at"),
+        ("messages", {"messages": [SYSTEM | {"output_config": {"format": {"a": 1}}}]}, "effort"),
+    ],
+)
+def test_error_names_the_field(scripted, api, fields, expected):
+    body = {"input" if api == "responses" else "messages": [USER]} | fields
+    status, error = scripted.send("POST", f"/v1/{api}", body).read_json()
+    assert status == 400
+    assert expected in error["error"]["message"]
+
+
+def test_operator_can_omit_only_the_web_search_of_codex(start_scripted):
+    scripted = start_scripted(gateway=GatewaySettings(omit_web_search=True))
+    request = scripted.send("POST", "/v1/responses", {"input": "a", "tools": CODEX_TOOLS})
+    scripted.owner.send_call(submit := scripted.owner.receive(calls.Submit))
+    assert request.read_json()[0] == 200
+    assert b"web_search" not in submit.content
+    body = {"input": "a", "tools": [{"type": "web_search"}]}
+    assert scripted.send("POST", "/v1/responses", body).read_json()[0] == 400
+
+
+@pytest.mark.parametrize("is_streaming", [False, True])
+def test_max_tokens_0_fills_the_cache_and_returns_no_output(cluster, is_streaming):
+    messages = [USER | {"content": f"{is_streaming} " * 400}]
+    arguments = {"model": "any", "messages": messages}
+    arguments["extra_headers"] = {"X-Program-Id": f"warm-{is_streaming}"}
+    with anthropic.Anthropic(base_url=cluster.url, api_key="unused") as client:
+        if is_streaming:
+            with client.messages.stream(max_tokens=0, **arguments) as stream:
+                message = stream.get_final_message()
+        else:
+            message = client.messages.create(max_tokens=0, **arguments)
+        usage = client.messages.create(max_tokens=1, **arguments).usage
+    assert (message.content, message.stop_reason) == ([], "max_tokens")
+    assert message.usage.output_tokens == 0
+    assert usage.cache_read_input_tokens > 0.9 * message.usage.input_tokens
